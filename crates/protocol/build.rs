@@ -1,0 +1,24 @@
+//! Generates the gRPC clients and servers from `proto/`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let files = [
+        "function.proto",
+        "host.proto",
+        "lease.proto",
+        "ledger.proto",
+        "store.proto",
+    ];
+    tonic_prost_build::configure()
+        .bytes(".")
+        .type_attribute(
+            ".clonesafe.FunctionConfig",
+            "#[derive(serde::Serialize, serde::Deserialize)]",
+        )
+        .type_attribute(
+            ".clonesafe.BuildConfig",
+            "#[derive(serde::Serialize, serde::Deserialize)]",
+        )
+        .compile_fds(protox::compile(files, ["proto"])?)?;
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! The JSON documents of the gateway's management API. Every route needs the bearer token.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::{BuildConfig, FunctionConfig};
+
+/// The body of every error response.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    #[serde(rename = "Type")]
+    pub error_type: String,
+    pub message: String,
+}
+
+/// The request and the response of `POST /v1/objects/missing`.
+///
+/// `PUT /v1/objects/{object_id}` uploads each object that the response lists.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ObjectIdList {
+    pub object_ids: Vec<String>,
+}
+
+/// The request of `POST /v1/functions/{name}/deployments`.
+#[derive(Serialize, Deserialize)]
+pub struct DeployRequest {
+    /// The object ID of the uploaded root filesystem's tree.
+    pub root_id: String,
+    pub config: FunctionConfig,
+    pub build: BuildConfig,
+}
+
+/// One line of the response to a [`DeployRequest`]. `Published` or `Failed` is the last.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum DeployEvent {
+    Progress {
+        message: String,
+    },
+    Notice {
+        message: String,
+    },
+    Published {
+        version_id: u64,
+        image_id: String,
+        host_count: usize,
+    },
+    Failed {
+        message: String,
+    },
+}
+
+/// The response of `POST /v1/audit`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AuditReport {
+    pub request_count: u64,
+    pub entry_count: u64,
+    pub worker_count: u64,
+    pub violation_count: u64,
+    /// Descriptions of the first violations. They name requests and fields, never values.
+    pub violations: Vec<String>,
+}

@@ -1,0 +1,12 @@
+//! Wire types and identifiers that more than one node role uses.
+
+pub mod api;
+pub mod identifiers;
+pub mod limits;
+pub mod time;
+
+/// The gRPC services between nodes, generated from `proto/`.
+#[allow(clippy::all, clippy::pedantic, clippy::restriction)]
+pub mod rpc {
+    tonic::include_proto!("clonesafe");
+}

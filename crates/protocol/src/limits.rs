@@ -1,0 +1,13 @@
+//! Size limits that several nodes enforce.
+
+/// The largest request payload, and the largest response.
+pub const MAX_PAYLOAD_BYTES: usize = 6 * 1024 * 1024;
+
+/// The most ledger entries that one invocation can stage.
+pub const MAX_ENTRY_COUNT: usize = 1000;
+
+/// The most JSON text that the ledger entries of one invocation can hold.
+pub const MAX_ENTRIES_BYTES: usize = 1024 * 1024;
+
+/// The largest gRPC message between nodes.
+pub const MAX_RPC_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
