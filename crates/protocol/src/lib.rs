@@ -1,7 +1,9 @@
 //! Wire types and identifiers that more than one node role uses.
 
 pub mod api;
+pub mod credential;
 pub mod identifiers;
+pub mod keys;
 pub mod limits;
 pub mod time;
 
