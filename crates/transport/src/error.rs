@@ -1,0 +1,34 @@
+use std::path::PathBuf;
+
+use crate::Role;
+
+/// A failure to create, load or use a node's certificate or a peer's address.
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    #[error("cannot read {path}")]
+    ReadFile {
+        path: PathBuf,
+        source: std::io::Error,
+    },
+    #[error("cannot write {path}")]
+    WriteFile {
+        path: PathBuf,
+        source: std::io::Error,
+    },
+    #[error("{path} is not a node certificate; issue one with `clonesafe issue`")]
+    InvalidCertificate { path: PathBuf },
+    #[error("cannot create or parse a key or certificate")]
+    Certificate(#[from] rcgen::Error),
+    #[error(
+        "node name {0:?} is invalid: use 1 to 63 lowercase letters, digits and interior hyphens"
+    )]
+    InvalidNodeName(String),
+    #[error("role {0:?} is unknown: expected gateway, host, lease or ledger")]
+    UnknownRole(String),
+    #[error("address {0:?} is invalid: expected HOST:PORT")]
+    InvalidAddress(String),
+    #[error("at least one {0} address is required")]
+    NoAddresses(Role),
+    #[error("cannot configure TLS with the node's certificate and key")]
+    ConfigureTls(#[from] tonic::transport::Error),
+}

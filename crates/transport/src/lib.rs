@@ -1,0 +1,17 @@
+//! Calls between nodes: mutual TLS, replica selection, batching and backoff.
+
+mod backoff;
+mod batcher;
+mod certificate;
+mod connection;
+mod error;
+mod replica_set;
+mod role;
+
+pub use backoff::Backoff;
+pub use batcher::{BatchError, BatchLimits, Batcher};
+pub use certificate::{CertificateAuthority, NodeIdentity, write_private_file};
+pub use connection::{accept_connections, authorize_peer, build_server, connect_lazily};
+pub use error::TransportError;
+pub use replica_set::ReplicaSet;
+pub use role::Role;

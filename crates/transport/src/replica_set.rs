@@ -1,0 +1,152 @@
+//! Idempotent calls to any one of a role's stateless replicas.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use crate::{NodeIdentity, Role, TransportError, connect_lazily};
+
+const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// After this long, one call probes a replica that failed or lost to a hedge.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The replicas of one role. Clones share connections and health.
+#[derive(Clone)]
+pub struct ReplicaSet {
+    role: Role,
+    /// In order of preference, which differs between callers to spread their load.
+    replicas: Arc<[Replica]>,
+    hedge_delay: Duration,
+}
+
+struct Replica {
+    channel: Channel,
+    /// `None` while the replica is healthy.
+    next_probe_time: Mutex<Option<Instant>>,
+}
+
+impl Replica {
+    /// Returns whether the replica is healthy, or the caller is the one that probes it.
+    fn claim_turn(&self) -> bool {
+        let mut next_probe_time = self.next_probe_time.lock();
+        match *next_probe_time {
+            None => true,
+            Some(time) if time <= Instant::now() => {
+                *next_probe_time = Some(Instant::now() + PROBE_INTERVAL);
+                true
+            }
+            Some(_) => false,
+        }
+    }
+
+    fn record_health(&self, is_healthy: bool) {
+        *self.next_probe_time.lock() = (!is_healthy).then(|| Instant::now() + PROBE_INTERVAL);
+    }
+}
+
+impl ReplicaSet {
+    /// Needs a Tokio runtime. Connects on the first call.
+    pub fn new(
+        identity: &NodeIdentity,
+        peer_role: Role,
+        addresses: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Self, TransportError> {
+        let mut replicas = Vec::new();
+        for address in addresses {
+            replicas.push(Replica {
+                channel: connect_lazily(identity, peer_role, address.as_ref())?,
+                next_probe_time: Mutex::new(None),
+            });
+        }
+        if replicas.is_empty() {
+            return Err(TransportError::NoAddresses(peer_role));
+        }
+        fastrand::shuffle(&mut replicas);
+        Ok(Self {
+            role: peer_role,
+            replicas: replicas.into(),
+            hedge_delay: DEFAULT_HEDGE_DELAY,
+        })
+    }
+
+    /// Sets how long a call waits for one replica before it also calls the next.
+    pub fn with_hedge_delay(mut self, hedge_delay: Duration) -> Self {
+        self.hedge_delay = hedge_delay;
+        self
+    }
+
+    /// Returns the first answer of any replica, or `DEADLINE_EXCEEDED` after `timeout`.
+    ///
+    /// `send` runs at most once for each replica: for the next one at once after `UNAVAILABLE` or
+    /// a connection failure, and concurrently after the hedge delay. Any other error is an answer.
+    /// An attempt that did not produce the answer may still take effect.
+    pub async fn call<T, Response>(
+        &self,
+        timeout: Duration,
+        send: impl Fn(Channel) -> Response,
+    ) -> Result<T, Status>
+    where
+        Response: Future<Output = Result<T, Status>>,
+    {
+        let answer = tokio::time::timeout(timeout, self.call_replicas(send)).await;
+        answer.unwrap_or_else(|_| {
+            Err(Status::deadline_exceeded(format!(
+                "no {} node answered within {timeout:?}",
+                self.role
+            )))
+        })
+    }
+
+    async fn call_replicas<T, Response>(
+        &self,
+        send: impl Fn(Channel) -> Response,
+    ) -> Result<T, Status>
+    where
+        Response: Future<Output = Result<T, Status>>,
+    {
+        let replica_count = self.replicas.len();
+        let first_index = self.replicas.iter().position(Replica::claim_turn);
+        let get_replica = |attempt_index| {
+            &self.replicas[(first_index.unwrap_or(0) + attempt_index) % replica_count]
+        };
+        let mut attempts = FuturesUnordered::new();
+        let mut attempt_count = 0;
+        loop {
+            if attempt_count < replica_count {
+                let attempt_index = attempt_count;
+                let response = send(get_replica(attempt_index).channel.clone());
+                attempts.push(async move { (attempt_index, response.await) });
+                attempt_count += 1;
+            }
+            let (attempt_index, result) = tokio::select! {
+                biased;
+                Some(finished) = attempts.next() => finished,
+                () = sleep(self.hedge_delay), if attempt_count < replica_count => {
+                    get_replica(attempt_count - 1).record_health(false);
+                    continue;
+                }
+            };
+            let has_failed = result.as_ref().is_err_and(is_replica_failure);
+            get_replica(attempt_index).record_health(!has_failed);
+            if !has_failed || (attempts.is_empty() && attempt_count == replica_count) {
+                return result;
+            }
+        }
+    }
+}
+
+/// A status has a source only if the local transport produced it.
+fn is_replica_failure(status: &Status) -> bool {
+    status.source().is_some()
+        || matches!(
+            status.code(),
+            Code::Unavailable | Code::Unknown | Code::Cancelled
+        )
+}
