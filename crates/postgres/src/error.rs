@@ -1,0 +1,45 @@
+//! Errors of this crate.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// A failure to prepare, start or reach a server.
+#[derive(Debug, thiserror::Error)]
+pub enum PostgresError {
+    #[error("{program} was not found; run `make setup`, or install it and add it to PATH")]
+    ProgramNotFound { program: &'static str },
+    #[error("PostgreSQL refuses to run as root, and neither user `postgres` nor `nobody` exists")]
+    AccountNotFound,
+    #[error("cannot {operation} {path}: {cause}")]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+    #[error("{directory} is in use by another process; stop it or use another directory")]
+    DirectoryInUse { directory: PathBuf },
+    #[error("{program} failed: {output}")]
+    ProgramFailed { program: String, output: String },
+    #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]
+    OrphansRemain { pids: Vec<i32> },
+    #[error("PostgreSQL accepted no connection within {timeout:?}: {reason}")]
+    NotReady { timeout: Duration, reason: String },
+}
+
+pub(crate) type Result<T> = std::result::Result<T, PostgresError>;
+
+/// Adds the operation and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for std::result::Result<T, E> {
+    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T> {
+        self.map_err(|cause| PostgresError::Io {
+            operation,
+            path: path.as_ref().to_owned(),
+            cause: cause.into(),
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Locked directories and crash-safe file operations.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use crate::account::Account;
+use crate::error::{IoContext, PostgresError, Result};
+
+/// A directory that no other process of this crate uses while the value exists.
+#[derive(Debug)]
+pub(crate) struct LockedDirectory {
+    /// The canonical path.
+    pub(crate) path: PathBuf,
+    _lock: File,
+}
+
+impl LockedDirectory {
+    /// Creates the directory if needed and locks it.
+    ///
+    /// It stays owned by the caller, and the database account can only traverse it, so that
+    /// account cannot replace the paths that root writes to.
+    pub(crate) fn open(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path).with_path("create", path)?;
+        let path = path.canonicalize().with_path("resolve", path)?;
+        let lock = File::open(&path).with_path("open", &path)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => {
+                return Err(PostgresError::DirectoryInUse { directory: path });
+            }
+            Err(TryLockError::Error(cause)) => return Err(cause).with_path("lock", &path),
+        }
+        lock.set_permissions(Permissions::from_mode(0o711))
+            .with_path("change the mode of", &path)?;
+        sync_parent(&path)?;
+        Ok(Self { path, _lock: lock })
+    }
+}
+
+/// Atomically and durably replaces `path` with a file that only `account` can read.
+pub(crate) fn write_private_file(path: &Path, contents: &str, account: &Account) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(get_parent(path)).with_path("create", path)?;
+    file.write_all(contents.as_bytes())
+        .with_path("write", path)?;
+    account.take_ownership(file.path())?;
+    file.as_file().sync_all().with_path("sync", path)?;
+    file.persist(path).with_path("replace", path)?;
+    sync_parent(path)
+}
+
+/// Creates `path`, unless it exists, as a directory that only `account` can use.
+pub(crate) fn create_private_directory(path: &Path, account: &Account) -> Result<()> {
+    fs::create_dir_all(path).with_path("create", path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o700))
+        .with_path("change the mode of", path)?;
+    account.take_ownership(path)
+}
+
+/// Removes the file or directory tree at `path`, if there is one.
+pub(crate) fn remove_path(path: &Path) -> Result<()> {
+    let result = if path.is_dir() {
+        fs::remove_dir_all(path)
+    } else {
+        fs::remove_file(path)
+    };
+    match result {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_path("remove", path),
+    }
+}
+
+/// Renames `source` to `target` durably.
+pub(crate) fn rename_path(source: &Path, target: &Path) -> Result<()> {
+    fs::rename(source, target).with_path("rename", source)?;
+    sync_parent(target)
+}
+
+/// Returns 256 random bits in hexadecimal, which needs no quoting in a URL or configuration file.
+pub(crate) fn generate_secret() -> Result<String> {
+    let mut bytes = [0; 32];
+    // Requests of at most 256 bytes are never answered partially.
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+        .with_path("call", "getrandom")?;
+    Ok(hex::encode(bytes))
+}
+
+fn sync_parent(path: &Path) -> Result<()> {
+    let parent = get_parent(path);
+    File::open(parent)
+        .and_then(|directory| directory.sync_all())
+        .with_path("sync", parent)
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}

@@ -1,0 +1,63 @@
+//! Finds installed programs.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use crate::error::{IoContext, PostgresError, Result};
+
+const MINIMUM_MAJOR_VERSION: u32 = 15;
+
+/// Returns the directory with `postgres` and `initdb`, from Debian's layout or from `PATH`.
+///
+/// A server opens only data of its own major version, so the version of an existing
+/// `data_directory` is preferred to the newest one.
+pub(crate) fn find_postgres_directory(data_directory: &Path) -> Result<PathBuf> {
+    let data_version = fs::read_to_string(data_directory.join("PG_VERSION"))
+        .ok()
+        .and_then(|text| text.trim().parse::<u32>().ok());
+    let packaged_programs = fs::read_dir("/usr/lib/postgresql")
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path().join("bin/postgres"));
+    find_in_path("postgres")
+        .into_iter()
+        .chain(packaged_programs)
+        .filter_map(|program| Some((read_major_version(&program)?, program.parent()?.to_owned())))
+        .filter(|(version, _)| *version >= MINIMUM_MAJOR_VERSION)
+        .max_by_key(|(version, _)| (Some(*version) == data_version, *version))
+        .map(|(_, directory)| directory)
+        .ok_or(PostgresError::ProgramNotFound {
+            program: "PostgreSQL 15 or later",
+        })
+}
+
+/// Returns the canonical path of the first file named `program` in `PATH`.
+pub(crate) fn find_in_path(program: &str) -> Option<PathBuf> {
+    env::split_paths(&env::var_os("PATH")?)
+        .find_map(|directory| directory.join(program).canonicalize().ok())
+}
+
+/// Runs `command` to completion and returns its standard output.
+pub(crate) fn run_program(program: &str, command: &mut Command) -> Result<String> {
+    let output = command.output().with_path("run", command.get_program())?;
+    if !output.status.success() {
+        return Err(PostgresError::ProgramFailed {
+            program: program.to_owned(),
+            output: String::from_utf8_lossy(&output.stderr).trim().to_owned(),
+        });
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// Parses output such as `postgres (PostgreSQL) 15.18 (Debian 15.18-0+deb12u1)`.
+fn read_major_version(program: &Path) -> Option<u32> {
+    let output = run_program("postgres", Command::new(program).arg("--version")).ok()?;
+    let version = output.split_whitespace().nth(2)?;
+    version
+        .split(|c: char| !c.is_ascii_digit())
+        .next()?
+        .parse()
+        .ok()
+}

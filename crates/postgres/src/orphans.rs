@@ -1,0 +1,57 @@
+//! Removes what a killed postmaster leaves behind.
+//!
+//! A new postmaster refuses to start while a process of the previous one is attached to its shared
+//! memory. A backend notices the postmaster's death only when it next waits, and a stopped one
+//! never does.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::remove_path;
+
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Kills every PostgreSQL process of `data_directory`, waits for them and removes the lock file.
+///
+/// The caller must hold the lock on the enclosing directory.
+pub(crate) fn kill_server_processes(data_directory: &Path) -> Result<()> {
+    let Ok(directory) = data_directory.metadata() else {
+        return Ok(());
+    };
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    loop {
+        let pids: Vec<i32> = fs::read_dir("/proc")
+            .with_path("list", "/proc")?
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+            .filter(|pid| kill_if_server_process(*pid, &directory).is_some())
+            .collect();
+        if pids.is_empty() {
+            // The PID in this file may by now belong to another process.
+            return remove_path(&data_directory.join("postmaster.pid"));
+        }
+        if Instant::now() > deadline {
+            return Err(PostgresError::OrphansRemain { pids });
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Every process of a server has the data directory as its working directory.
+fn kill_if_server_process(pid: i32, data_directory: &fs::Metadata) -> Option<()> {
+    // The descriptor is opened before the checks, so a reused PID cannot receive the signal.
+    let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
+    if fs::read(format!("/proc/{pid}/comm")).ok()? != b"postgres\n" {
+        return None;
+    }
+    let directory = fs::metadata(format!("/proc/{pid}/cwd")).ok()?;
+    if (directory.dev(), directory.ino()) != (data_directory.dev(), data_directory.ino()) {
+        return None;
+    }
+    pidfd_send_signal(descriptor, Signal::KILL).ok()
+}

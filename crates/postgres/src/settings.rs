@@ -1,0 +1,69 @@
+//! Server settings shared by the private server and by replicated members.
+
+use std::collections::BTreeMap;
+
+/// Arguments of `initdb` besides the directory and the superuser.
+pub(crate) const INITDB_ARGUMENTS: [&str; 3] =
+    ["--data-checksums", "--encoding=UTF8", "--locale=C"];
+
+/// The superuser's name.
+pub(crate) const USER_NAME: &str = "clonesafe";
+
+const FIXED_SETTINGS: [(&str, &str); 21] = [
+    ("fsync", "on"),
+    ("full_page_writes", "on"),
+    ("synchronous_commit", "on"),
+    ("password_encryption", "scram-sha-256"),
+    ("unix_socket_directories", ""),
+    ("max_connections", "200"),
+    ("timezone", "UTC"),
+    // Compilation takes longer than any statement of the request path.
+    ("jit", "off"),
+    ("random_page_cost", "1.1"),
+    // Dirty pages are written early and in small steps, so no large flush delays a WAL sync.
+    ("bgwriter_delay", "20ms"),
+    ("bgwriter_lru_maxpages", "1000"),
+    ("backend_flush_after", "256kB"),
+    ("wal_compression", "lz4"),
+    // Slot rows are updated constantly, so their dead versions must be removed often.
+    ("autovacuum_naptime", "10s"),
+    ("autovacuum_vacuum_cost_limit", "2000"),
+    // Statement text, parameters and error details can contain payloads.
+    ("log_min_error_statement", "panic"),
+    ("log_error_verbosity", "terse"),
+    ("log_parameter_max_length", "0"),
+    ("log_checkpoints", "off"),
+    ("log_timezone", "UTC"),
+    ("log_line_prefix", "%m [%p] "),
+];
+
+/// How much memory and disk a server uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ServerSize {
+    /// For tests, where many servers share a machine.
+    Small,
+    /// An eighth of the machine's memory, at most 8 GiB, and up to 2 GiB of WAL between checkpoints.
+    Machine,
+}
+
+/// Returns the settings for a server of `size`.
+pub(crate) fn build_settings(size: ServerSize) -> BTreeMap<&'static str, String> {
+    let (buffer_mib, wal_buffer_mib, wal_mib) = match size {
+        ServerSize::Small => (64, 4, 256),
+        ServerSize::Machine => {
+            let system = rustix::system::sysinfo();
+            let memory_mib = (system.totalram * u64::from(system.mem_unit)) >> 20;
+            ((memory_mib / 8).clamp(128, 8192), 64, 2048)
+        }
+    };
+    let sizes = [
+        ("shared_buffers", buffer_mib),
+        ("wal_buffers", wal_buffer_mib),
+        ("max_wal_size", wal_mib),
+        // Recycled segments need not be filled with zeros while commits wait.
+        ("min_wal_size", wal_mib / 2),
+    ];
+    let sizes = sizes.map(|(name, mib)| (name, format!("{mib}MB")));
+    let fixed = FIXED_SETTINGS.map(|(name, value)| (name, value.to_owned()));
+    fixed.into_iter().chain(sizes).collect()
+}

@@ -1,0 +1,120 @@
+//! The private server, with real PostgreSQL processes.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Child;
+use std::time::Duration;
+
+use clonesafe_postgres::{
+    PostgresError, PrivateServer, ServerSize, TemporaryServer, find_free_port,
+};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio_postgres::{Client, NoTls};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn connect(url: &str) -> Client {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await.expect("connect");
+    tokio::spawn(connection);
+    client
+}
+
+async fn start_postmaster(server: &PrivateServer) -> Child {
+    let child = server
+        .create_command()
+        .expect("command")
+        .spawn()
+        .expect("spawn");
+    server.wait_until_ready(TIMEOUT).await.expect("ready");
+    child
+}
+
+#[tokio::test]
+async fn server_is_durable_and_requires_the_password() {
+    let server = TemporaryServer::start().await.unwrap();
+    let client = connect(server.url()).await;
+    for name in [
+        "fsync",
+        "data_checksums",
+        "synchronous_commit",
+        "full_page_writes",
+    ] {
+        let row = client
+            .query_one("SELECT current_setting($1)", &[&name])
+            .await
+            .unwrap();
+        assert_eq!(row.get::<_, &str>(0), "on", "{name}");
+    }
+    let wrong_url = server.url().replace('@', "0@");
+    let error = tokio_postgres::connect(&wrong_url, NoTls)
+        .await
+        .err()
+        .unwrap();
+    assert_eq!(
+        error.code(),
+        Some(&tokio_postgres::error::SqlState::INVALID_PASSWORD)
+    );
+}
+
+#[tokio::test]
+async fn server_below_a_private_directory_restarts_despite_a_stopped_backend() {
+    let parent = tempfile::tempdir().unwrap();
+    fs::set_permissions(&parent, fs::Permissions::from_mode(0o700)).unwrap();
+    let directory = parent.path().join("a \"quoted\" $name/postgres");
+    // The remainder of an interrupted initialization.
+    fs::create_dir_all(directory.join("data.incomplete/base")).unwrap();
+    let port = find_free_port().unwrap();
+    let server = PrivateServer::prepare(&directory, port, ServerSize::Small).unwrap();
+    let second_server = PrivateServer::prepare(&directory, port, ServerSize::Small);
+    assert!(matches!(
+        second_server,
+        Err(PostgresError::DirectoryInUse { .. })
+    ));
+
+    let mut postmaster = start_postmaster(&server).await;
+    let pid_file = fs::read_to_string(directory.join("data/postmaster.pid")).unwrap();
+    assert_eq!(
+        pid_file.lines().next().unwrap(),
+        postmaster.id().to_string()
+    );
+    let client = connect(server.url()).await;
+    client
+        .batch_execute("CREATE TABLE saved AS SELECT 7 AS value")
+        .await
+        .unwrap();
+    let backend_pid = client
+        .query_one("SELECT pg_backend_pid()", &[])
+        .await
+        .unwrap()
+        .get(0);
+    kill_process(Pid::from_raw(backend_pid).unwrap(), Signal::STOP).unwrap();
+    postmaster.kill().unwrap();
+    postmaster.wait().unwrap();
+
+    let mut postmaster = start_postmaster(&server).await;
+    let client = connect(server.url()).await;
+    let row = client
+        .query_one("SELECT value FROM saved", &[])
+        .await
+        .unwrap();
+    assert_eq!(row.get::<_, i32>(0), 7);
+    assert_eq!(
+        parent.path().metadata().unwrap().permissions().mode() & 0o777,
+        0o700
+    );
+    kill_process(Pid::from_child(&postmaster), Signal::INT).unwrap();
+    assert!(postmaster.wait().unwrap().success());
+}
+
+#[test]
+fn postmaster_exits_with_its_supervisor() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_port().unwrap();
+    let server = PrivateServer::prepare(directory.path(), port, ServerSize::Small).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut postmaster = std::thread::scope(|scope| {
+        let supervisor = scope.spawn(|| runtime.block_on(start_postmaster(&server)));
+        supervisor.join().unwrap()
+    });
+    assert!(postmaster.wait().unwrap().success());
+}
