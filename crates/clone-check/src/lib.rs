@@ -1,0 +1,100 @@
+//! Detects values that are frozen into an image.
+//!
+//! A function is initialized twice, as images A and B. If it is clone-safe, the outputs of a clone
+//! do not depend on which image it came from. A value that clones share only with clones of their
+//! own image therefore comes from state that was fixed before the checkpoint.
+//!
+//! # Schedule
+//!
+//! The caller runs one clone at a time and alternates between the images: A0, B0, A1, B1 and so on.
+//! Each clone receives every probe in each of [`ROUND_COUNT`] rounds. A timestamp or generation
+//! prefix that two clones of one image share is then also seen in the clone between them, whatever
+//! its resolution.
+
+mod columns;
+mod error;
+mod features;
+mod full_repeats;
+mod partial_repeats;
+mod pointer;
+mod unique_fields;
+
+use std::collections::BTreeSet;
+
+use columns::ColumnReader;
+pub use error::{CloneCheckError, Finding, Location, OutputKind};
+
+/// The number of clones that are resumed from each of the two images.
+pub const CLONE_COUNT: usize = 16;
+
+/// The number of times that each clone receives each probe.
+pub const ROUND_COUNT: usize = 3;
+
+/// What one clone produced for one probe.
+#[derive(Clone)]
+pub struct ProbeOutput {
+    /// The clone's index within its image, below [`CLONE_COUNT`].
+    pub clone_index: usize,
+    pub probe_index: usize,
+    pub round: usize,
+    pub body: Vec<u8>,
+    /// Whether `body` is a function error.
+    pub is_error: bool,
+    /// The staged ledger entries, as JSON text.
+    pub entries: Vec<String>,
+}
+
+/// The manifest's settings for the check.
+#[derive(Clone, Debug, Default)]
+pub struct CheckRules {
+    /// JSON pointers to response fields whose values must never repeat.
+    pub unique_fields: Vec<String>,
+    /// JSON pointers to parts of responses, errors and ledger entries that are exempt, with
+    /// everything below them. A `*` segment matches any key or index.
+    pub intended_repeats: Vec<String>,
+}
+
+/// The outputs of one clone, in the order in which it produced them.
+type CloneOutputs<'a> = Vec<&'a ProbeOutput>;
+
+/// Compares the outputs of the clones of two images, in time linear in their size.
+pub fn compare_outputs(
+    image_a: &[ProbeOutput],
+    image_b: &[ProbeOutput],
+    rules: &CheckRules,
+) -> Result<(), CloneCheckError> {
+    let clones_a = group_by_clone(image_a)?;
+    let clones_b = group_by_clone(image_b)?;
+    let reader = ColumnReader::new(&rules.intended_repeats, &clones_a[0], &clones_b[0]);
+
+    let mut frozen_locations: BTreeSet<Location> =
+        full_repeats::find_locations(&reader, &clones_a, &clones_b);
+    frozen_locations.extend(partial_repeats::find_locations(
+        &reader, &clones_a, &clones_b,
+    ));
+
+    let mut findings = unique_fields::find_violations(image_a.iter().chain(image_b), rules);
+    findings.extend(frozen_locations.into_iter().map(Finding::FrozenValue));
+    if findings.is_empty() {
+        Ok(())
+    } else {
+        Err(CloneCheckError::Rejected(findings))
+    }
+}
+
+fn group_by_clone(outputs: &[ProbeOutput]) -> Result<Vec<CloneOutputs<'_>>, CloneCheckError> {
+    let mut clones = vec![CloneOutputs::new(); CLONE_COUNT];
+    for output in outputs {
+        clones
+            .get_mut(output.clone_index)
+            .ok_or(CloneCheckError::WrongCloneCount)?
+            .push(output);
+    }
+    if clones.iter().any(Vec::is_empty) {
+        return Err(CloneCheckError::WrongCloneCount);
+    }
+    for clone in &mut clones {
+        clone.sort_by_key(|output| (output.round, output.probe_index));
+    }
+    Ok(clones)
+}
