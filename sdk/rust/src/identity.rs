@@ -1,0 +1,89 @@
+//! Which worker this process is. Nothing here takes a lock, because a stopped thread of the image
+//! or a thread that `fork` left behind would never release it.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
+
+use crate::SdkError;
+use crate::generation_page::GenerationPage;
+
+static PAGE: OnceLock<&GenerationPage> = OnceLock::new();
+/// The process that owns the counters of `OWNED_GENERATION`.
+static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+static OWNED_GENERATION: AtomicU64 = AtomicU64::new(0);
+
+/// The identity of a worker, or of the initializing process before the checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// No other worker of the cluster ever has this number.
+    pub generation: u64,
+    /// The value of the `Clonesafe-Worker-Id` header.
+    pub worker_id: String,
+}
+
+/// Returns the current identity. Do not store it across the checkpoint.
+pub fn get_identity() -> Result<Identity, SdkError> {
+    run_in_one_epoch(|epoch| {
+        Ok(Identity {
+            generation: epoch.generation,
+            worker_id: epoch.get_owned_page()?.read_worker_id(),
+        })
+    })
+}
+
+/// One process in one generation. State that is tagged with another epoch is a copy, made by a
+/// restore or by `fork`, and must not be used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Epoch {
+    /// 0 until the page is mapped.
+    pub(crate) generation: u64,
+    process_id: u32,
+}
+
+impl Epoch {
+    /// Returns the current epoch. The first process to see a new generation becomes its owner.
+    pub(crate) fn observe() -> Self {
+        let epoch = Self {
+            generation: read_generation(),
+            process_id: std::process::id(),
+        };
+        if OWNED_GENERATION.load(Ordering::Acquire) != epoch.generation {
+            OWNER_PROCESS_ID.store(epoch.process_id, Ordering::Relaxed);
+            OWNED_GENERATION.store(epoch.generation, Ordering::Release);
+        }
+        epoch
+    }
+
+    /// Returns the page, unless this is a child process, which shares its parent's generation.
+    pub(crate) fn get_owned_page(self) -> Result<&'static GenerationPage, SdkError> {
+        PAGE.get()
+            .copied()
+            .filter(|_| OWNER_PROCESS_ID.load(Ordering::Relaxed) == self.process_id)
+            .ok_or(SdkError::NotWorkerProcess)
+    }
+}
+
+/// Maps the generation page and makes this process the owner of its generation.
+pub(crate) fn attach_to_host() -> Result<(), SdkError> {
+    let page = GenerationPage::map().map_err(SdkError::GenerationPage)?;
+    PAGE.get_or_init(|| page);
+    Epoch::observe();
+    Ok(())
+}
+
+/// Runs `operation`, and runs it again if the checkpoint interrupted it: every clone would
+/// otherwise finish that call with the image's state.
+pub(crate) fn run_in_one_epoch<T>(mut operation: impl FnMut(Epoch) -> T) -> T {
+    loop {
+        let epoch = Epoch::observe();
+        let output = operation(epoch);
+        fence(Ordering::Acquire);
+        if read_generation() == epoch.generation {
+            return output;
+        }
+    }
+}
+
+fn read_generation() -> u64 {
+    PAGE.get().map_or(0, |page| page.read_generation())
+}

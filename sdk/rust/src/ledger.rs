@@ -1,0 +1,49 @@
+//! The ledger client.
+
+use serde::Serialize;
+
+use crate::connection::{Connection, Request};
+use crate::credential::{Credential, fetch_credential, get_credential};
+use crate::{Context, SdkError, pool};
+
+/// Stages ledger entries over a pool of connections to the host. Safe to store in the image and to
+/// use from several threads.
+///
+/// After a restore the pool drops the image's connections and starts with the one that the host
+/// supplies. It opens more when threads need them at the same time.
+#[derive(Clone, Debug)]
+pub struct Ledger(());
+
+impl Ledger {
+    /// Opens and checks `connection_count` connections.
+    pub fn connect(connection_count: usize) -> Result<Self, SdkError> {
+        let mut connections = Vec::new();
+        connections.resize_with(connection_count, Connection::default);
+        for connection in &mut connections {
+            connection.call(&Request::get("/clonesafe/v1/ping"))?;
+        }
+        pool::replace_connections(connections);
+        Ok(Self(()))
+    }
+
+    /// Appends `entries` to those of the running invocation. They commit together with the
+    /// handler's response, exactly once for each request ID, or not at all if the handler fails.
+    pub fn stage_entries<T: Serialize>(
+        &self,
+        context: &Context,
+        entries: &[T],
+    ) -> Result<(), SdkError> {
+        let path = format!("/clonesafe/v1/invocation/{}/entries", context.execution_id);
+        let body = serde_json::to_vec(entries).map_err(SdkError::InvalidEntries)?;
+        let send_entries = |credential: Credential| {
+            let authorization = format!("Bearer {}", credential.expose_secret());
+            let request = Request::post(&path, &body).with_header("Authorization", &authorization);
+            pool::call_host(&request).map(drop)
+        };
+        match send_entries(get_credential()?) {
+            // The cached credential expired. A refused call stages nothing, so it can be repeated.
+            Err(SdkError::Refused { status: 403, .. }) => send_entries(fetch_credential()?),
+            result => result,
+        }
+    }
+}
