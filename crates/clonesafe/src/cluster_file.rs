@@ -1,0 +1,51 @@
+//! `cluster.json`, through which clients find a local cluster.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub const CLUSTER_FILE_NAME: &str = "cluster.json";
+
+/// A client needs only `gateway_urls` and `api_token`.
+#[derive(Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub gateway_urls: Vec<String>,
+    pub api_token: String,
+    #[serde(default)]
+    pub database_url: String,
+    #[serde(default)]
+    pub nodes: Vec<NodeRecord>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub name: String,
+    pub role: String,
+    pub pid: u32,
+}
+
+impl ClusterFile {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| {
+            format!(
+                "no running cluster was found; start one with `clonesafe up`, or name one with \
+                 --cluster or --gateway-url: cannot read {}",
+                path.display()
+            )
+        })?;
+        serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .with_context(|| format!("{} is not a valid cluster file", path.display()))
+    }
+}
+
+/// Returns `$XDG_DATA_HOME/clonesafe`, which defaults to `~/.local/share/clonesafe`.
+pub fn find_default_data_directory() -> Result<PathBuf> {
+    let base_directory = env::var_os("XDG_DATA_HOME")
+        .map(PathBuf::from)
+        .filter(|path| path.is_absolute())
+        .or_else(|| Some(env::home_dir()?.join(".local/share")))
+        .context("there is no default data directory; set HOME or XDG_DATA_HOME")?;
+    Ok(base_directory.join("clonesafe"))
+}

@@ -1,0 +1,34 @@
+//! One module for each subcommand.
+
+mod audit;
+mod invoke;
+
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Call a function and print its response
+    Invoke(invoke::Arguments),
+    /// Check every stored response and ledger entry
+    Audit(audit::Arguments),
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Invoke(arguments) => invoke::run(arguments).await,
+            Self::Audit(arguments) => audit::run(arguments).await,
+        }
+    }
+
+    /// Returns the number of Tokio worker threads. `TOKIO_WORKER_THREADS` overrides it.
+    pub fn choose_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let max_thread_count = 8;
+        std::env::var("TOKIO_WORKER_THREADS")
+            .ok()
+            .and_then(|text| text.parse().ok())
+            .filter(|thread_count| *thread_count > 0)
+            .unwrap_or(core_count.min(max_thread_count))
+    }
+}

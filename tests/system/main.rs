@@ -1,0 +1,1 @@
+//! System tests: real `clonesafe` processes, sockets, disks and PostgreSQL.
