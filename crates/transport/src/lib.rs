@@ -5,6 +5,7 @@ mod batcher;
 mod certificate;
 mod connection;
 mod error;
+mod ports;
 mod replica_set;
 mod role;
 
@@ -13,5 +14,6 @@ pub use batcher::{BatchError, BatchLimits, Batcher};
 pub use certificate::{CertificateAuthority, NodeIdentity, write_private_file};
 pub use connection::{accept_connections, authorize_peer, build_server, connect_lazily};
 pub use error::TransportError;
+pub use ports::ReservedPort;
 pub use replica_set::ReplicaSet;
 pub use role::Role;
