@@ -13,7 +13,7 @@ const MAX_DEPTH: usize = 16;
 const MAX_FIELD_NAME_LENGTH: usize = 48;
 const MAX_FIELD_NAME_DIGITS: usize = 4;
 
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum ValueType {
     /// A string, an object key, or bytes that are not JSON.
     Text,

@@ -6,13 +6,10 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use crate::columns::{Column, ValueType};
 
 const RUN_LENGTH: usize = size_of::<u64>();
-/// The shortest run that counts when a delimiter or the end of the value bounds it.
-const MIN_BOUNDED_RUN_LENGTH: usize = 4;
-/// Shorter numbers are mostly counts and durations.
-const MIN_LITERAL_LENGTH: usize = 6;
-/// One image can be consistently faster than the other, which fixes the leading digits of a
-/// duration. Runs that end within this many significant digits of a number are skipped.
-const LEADING_DIGIT_COUNT: usize = 2;
+/// The length of the prefix and the suffix of a token that count as features, and the minimum
+/// length of a number. Shorter numbers are mostly counts and durations.
+const AFFIX_LENGTH: usize = 6;
+const MIN_TOKEN_LENGTH: usize = 4;
 
 pub type Feature = u64;
 pub type FeatureSet = HashSet<Feature, BuildHasherDefault<FeatureHasher>>;
@@ -46,45 +43,37 @@ pub fn compute_hash(value: impl Hash) -> Feature {
 /// frozen part is found next to a part of varying length.
 pub fn iterate_features(column: &Column) -> impl Iterator<Item = Feature> {
     column.iterate_values().flat_map(|(value, value_type)| {
-        let (text, literal) = match value_type {
-            ValueType::Text => (value, None),
-            ValueType::Literal => (&[][..], Some(value)),
-        };
-        literal
-            .filter(|literal| literal.len() >= MIN_LITERAL_LENGTH)
-            .map(compute_hash)
-            .into_iter()
-            .chain(iterate_bounded_runs(text))
-            .chain(iterate_runs(text))
+        let literal = (value_type == ValueType::Literal && value.len() >= AFFIX_LENGTH)
+            .then(|| compute_hash(value));
+        let tokens = (value_type == ValueType::Text).then(|| split_tokens(value));
+        (tokens.into_iter().flatten())
+            .flat_map(iterate_token_features)
+            .chain(literal)
     })
 }
 
-/// Returns every run of `RUN_LENGTH` bytes, and the shorter prefixes.
-fn iterate_runs(text: &[u8]) -> impl Iterator<Item = Feature> {
-    let mut run = 0;
-    let mut is_in_word = false;
-    let mut significant_digit_count = 0;
-    text.iter().enumerate().filter_map(move |(index, &byte)| {
-        run = run << 8 | u64::from(byte);
-        let is_in_number = !is_in_word && (byte.is_ascii_digit() || byte == b'.');
-        if !is_in_number {
-            is_in_word = byte.is_ascii_alphanumeric();
-            significant_digit_count = 0;
-        } else if byte > b'0' || (byte == b'0' && significant_digit_count > 0) {
-            significant_digit_count += 1;
-        }
-        let is_leading_digit = is_in_number && significant_digit_count <= LEADING_DIGIT_COUNT;
-        (index + 1 >= MIN_BOUNDED_RUN_LENGTH && !is_leading_digit).then_some(run)
-    })
+/// Splits text at ASCII punctuation and whitespace. Binary data is one token.
+///
+/// A run that crossed a delimiter could consist of constant text and one digit of a clock or a
+/// duration. Such a digit can differ consistently between the images: a clock digit if the
+/// schedule's period happens to equal its own, and a duration digit if one image is faster.
+fn split_tokens(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_text = str::from_utf8(value).is_ok();
+    value
+        .split(move |byte| is_text && (byte.is_ascii_punctuation() || byte.is_ascii_whitespace()))
+        .filter(|token| token.len() >= MIN_TOKEN_LENGTH && !is_short_quantity(token))
 }
 
-/// Returns the suffix and the alphanumeric tokens that are too short to fill a run.
-fn iterate_bounded_runs(text: &[u8]) -> impl Iterator<Item = Feature> {
-    text.split(|byte| !byte.is_ascii_alphanumeric())
-        .filter(|token| (MIN_BOUNDED_RUN_LENGTH..=RUN_LENGTH).contains(&token.len()))
-        .map(compute_hash)
-        .chain(
-            text.last_chunk::<MIN_BOUNDED_RUN_LENGTH>()
-                .map(compute_hash),
-        )
+/// Matches tokens such as `12ms`, and `0031` in `0.0031`.
+fn is_short_quantity(token: &[u8]) -> bool {
+    let has_unit = token[0].is_ascii_digit() && token.ends_with(b"s");
+    token.len() < AFFIX_LENGTH && (has_unit || token.starts_with(b"00"))
+}
+
+/// Returns the prefix, the suffix and every run of `RUN_LENGTH` bytes.
+fn iterate_token_features(token: &[u8]) -> impl Iterator<Item = Feature> {
+    let affix_length = token.len().min(AFFIX_LENGTH);
+    let affixes = [&token[..affix_length], &token[token.len() - affix_length..]];
+    let runs = token.array_windows::<RUN_LENGTH>();
+    (affixes.into_iter().map(compute_hash)).chain(runs.map(|run| u64::from_le_bytes(*run)))
 }
