@@ -28,7 +28,8 @@ pub struct Function<State> {
 impl<State: Send> Function<State> {
     /// Runs `initialize` once, at deployment. An error or a panic fails the deployment.
     pub fn init(initialize: impl FnOnce() -> Result<State, Error>) -> Result<Self, Error> {
-        attach_to_host()?;
+        // `main` prints its error with `Debug`, which is readable only for a string.
+        attach_to_host().map_err(|error| error.to_string())?;
         install_panic_hook(false);
         Ok(Self {
             state: run_phase("init", "Runtime.InitError", initialize)?,
