@@ -1,0 +1,43 @@
+"""The ledger client."""
+
+from collections.abc import Iterable
+
+from ._connection import acquire_connection, call_host, release_connection
+from ._context import Context
+from ._credential import Credential, fetch_credential, get_credential
+from ._errors import HostRefusedError
+from ._json import encode_json
+
+
+class Ledger:
+    """Stages ledger entries over a pool of connections to the host.
+
+    It is safe to store in the image and to use from several threads. After a restore the pool
+    discards the image's connections and starts with the one that the host supplies.
+    """
+
+    def __init__(self, connection_count: int = 1) -> None:
+        """Open and check `connection_count` connections."""
+        for connection in [acquire_connection() for _ in range(connection_count)]:
+            connection.call("/clonesafe/v1/ping").check_status()
+            release_connection(connection)
+
+    def stage_entries(self, context: Context, entries: Iterable[object]) -> None:
+        """Append `entries` to those of the running invocation.
+
+        They commit together with the handler's response, exactly once for each request ID, or not
+        at all if the handler fails.
+        """
+        path = f"/clonesafe/v1/invocation/{context.aws_request_id}/entries"
+        body = encode_json(list(entries))
+        try:
+            _send_entries(path, body, get_credential())
+        except HostRefusedError as error:
+            if error.status != 403:
+                raise
+            # The cached credential expired. A refused call stages nothing, so it can be repeated.
+            _send_entries(path, body, fetch_credential())
+
+
+def _send_entries(path: str, body: bytes, credential: Credential) -> None:
+    call_host(path, body, f"Authorization: Bearer {credential.expose_secret()}\r\n")

@@ -1,0 +1,158 @@
+"""The runtime: `python -m clonesafe.bootstrap MODULE.HANDLER`."""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import importlib
+import io
+import json
+import os
+import sys
+import threading
+import traceback
+from collections.abc import Callable, Iterator
+from typing import Any, NoReturn
+
+from . import _hooks, _reseeding
+from ._connection import Connection, acquire_connection, call_host, release_connection
+from ._context import Context
+from ._credential import accept_credential
+from ._errors import HostRefusedError
+from ._generation_page import map_page, read_generation
+from ._json import encode_json
+
+Handler = Callable[[Any, Context], object]
+
+_RUNTIME_PATH = "/2018-06-01/runtime"
+
+
+def run_function(handler_name: str) -> NoReturn:
+    """Initialize the function, wait for the checkpoint, and serve requests in each worker."""
+    for stream in (sys.stdout, sys.stderr):
+        if isinstance(stream, io.TextIOWrapper):
+            stream.reconfigure(line_buffering=True)
+    with _exit_on_failure("init", "Runtime.InitError"):
+        map_page()
+        handler = _import_handler(handler_name)
+    with _exit_on_failure("init", "Runtime.BeforeSnapshotError"):
+        _hooks.run_before_checkpoint_hooks()
+        connection = acquire_connection()
+        reseeders = _prepare_checkpoint(connection)
+    with _exit_on_failure("restore", "Runtime.AfterRestoreError"):
+        _wait_for_restore(connection, reseeders)
+        _hooks.run_after_restore_hooks()
+    while True:
+        _serve_invocation(handler)
+
+
+def _import_handler(handler_name: str) -> Handler:
+    module_name, _, attribute_name = handler_name.replace("/", ".").rpartition(".")
+    if not module_name:
+        raise ValueError(f"handler is {handler_name!r}, expected MODULE.FUNCTION")
+    task_root = os.environ.get("LAMBDA_TASK_ROOT", os.getcwd())
+    if task_root not in sys.path:
+        sys.path.insert(0, task_root)
+    handler: Handler = getattr(importlib.import_module(module_name), attribute_name)
+    if not callable(handler):
+        raise TypeError(f"handler {handler_name!r} is not callable")
+    return handler
+
+
+def _prepare_checkpoint(connection: Connection) -> list[_reseeding.Reseeder]:
+    """Do once, for all workers, whatever each of them would otherwise do on first use."""
+    reseeders = _reseeding.discover_reseeders()
+    # A generator that cannot be reseeded fails here, and so fails the deploy.
+    for reseed in reseeders:
+        reseed()
+    connection.call("/clonesafe/v1/ping")
+    json.loads(encode_json({"key": [1, 1.5, "text"]}))
+    # Every worker would write the buffered text again.
+    _flush_output()
+    # A collection writes to the header of each object that it visits, which copies its page.
+    gc.freeze()
+    return reseeders
+
+
+def _wait_for_restore(connection: Connection, reseeders: list[_reseeding.Reseeder]) -> None:
+    """Block until the checkpoint. Return in each worker, once its generators are reseeded."""
+    headers = f"Clonesafe-Reseed-Thread: {threading.get_native_id()}\r\n"
+    response = connection.call(f"{_RUNTIME_PATH}/restore/next", None, headers).check_status()
+    # The host replaced this one connection with a new one.
+    connection.generation = read_generation()
+    for reseed in reseeders:
+        reseed()
+    accept_credential(response)
+    release_connection(connection)
+    if "clonesafe-report-reseed" in response.headers:
+        call_host("/clonesafe/v1/reseeded", b"")
+
+
+def _serve_invocation(handler: Handler) -> None:
+    request = call_host(f"{_RUNTIME_PATH}/invocation/next")
+    accept_credential(request)
+    context = Context(request.headers)
+    try:
+        result = handler(json.loads(request.body or b"{}"), context)
+        outcome, body = "response", result if isinstance(result, bytes) else encode_json(result)
+    except Exception as error:
+        # The message goes to the caller only, because it may quote the payload.
+        stack_trace = _format_stack_trace(error)
+        print(
+            f"The handler raised {type(error).__name__}:", *stack_trace, sep="\n", file=sys.stderr
+        )
+        outcome, body = "error", _encode_error(type(error).__name__, str(error), stack_trace)
+    _flush_output()
+    try:
+        call_host(f"{_RUNTIME_PATH}/invocation/{context.aws_request_id}/{outcome}", body)
+    except HostRefusedError as error:
+        print(error, file=sys.stderr)
+
+
+@contextlib.contextmanager
+def _exit_on_failure(resource: str, error_type: str) -> Iterator[None]:
+    """Report an exception to `POST {resource}/error` and exit."""
+    try:
+        yield
+    except Exception as error:
+        stack_trace = _format_stack_trace(error)
+        message = "\n".join([f"{type(error).__name__}: {error}", *stack_trace])
+        _flush_output()
+        try:
+            call_host(
+                f"{_RUNTIME_PATH}/{resource}/error",
+                _encode_error(error_type, message, stack_trace),
+                f"Lambda-Runtime-Function-Error-Type: {error_type}\r\n",
+            )
+        except (OSError, HostRefusedError):
+            traceback.print_exc()
+        # `sys.exit` would wait for the function's threads.
+        os._exit(1)
+
+
+def _format_stack_trace(error: Exception) -> list[str]:
+    """Return the frames of `error` that are outside this module and the import machinery."""
+    frames = [
+        frame
+        for frame in traceback.extract_tb(error.__traceback__)
+        if frame.filename not in (__file__, contextlib.__file__, importlib.__file__)
+        and not frame.filename.startswith("<frozen importlib")
+    ]
+    return [line.rstrip() for line in traceback.format_list(frames)]
+
+
+def _encode_error(error_type: str, message: str, stack_trace: list[str]) -> bytes:
+    return encode_json(
+        {"errorType": error_type, "errorMessage": message, "stackTrace": stack_trace}
+    )
+
+
+def _flush_output() -> None:
+    sys.stdout.flush()
+    sys.stderr.flush()
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit("usage: python -m clonesafe.bootstrap MODULE.HANDLER")
+    run_function(sys.argv[1])

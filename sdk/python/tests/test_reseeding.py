@@ -1,0 +1,66 @@
+import gc
+import random
+
+import pytest
+from numpy import random as numpy_random
+
+import clonesafe
+from clonesafe import _reseeding
+
+
+def reseed_generators():
+    for reseed in _reseeding.discover_reseeders():
+        reseed()
+
+
+def test_frozen_generators_and_cached_values_are_reseeded(write_page):
+    generators = [random.Random(1), random.Random(1)]
+    assert generators[0].gauss(0, 1) == generators[1].gauss(0, 1)
+    gc.freeze()
+    reseed_generators()
+    assert generators[0].gauss(0, 1) != generators[1].gauss(0, 1)
+
+
+def test_discovery_runs_no_code_of_the_function(write_page):
+    class LazyProxy:
+        @property
+        def __class__(self):
+            raise AssertionError
+
+    class UnseedableRandom(random.Random):
+        def __init__(self):
+            pass
+
+        def seed(self, *args):
+            raise AssertionError
+
+    proxy, generator = LazyProxy(), UnseedableRandom()
+    reseed_generators()
+    assert proxy is not None
+    assert generator.random() != UnseedableRandom().random()
+
+
+def test_exempt_generators_keep_their_sequences(write_page):
+
+    def create_generators():
+        random.seed(1)
+        numpy_random.seed(1)
+        objects = [random.Random(1), numpy_random.RandomState(1), numpy_random.default_rng(1)]
+        return [random, numpy_random, *objects]
+
+    def draw_values(generators):
+        return [generator.random() for generator in [*generators, *generators[-1].spawn(1)]]
+
+    expected = draw_values(create_generators())
+    generators = create_generators()
+    reseed_generators()
+    assert not set(draw_values(generators)) & set(expected)
+
+    generators = [clonesafe.exempt_from_reseeding(generator) for generator in create_generators()]
+    reseed_generators()
+    assert draw_values(generators) == expected
+
+
+def test_exempting_another_type_is_an_error():
+    with pytest.raises(TypeError, match="has type int"):
+        clonesafe.exempt_from_reseeding(42)
