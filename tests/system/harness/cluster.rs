@@ -1,0 +1,313 @@
+//! A cluster under `clonesafe up`, in a temporary directory.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::Mutex;
+
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio_postgres::NoTls;
+
+use super::command::create_unprivileged_command;
+use super::process::{list_workers, stop_child};
+use super::{
+    Client, CommandOutput, Signal, Worker, create_command, find_repository_path, logs, run_command,
+    send_signal, wait_for_value,
+};
+
+#[derive(Deserialize)]
+pub struct ClusterFile {
+    pub gateway_urls: Vec<String>,
+    pub api_token: String,
+    pub database_url: String,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: u32,
+    pub address: Option<String>,
+}
+
+/// The default is one node of each role.
+#[derive(Default)]
+pub struct ClusterBuilder {
+    host_count: Option<usize>,
+    arguments: Vec<String>,
+    /// The value of `CLONESAFE_FAULTS`.
+    faults: String,
+    is_unprivileged: bool,
+}
+
+impl ClusterBuilder {
+    pub fn host_count(mut self, host_count: usize) -> Self {
+        self.host_count = Some(host_count);
+        self
+    }
+
+    /// Adds arguments of `clonesafe up`, such as `--ha`, `--no-cgroups` or `--max-workers=2`.
+    pub fn arguments(mut self, arguments: &[&str]) -> Self {
+        self.arguments
+            .extend(arguments.iter().map(ToString::to_string));
+        self
+    }
+
+    /// Injects these faults into every node.
+    pub fn faults(mut self, fault_names: &[&str]) -> Self {
+        self.faults = fault_names.join(",");
+        self
+    }
+
+    /// Runs the cluster as an ordinary user, even if the test runs as root.
+    pub fn unprivileged(mut self) -> Self {
+        self.is_unprivileged = true;
+        self
+    }
+
+    pub async fn start(self) -> Cluster {
+        let mut cluster = Cluster {
+            directory: tempfile::Builder::new()
+                .prefix("clonesafe-test-")
+                .permissions(fs::Permissions::from_mode(0o700))
+                .tempdir()
+                .unwrap(),
+            options: self,
+            supervisor: None,
+            clients: Vec::new(),
+            database_url: String::new(),
+            allowed_errors: Mutex::default(),
+        };
+        cluster.restart().await;
+        cluster
+    }
+}
+
+pub struct Cluster {
+    directory: TempDir,
+    options: ClusterBuilder,
+    supervisor: Option<Child>,
+    /// One for each gateway.
+    pub clients: Vec<Client>,
+    pub database_url: String,
+    allowed_errors: Mutex<Vec<String>>,
+}
+
+impl Cluster {
+    pub fn builder() -> ClusterBuilder {
+        ClusterBuilder::default()
+    }
+
+    pub async fn start() -> Self {
+        Self::builder().start().await
+    }
+
+    /// Stops the cluster if it runs, starts it on the same data and waits until it is ready.
+    pub async fn restart(&mut self) {
+        self.stop();
+        let mut command = self.create_up_command();
+        logs::redirect_output(&mut command, &self.path().join("up.log"));
+        // SIGKILL leaves the previous file.
+        let path = self.find_cluster_file();
+        let _ = fs::remove_file(&path);
+        let supervisor = self.supervisor.insert(command.spawn().unwrap());
+        super::wait_until("the cluster is ready", async || {
+            assert_eq!(supervisor.try_wait().unwrap(), None, "`up` exited");
+            path.exists()
+        })
+        .await;
+        let file = self.read_cluster_file();
+        let urls = file.gateway_urls.iter();
+        self.clients = urls.map(|url| Client::new(url, &file.api_token)).collect();
+        self.database_url = file.database_url;
+    }
+
+    /// Replaces the faults that the next [`Self::restart`] injects.
+    pub fn set_faults(&mut self, fault_names: &[&str]) {
+        self.options.faults = fault_names.join(",");
+    }
+
+    /// Sends SIGTERM to `clonesafe up` and waits. Returns whether it exited with code 0.
+    pub fn stop(&mut self) -> bool {
+        let supervisor = self.supervisor.take();
+        supervisor.is_some_and(|mut child| stop_child(&mut child))
+    }
+
+    pub fn create_up_command(&self) -> Command {
+        let mut command = if self.options.is_unprivileged {
+            create_unprivileged_command(self.path())
+        } else {
+            create_command()
+        };
+        command.current_dir(self.path());
+        command.args(["up", "--data-dir=data", "--port=0", "--small-database"]);
+        command.arg(format!("--hosts={}", self.options.host_count.unwrap_or(1)));
+        command.args(&self.options.arguments);
+        command.env("CLONESAFE_FAULTS", &self.options.faults);
+        command
+    }
+
+    pub fn get_supervisor_pid(&self) -> u32 {
+        self.supervisor.as_ref().unwrap().id()
+    }
+
+    /// Returns the temporary directory, which contains the data directory.
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn data_directory(&self) -> PathBuf {
+        self.path().join("data")
+    }
+
+    /// Creates a directory for the test's own files.
+    pub fn create_directory(&self, name: &str) -> PathBuf {
+        let path = self.path().join(name);
+        fs::create_dir_all(&path).unwrap();
+        path
+    }
+
+    pub fn find_cluster_file(&self) -> PathBuf {
+        self.data_directory().join("cluster.json")
+    }
+
+    pub fn read_cluster_file(&self) -> ClusterFile {
+        serde_json::from_slice(&fs::read(self.find_cluster_file()).unwrap()).unwrap()
+    }
+
+    /// Returns the client of the first gateway.
+    pub fn client(&self) -> &Client {
+        &self.clients[0]
+    }
+
+    /// Returns a `clonesafe` command that finds this cluster.
+    pub fn create_client_command(&self, arguments: &[&str]) -> Command {
+        let mut command = create_command();
+        command.env("CLONESAFE_CLUSTER", self.find_cluster_file());
+        command.args(arguments);
+        command
+    }
+
+    /// Runs a client command, such as `["audit"]`.
+    pub async fn run_client(&self, arguments: &[&str]) -> CommandOutput {
+        run_command(self.create_client_command(arguments)).await
+    }
+
+    /// Runs `clonesafe deploy`. A relative `directory` starts at the repository's root.
+    pub async fn try_deploy(&self, directory: impl AsRef<Path>, options: &[&str]) -> CommandOutput {
+        let mut command = self.create_client_command(&["deploy"]);
+        command.arg(find_repository_path(directory)).args(options);
+        run_command(command).await
+    }
+
+    pub async fn deploy(&self, directory: impl AsRef<Path>, options: &[&str]) -> CommandOutput {
+        self.try_deploy(directory, options).await.assert_success()
+    }
+
+    /// Deploys `examples/tokenize` with a small model.
+    pub async fn deploy_example(&self, options: &[&str]) -> CommandOutput {
+        let options = [&["--env", "MODEL_MIB=8"], options].concat();
+        self.deploy("examples/tokenize", &options).await
+    }
+
+    /// Connects to the primary, and waits for it if it is down.
+    pub async fn connect_database(&self) -> tokio_postgres::Client {
+        let (client, connection) =
+            wait_for_value("the database accepts a connection", async || {
+                tokio_postgres::connect(&self.database_url, NoTls)
+                    .await
+                    .ok()
+            })
+            .await;
+        tokio::spawn(connection);
+        client
+    }
+
+    /// Returns the result of a query for one `bigint`.
+    pub async fn query_count(&self, query: &str) -> i64 {
+        let database = self.connect_database().await;
+        database.query_one(query, &[]).await.unwrap().get(0)
+    }
+
+    pub fn list_nodes(&self, role: &str) -> Vec<Node> {
+        let nodes = self.read_cluster_file().nodes.into_iter();
+        nodes.filter(|node| node.role == role).collect()
+    }
+
+    /// Returns a node such as `host-0` or `database-0`.
+    pub fn get_node(&self, name: &str) -> Node {
+        let mut nodes = self.read_cluster_file().nodes.into_iter();
+        let node = nodes.find(|node| node.name == name);
+        node.unwrap_or_else(|| panic!("the cluster has no node {name}"))
+    }
+
+    pub fn signal_node(&self, name: &str, signal: Signal) {
+        assert!(
+            send_signal(self.get_node(name).pid, signal),
+            "{name} is not running"
+        );
+    }
+
+    /// Sends SIGKILL and waits until the node has a new process, which may not be ready yet.
+    pub async fn kill_node(&self, name: &str) -> Node {
+        let old_pid = self.get_node(name).pid;
+        send_signal(old_pid, Signal::KILL);
+        wait_for_value("the node is restarted", async || {
+            Some(self.get_node(name)).filter(|node| node.pid != old_pid)
+        })
+        .await
+    }
+
+    /// Returns the workers of the hosts that `clonesafe up` supervises.
+    pub fn list_workers(&self) -> Vec<Worker> {
+        let hosts = self.list_nodes("host").into_iter();
+        hosts.flat_map(|host| list_workers(host.pid)).collect()
+    }
+
+    /// Returns the whole log of a node, of `up` or of `extra-NAME`.
+    pub fn read_log(&self, name: &str) -> String {
+        let mut paths = self.list_logs().into_iter();
+        let path = paths.find(|path| path.file_stem().is_some_and(|stem| stem == name));
+        logs::read_log(&path.unwrap_or_else(|| panic!("{name} has no log")))
+    }
+
+    /// Returns all logs, concatenated.
+    pub fn read_all_logs(&self) -> String {
+        self.list_logs()
+            .iter()
+            .map(|path| logs::read_log(path))
+            .collect()
+    }
+
+    /// Accepts error log lines that contain `text`.
+    pub fn allow_error(&self, text: &str) {
+        self.allowed_errors.lock().unwrap().push(text.to_owned());
+    }
+
+    fn list_logs(&self) -> Vec<PathBuf> {
+        logs::list_logs(&[self.path().to_owned(), self.data_directory().join("logs")])
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop();
+        let paths = self.list_logs();
+        let allowed_errors = self.allowed_errors.get_mut().unwrap();
+        let find_errors = |path: &PathBuf| logs::find_errors(path, allowed_errors);
+        let errors: Vec<String> = paths.iter().flat_map(find_errors).take(20).collect();
+        if std::thread::panicking() || !errors.is_empty() {
+            paths.iter().for_each(|path| logs::print_log_end(path));
+        }
+        if !std::thread::panicking() {
+            assert!(
+                errors.is_empty(),
+                "unexpected errors:\n{}",
+                errors.join("\n")
+            );
+        }
+    }
+}

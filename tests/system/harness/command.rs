@@ -1,0 +1,117 @@
+//! Runs the `clonesafe` binary in a controlled environment.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fmt, fs};
+
+const BINARY_PATH: &str = env!("CARGO_BIN_EXE_clonesafe");
+/// The user and group ID of `nobody`.
+const UNPRIVILEGED_ID: u32 = 65_534;
+
+/// Variables that would select another cluster, or make Cargo rebuild a function.
+const REMOVED_VARIABLE_PREFIXES: [&str; 8] = [
+    "CLONESAFE_CLUSTER",
+    "CLONESAFE_API_TOKEN",
+    "CLONESAFE_DATABASE_URL",
+    "CARGO_PKG_",
+    "CARGO_MANIFEST_",
+    "CARGO_TARGET_DIR",
+    "OUT_DIR",
+    "LD_LIBRARY_PATH",
+];
+
+pub struct CommandOutput {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl CommandOutput {
+    #[track_caller]
+    pub fn assert_success(self) -> Self {
+        assert_eq!(self.exit_code, Some(0), "{self:?}");
+        self
+    }
+
+    /// Asserts exit code 1 and that standard error contains `expected_message`.
+    #[track_caller]
+    pub fn assert_failure(self, expected_message: &str) -> Self {
+        assert_eq!(self.exit_code, Some(1), "{self:?}");
+        assert!(self.stderr.contains(expected_message), "{self:?}");
+        self
+    }
+}
+
+impl fmt::Debug for CommandOutput {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            exit_code,
+            stdout,
+            stderr,
+        } = self;
+        write!(
+            formatter,
+            "exit code {exit_code:?}\nstdout: {stdout}\nstderr: {stderr}"
+        )
+    }
+}
+
+/// Resolves `path` against the repository's root. An absolute path stays as it is.
+pub fn find_repository_path(path: impl AsRef<Path>) -> PathBuf {
+    let manifest_directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    manifest_directory.ancestors().nth(2).unwrap().join(path)
+}
+
+/// Returns a `clonesafe` command whose process gets SIGTERM if the calling thread exits.
+pub fn create_command() -> Command {
+    create_setpriv_command(&[], Path::new(BINARY_PATH))
+}
+
+/// Like [`create_command`], for an ordinary user. If the test runs as root, `home_directory` is
+/// given to `nobody` along with a copy of the binary, whose own directory may be private.
+pub(super) fn create_unprivileged_command(home_directory: &Path) -> Command {
+    if !rustix::process::geteuid().is_root() {
+        return create_command();
+    }
+    let binary_path = home_directory.join("clonesafe");
+    if !binary_path.exists() && fs::hard_link(BINARY_PATH, &binary_path).is_err() {
+        fs::copy(BINARY_PATH, &binary_path).unwrap();
+    }
+    let id = Some(UNPRIVILEGED_ID);
+    std::os::unix::fs::chown(home_directory, id, id).unwrap();
+    let options = [
+        format!("--reuid={UNPRIVILEGED_ID}"),
+        format!("--regid={UNPRIVILEGED_ID}"),
+        "--clear-groups".to_owned(),
+    ];
+    let mut command = create_setpriv_command(&options, &binary_path);
+    command.env("HOME", home_directory);
+    command
+}
+
+fn create_setpriv_command(options: &[String], binary_path: &Path) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(options).args(["--pdeathsig=TERM", "--"]);
+    command.arg(binary_path).stdin(Stdio::null());
+    for (name, _) in env::vars_os() {
+        let is_prefix = |prefix: &&str| name.as_encoded_bytes().starts_with(prefix.as_bytes());
+        if REMOVED_VARIABLE_PREFIXES.iter().any(is_prefix) {
+            command.env_remove(name);
+        }
+    }
+    // All Rust functions share their compiled dependencies. `make test` fills this directory.
+    let build_directory = find_repository_path("target/functions");
+    command.env("CARGO_BUILD_BUILD_DIR", build_directory);
+    command
+}
+
+/// Runs `command` to completion.
+pub async fn run_command(command: Command) -> CommandOutput {
+    let mut command = tokio::process::Command::from(command);
+    let output = command.kill_on_drop(true).output().await.unwrap();
+    CommandOutput {
+        exit_code: output.status.code(),
+        stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
+        stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
+    }
+}

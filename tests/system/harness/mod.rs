@@ -1,0 +1,53 @@
+//! Runs clusters for tests, through the binary's public interface alone.
+//!
+//! ```text
+//! let cluster = Cluster::builder().host_count(2).start().await;
+//! cluster.deploy_example(&["--name", "tokenize"]).await;
+//! let response = cluster.client().invoke("tokenize", "request-1", build_payment()).await;
+//! assert!(response.is_acknowledged(), "{response:?}");
+//! ```
+//!
+//! Dropping the [`Cluster`] stops it, removes its files, and fails the test if a node logged an
+//! error or panicked. A failed test prints the end of every log.
+
+mod client;
+mod cluster;
+mod command;
+mod extra_node;
+mod logs;
+mod process;
+
+use std::time::{Duration, Instant};
+
+pub use client::{Client, Response, build_payment};
+pub use cluster::{Cluster, ClusterBuilder, ClusterFile, Node};
+pub use command::{CommandOutput, create_command, find_repository_path, run_command};
+pub use extra_node::ExtraNode;
+pub use process::{Worker, is_running, list_descendants, send_signal};
+pub use rustix::process::Signal;
+
+/// Long enough for a busy machine with two cores. Only a failing test waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Polls `condition` until it holds. `description` completes "timed out waiting until".
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    wait_for_value(description, async || condition().await.then_some(())).await;
+}
+
+/// Polls `get_value` until it returns a value.
+pub async fn wait_for_value<T>(
+    description: &str,
+    mut get_value: impl AsyncFnMut() -> Option<T>,
+) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = get_value().await {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

@@ -1,0 +1,76 @@
+//! Finds and signals the processes of a cluster.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const GENERATION_OFFSET: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Worker {
+    pub pid: u32,
+    pub generation: u64,
+}
+
+/// Returns whether the process existed.
+pub fn send_signal(pid: u32, signal: Signal) -> bool {
+    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).is_ok()
+}
+
+/// Returns whether `pid` exists and is not a zombie. A stopped process counts as running.
+pub fn is_running(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|status| !status.contains("State:\tZ"))
+}
+
+/// Returns the descendants of `pid`, parents before their children.
+pub fn list_descendants(pid: u32) -> Vec<u32> {
+    let parent_pids: Vec<(u32, u32)> = fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|entry| {
+            let pid = entry.ok()?.file_name().to_str()?.parse().ok()?;
+            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+            let fields = stat.rsplit_once(") ")?.1;
+            Some((pid, fields.split(' ').nth(1)?.parse().ok()?))
+        })
+        .collect();
+    let mut pids = vec![pid];
+    let mut index = 0;
+    while let Some(&parent_pid) = pids.get(index) {
+        let children = parent_pids.iter().filter(|pair| pair.1 == parent_pid);
+        pids.extend(children.map(|pair| pair.0));
+        index += 1;
+    }
+    pids.split_off(1)
+}
+
+/// Returns the descendants of `host_pid` that see a generation page at `/dev/sysgenid`.
+pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
+    let read_worker = |pid| {
+        let page = File::open(format!("/proc/{pid}/root/dev/sysgenid")).ok()?;
+        let mut bytes = [0; 8];
+        page.read_exact_at(&mut bytes, GENERATION_OFFSET).ok()?;
+        let generation = u64::from_le_bytes(bytes);
+        (generation != 0).then_some(Worker { pid, generation })
+    };
+    let pids = list_descendants(host_pid).into_iter();
+    pids.filter_map(read_worker).collect()
+}
+
+/// Sends SIGTERM, and SIGKILL after a timeout. Returns whether `child` exited with code 0.
+pub(super) fn stop_child(child: &mut Child) -> bool {
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    if child.try_wait().unwrap().is_none() {
+        send_signal(child.id(), Signal::TERM);
+        send_signal(child.id(), Signal::CONT);
+    }
+    while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    child.kill().unwrap();
+    child.wait().unwrap().success()
+}
