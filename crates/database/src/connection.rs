@@ -1,0 +1,122 @@
+//! One connection, on which a warning turns a success into an unknown outcome.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio_postgres::error::Severity;
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{AsyncMessage, Client, Error, Row, Statement};
+
+use crate::DatabaseError;
+use crate::members::Member;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A cancelled replication wait reports success, and only a warning tells it apart. So warnings
+/// must be delivered, and no timeout may cancel a statement. `synchronous_commit` keeps its checked
+/// value across configuration reloads. Plans are made once and use indexes, although the tables may
+/// be empty at that time.
+const SESSION_SETTINGS: &str = "
+    SET client_min_messages = warning;
+    SET statement_timeout = 0;
+    SET lock_timeout = 0;
+    SET idle_session_timeout = 0;
+    SET default_transaction_isolation = 'read committed';
+    SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false);
+    SET plan_cache_mode = force_generic_plan;
+    SET enable_seqscan = off;
+    SET enable_bitmapscan = off;
+    SET jit = off";
+
+type Messages = BoxStream<'static, Result<AsyncMessage, Error>>;
+
+pub(crate) struct Connection {
+    client: Client,
+    /// Polling this stream performs the connection's I/O. Dropping it closes the socket.
+    messages: Messages,
+    statements: HashMap<String, Statement>,
+}
+
+impl Connection {
+    pub(crate) async fn open(member: &Member) -> Result<Self, DatabaseError> {
+        let open_session = async {
+            let (client, mut socket) = member.config.connect(member.tls.clone()).await?;
+            let mut connection = Self {
+                client,
+                messages: stream::poll_fn(move |context| socket.poll_message(context)).boxed(),
+                statements: HashMap::new(),
+            };
+            match connection.execute_script(SESSION_SETTINGS).await {
+                // Warnings from the login arrive here, and concern no commit.
+                Ok(()) | Err(DatabaseError::Warning(_)) => Ok(connection),
+                Err(error) => Err(error),
+            }
+        };
+        tokio::time::timeout(CONNECT_TIMEOUT, open_session)
+            .await
+            .unwrap_or_else(|_| Err(DatabaseError::Connection("timed out".into())))
+    }
+
+    /// Runs `script` as one protocol message, and therefore as one transaction.
+    pub(crate) async fn execute_script(&mut self, script: &str) -> Result<(), DatabaseError> {
+        drive_request(&mut self.messages, self.client.batch_execute(script)).await
+    }
+
+    /// Returns the rows once the server has reported the end of the transaction.
+    pub(crate) async fn query(
+        &mut self,
+        sql: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<Row>, DatabaseError> {
+        if !self.statements.contains_key(sql) {
+            let statement = drive_request(&mut self.messages, self.client.prepare(sql)).await?;
+            self.statements.insert(sql.to_owned(), statement);
+        }
+        let request = self.client.query(&self.statements[sql], parameters);
+        drive_request(&mut self.messages, request).await
+    }
+
+    /// Returns once the idle connection has failed. Cancel-safe.
+    pub(crate) async fn wait_for_failure(&mut self) -> DatabaseError {
+        loop {
+            if let Err(error) = receive_message(&mut self.messages).await {
+                return error;
+            }
+        }
+    }
+}
+
+async fn receive_message(messages: &mut Messages) -> Result<AsyncMessage, DatabaseError> {
+    match messages.next().await {
+        Some(message) => Ok(message?),
+        None => Err(DatabaseError::Connection("closed by the server".into())),
+    }
+}
+
+/// Performs I/O until `request` completes. The stream yields a notice before it delivers any later
+/// message to `request`, so no warning is missed.
+async fn drive_request<T>(
+    messages: &mut Messages,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Result<T, DatabaseError> {
+    let mut request = std::pin::pin!(request);
+    let mut warning = None;
+    loop {
+        tokio::select! {
+            biased;
+            result = &mut request => {
+                let value = result?;
+                return warning.map_or(Ok(value), |text| Err(DatabaseError::Warning(text)));
+            }
+            message = receive_message(messages) => {
+                if let AsyncMessage::Notice(notice) = message?
+                    && notice.parsed_severity() == Some(Severity::Warning)
+                    && !clonesafe_faults::is_injected("ignore_warnings")
+                {
+                    warning = Some(notice.message().to_owned());
+                }
+            }
+        }
+    }
+}

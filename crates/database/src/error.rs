@@ -1,0 +1,65 @@
+//! The errors of this crate. None contains the URL, a parameter or a row.
+
+use std::error::Error as _;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DatabaseError {
+    #[error("invalid database URL: {0}; expected postgresql://USER:PASSWORD@HOST:PORT[,...]/NAME")]
+    InvalidUrl(String),
+    #[error("the PostgreSQL setting {name} is '{value}'; set it to {requirement}")]
+    UnsafeSetting {
+        name: &'static str,
+        value: String,
+        requirement: &'static str,
+    },
+    #[error(
+        "the primary lacks commits that were acknowledged; promote the member that has them or, \
+         after a restore from backup, run CALL clonesafe.accept_restore()"
+    )]
+    LostHistory,
+    #[error("the database connection failed: {0}")]
+    Connection(String),
+    #[error("the database sent a warning, so the outcome is unknown: {0}")]
+    Warning(String),
+    #[error("the database rejected a statement with SQLSTATE {code}: {message}")]
+    Statement { code: String, message: String },
+    #[error("the database did not answer in time, so the outcome is unknown")]
+    Timeout,
+    #[error("a stored function version cannot be decoded: {0}")]
+    CorruptVersion(#[from] prost::DecodeError),
+}
+
+impl DatabaseError {
+    /// Returns whether the same statement can succeed when it is sent again.
+    pub(crate) fn is_transient(&self) -> bool {
+        match self {
+            Self::Connection(_) | Self::Warning(_) => true,
+            // Connection exception, read-only transaction, rollback, operator intervention.
+            Self::Statement { code, .. } => ["08", "25006", "40", "57"]
+                .iter()
+                .any(|prefix| code.starts_with(prefix)),
+            _ => false,
+        }
+    }
+}
+
+impl From<tokio_postgres::Error> for DatabaseError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match (error.as_db_error(), error.source()) {
+            // DETAIL and CONTEXT can quote values, so they are dropped.
+            (Some(error), _) => Self::Statement {
+                code: error.code().code().to_owned(),
+                message: error.message().to_owned(),
+            },
+            (None, Some(source)) => Self::Connection(format!("{error}: {source}")),
+            (None, None) => Self::Connection(error.to_string()),
+        }
+    }
+}
+
+/// `UNAVAILABLE` makes the caller try another replica, which may still reach the primary.
+impl From<DatabaseError> for tonic::Status {
+    fn from(error: DatabaseError) -> Self {
+        Self::unavailable(error.to_string())
+    }
+}

@@ -1,0 +1,27 @@
+//! The schema, and a fixed set of connections that follows the primary.
+//!
+//! [`Database::call`] runs one of the procedures in `migrations/`, and returns only once its commit
+//! is as durable as the server's settings make it. Every procedure is idempotent, because a call
+//! with an unknown outcome is resent.
+
+mod catalog;
+mod connection;
+mod error;
+mod history;
+mod members;
+mod migrations;
+mod mutation;
+mod pool;
+mod primary;
+
+pub use catalog::{HostRoute, OrphanEntries, Routing, decode_versions};
+pub use error::DatabaseError;
+pub use mutation::Mutation;
+pub use pool::{Database, Parameters};
+pub use tokio_postgres::Row;
+
+/// Builds [`Parameters`] from owned values.
+#[macro_export]
+macro_rules! parameters {
+    ($($value:expr),* $(,)?) => { vec![$(Box::new($value) as _),*] };
+}

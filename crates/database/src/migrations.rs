@@ -1,0 +1,39 @@
+//! Applies the scripts in `migrations/`, each once. A released script is never edited.
+
+use crate::DatabaseError;
+use crate::connection::Connection;
+
+/// The script at index N has version N + 1. A schema with later versions is accepted, so a
+/// migration must keep the previous release working.
+const SCRIPTS: [&str; 4] = [
+    include_str!("../migrations/1_history.sql"),
+    include_str!("../migrations/2_catalog.sql"),
+    include_str!("../migrations/3_leases.sql"),
+    include_str!("../migrations/4_ledger.sql"),
+];
+
+/// `IF NOT EXISTS` would demand the privilege to create a schema even when it exists.
+const PREAMBLE: &str = "
+    PERFORM pg_advisory_xact_lock(hashtext('clonesafe.migrations'), 0);
+    IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'clonesafe') THEN
+        CREATE SCHEMA clonesafe;
+    END IF;
+    CREATE TABLE IF NOT EXISTS clonesafe.migrations (
+        version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now());";
+
+/// Sends everything as one statement, so a process that is paused here holds no lock.
+pub(crate) async fn apply_migrations(connection: &mut Connection) -> Result<(), DatabaseError> {
+    let steps: String = (1..)
+        .zip(SCRIPTS)
+        .map(|(version, script)| {
+            format!(
+                "IF NOT EXISTS (SELECT FROM clonesafe.migrations WHERE version = {version}) THEN
+                    EXECUTE $script${script}$script$;
+                    INSERT INTO clonesafe.migrations VALUES ({version});
+                END IF;"
+            )
+        })
+        .collect();
+    let script = format!("DO $migrations$ BEGIN {PREAMBLE} {steps} END $migrations$");
+    connection.execute_script(&script).await
+}

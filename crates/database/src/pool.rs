@@ -1,0 +1,231 @@
+//! A fixed number of connections to the primary, which take statements from one queue.
+//!
+//! A connection finishes a statement even if its caller has gone. Cancelling would end a
+//! replication wait early, and closing would leave the backend waiting while a new one starts.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio_postgres::Row;
+use tokio_postgres::types::ToSql;
+
+use crate::connection::Connection;
+use crate::history::History;
+use crate::members::parse_members;
+use crate::primary::{POLL_INTERVAL, Primary, PrimaryTracker};
+use crate::{DatabaseError, parameters};
+
+const DEFAULT_CONNECTION_COUNT: usize = 3;
+const QUEUE_CAPACITY: usize = 64;
+const RESEND_DELAY: Duration = Duration::from_millis(10);
+
+/// The values of a statement's parameters. They are owned because a statement outlives its caller.
+pub type Parameters = Vec<Box<dyn ToSql + Send + Sync>>;
+
+struct Statement {
+    sql: String,
+    parameters: Parameters,
+    /// Whether `$1` is a commit marker, which the connection supplies.
+    has_marker: bool,
+}
+
+struct Job {
+    statement: Arc<Statement>,
+    reply: oneshot::Sender<Result<Vec<Row>, DatabaseError>>,
+}
+
+/// A handle to the pool. The connections close when the last clone is dropped.
+#[derive(Clone)]
+pub struct Database {
+    jobs: mpsc::Sender<Job>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+impl Database {
+    /// [`Self::connect_pool`] with enough connections for the catalog.
+    pub async fn connect(url: &str) -> Result<Self, DatabaseError> {
+        Self::connect_pool(url, DEFAULT_CONNECTION_COUNT).await
+    }
+
+    /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
+    /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
+    pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
+        let history = History::new(connection_count);
+        let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, history));
+        let mut tasks = JoinSet::new();
+        let (fatal_sender, mut fatal_errors) = mpsc::channel(1);
+        for member_index in 0..tracker.members.len() {
+            let tracker = Arc::clone(&tracker);
+            tasks.spawn(tracker.monitor_member(member_index, fatal_sender.clone()));
+        }
+
+        let (jobs, job_receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let job_receiver = Arc::new(Mutex::new(job_receiver));
+        let (connecting, mut all_connected) = mpsc::channel(1);
+        for writer_index in 0..connection_count {
+            let writer = Writer {
+                tracker: Arc::clone(&tracker),
+                jobs: Arc::clone(&job_receiver),
+                connecting: Some(connecting.clone()),
+                writer_index,
+                sequence: 0,
+            };
+            tasks.spawn(writer.follow_primary());
+        }
+        drop(connecting);
+        tokio::select! {
+            Some(error) = fatal_errors.recv() => return Err(error),
+            None = all_connected.recv() => {}
+        }
+
+        let database = Self {
+            jobs,
+            _tasks: Arc::new(tasks),
+        };
+        database
+            .call("clonesafe.prune_markers", parameters![], Duration::MAX)
+            .await?;
+        Ok(database)
+    }
+
+    /// Calls a procedure whose first parameter is the commit marker, and returns its outputs.
+    ///
+    /// The call waits for a primary and is resent after an unknown outcome, until `timeout`. After
+    /// an error it may still have committed.
+    pub async fn call(
+        &self,
+        procedure_name: &str,
+        parameters: Parameters,
+        timeout: Duration,
+    ) -> Result<Row, DatabaseError> {
+        let placeholders: Vec<_> = (1..=parameters.len() + 1)
+            .map(|number| format!("${number}"))
+            .collect();
+        let statement = Statement {
+            sql: format!("CALL {procedure_name}({})", placeholders.join(", ")),
+            parameters,
+            has_marker: true,
+        };
+        Ok(self.execute(statement, timeout).await?.remove(0))
+    }
+
+    /// Runs a query on the primary. Its rows may not be replicated yet.
+    pub async fn query(
+        &self,
+        sql: &str,
+        parameters: Parameters,
+        timeout: Duration,
+    ) -> Result<Vec<Row>, DatabaseError> {
+        let statement = Statement {
+            sql: sql.to_owned(),
+            parameters,
+            has_marker: false,
+        };
+        self.execute(statement, timeout).await
+    }
+
+    async fn execute(
+        &self,
+        statement: Statement,
+        timeout: Duration,
+    ) -> Result<Vec<Row>, DatabaseError> {
+        let statement = Arc::new(statement);
+        let send_until_answered = async {
+            loop {
+                let (reply, result) = oneshot::channel();
+                let statement = Arc::clone(&statement);
+                let _ = self.jobs.send(Job { statement, reply }).await;
+                // The reply is dropped when the connection is lost or the primary changes.
+                if let Ok(result) = result.await {
+                    return result;
+                }
+                tokio::time::sleep(RESEND_DELAY).await;
+            }
+        };
+        let result = tokio::time::timeout(timeout, send_until_answered).await;
+        result.unwrap_or(Err(DatabaseError::Timeout))
+    }
+}
+
+/// The task behind one pooled connection.
+struct Writer {
+    tracker: Arc<PrimaryTracker>,
+    jobs: Arc<Mutex<mpsc::Receiver<Job>>>,
+    /// Dropped once the first connection is open.
+    connecting: Option<mpsc::Sender<Infallible>>,
+    writer_index: usize,
+    sequence: i64,
+}
+
+impl Writer {
+    async fn follow_primary(mut self) {
+        let mut selection = self.tracker.selection.subscribe();
+        let mut last_error = None;
+        loop {
+            let Some(primary) = *selection.borrow_and_update() else {
+                let _ = selection.changed().await;
+                continue;
+            };
+            let serve_then_pause = async {
+                let Err(error) = self.serve_jobs(primary).await;
+                if last_error.as_ref() != Some(&error) {
+                    tracing::warn!(%error, "reopening a database connection");
+                    last_error = Some(error);
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            };
+            tokio::select! {
+                () = serve_then_pause => {}
+                _ = selection.changed() => {}
+            }
+        }
+    }
+
+    async fn serve_jobs(&mut self, primary: Primary) -> Result<Infallible, DatabaseError> {
+        let mut connection = self.tracker.connect(primary).await?;
+        self.connecting = None;
+        loop {
+            let job = tokio::select! {
+                Some(job) = async { self.jobs.lock().await.recv().await } => job,
+                error = connection.wait_for_failure() => return Err(error),
+            };
+            if job.reply.is_closed() {
+                continue;
+            }
+            match self.run_statement(&mut connection, &job.statement).await {
+                Err(error) if error.is_transient() => return Err(error),
+                result => drop(job.reply.send(result)),
+            }
+        }
+    }
+
+    async fn run_statement(
+        &mut self,
+        connection: &mut Connection,
+        statement: &Statement,
+    ) -> Result<Vec<Row>, DatabaseError> {
+        self.sequence += 1;
+        let history = &self.tracker.history;
+        let marker = history.build_marker(self.writer_index, self.sequence);
+        let marker = marker.as_slice();
+        let mut parameters: Vec<&(dyn ToSql + Sync)> = Vec::new();
+        if statement.has_marker {
+            parameters.push(&marker);
+        }
+        parameters.extend(
+            statement
+                .parameters
+                .iter()
+                .map(|value| &**value as &(dyn ToSql + Sync)),
+        );
+        let rows = connection.query(&statement.sql, &parameters).await?;
+        // A procedure that wrote no marker returns NULL in its place.
+        if statement.has_marker && rows[0].get::<_, Option<Vec<i64>>>("marker").is_some() {
+            history.record_commit(self.writer_index, self.sequence);
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,239 @@
+//! Polls every member, and selects the primary that the pool uses.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::DatabaseError;
+use crate::connection::Connection;
+use crate::history::History;
+use crate::members::Member;
+use crate::migrations::apply_migrations;
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A timeout only reopens the polling connection. It does not deselect the primary, so an
+/// overloaded server keeps its connections.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+
+const INSPECTION_SQL: &str = "
+    SELECT CASE WHEN NOT pg_is_in_recovery()
+            THEN ('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::bigint
+        END AS timeline,
+        pg_postmaster_start_time() AS started_at,
+        current_setting('fsync') AS fsync,
+        current_setting('full_page_writes') AS full_page_writes,
+        current_setting('synchronous_commit') AS synchronous_commit,
+        current_setting('synchronous_standby_names') AS synchronous_standby_names,
+        current_setting('server_encoding') AS server_encoding";
+
+/// One run of one server as the primary. `started_at` tells servers behind one address apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Primary {
+    member_index: usize,
+    timeline: i64,
+    started_at: SystemTime,
+}
+
+/// The result of a member's last poll. `Ok(None)` is a standby.
+type Report = Result<Option<Primary>, DatabaseError>;
+
+pub(crate) struct PrimaryTracker {
+    pub(crate) members: Vec<Member>,
+    pub(crate) history: History,
+    pub(crate) selection: watch::Sender<Option<Primary>>,
+    reports: Mutex<Vec<Report>>,
+}
+
+impl PrimaryTracker {
+    pub(crate) fn new(members: Vec<Member>, history: History) -> Self {
+        Self {
+            reports: Mutex::new(vec![Ok(None); members.len()]),
+            selection: watch::Sender::new(None),
+            members,
+            history,
+        }
+    }
+
+    /// Polls one member forever. Errors that only an operator can fix go to `fatal_errors`.
+    pub(crate) async fn monitor_member(
+        self: Arc<Self>,
+        member_index: usize,
+        fatal_errors: mpsc::Sender<DatabaseError>,
+    ) {
+        loop {
+            let Err(error) = self.poll_until_failure(member_index, &fatal_errors).await;
+            // One of several members can reject a login only because it is behind.
+            let is_rejection = matches!(error, DatabaseError::Statement { .. });
+            if is_rejection && !error.is_transient() && self.members.len() == 1 {
+                let _ = fatal_errors.try_send(error.clone());
+            }
+            self.record_report(member_index, Err(error));
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Opens a connection, and checks that it reached `primary` with its history intact.
+    pub(crate) async fn connect(&self, primary: Primary) -> Result<Connection, DatabaseError> {
+        let mut connection = Connection::open(&self.members[primary.member_index]).await?;
+        if self.inspect(primary.member_index, &mut connection).await? != Some(primary) {
+            return Err(DatabaseError::Connection("the primary changed".into()));
+        }
+        self.history.check_primary(&mut connection).await?;
+        Ok(connection)
+    }
+
+    async fn poll_until_failure(
+        &self,
+        member_index: usize,
+        fatal_errors: &mpsc::Sender<DatabaseError>,
+    ) -> Result<Infallible, DatabaseError> {
+        let mut connection = Connection::open(&self.members[member_index]).await?;
+        let mut is_migrated = false;
+        loop {
+            let inspection = self.inspect(member_index, &mut connection);
+            let primary = limit_poll(inspection).await.inspect_err(|error| {
+                if matches!(error, DatabaseError::UnsafeSetting { .. }) {
+                    let _ = fatal_errors.try_send(error.clone());
+                }
+            })?;
+            let mut report = Ok(primary);
+            if primary.is_some() {
+                if !is_migrated {
+                    apply_migrations(&mut connection).await?;
+                    is_migrated = true;
+                }
+                match limit_poll(self.history.check_primary(&mut connection)).await {
+                    Err(DatabaseError::LostHistory) => report = Err(DatabaseError::LostHistory),
+                    result => result?,
+                }
+            }
+            self.record_report(member_index, report);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn inspect(&self, member_index: usize, connection: &mut Connection) -> Report {
+        let row = connection.query(INSPECTION_SQL, &[]).await?.remove(0);
+        let Some(timeline) = row.get("timeline") else {
+            return Ok(None);
+        };
+        let require = |name, requirement, is_safe: &dyn Fn(&str) -> bool| match row.get(name) {
+            value if is_safe(value) => Ok(()),
+            value => Err(DatabaseError::UnsafeSetting {
+                name,
+                value: value.to_owned(),
+                requirement,
+            }),
+        };
+        require("fsync", "on", &|value| value == "on")?;
+        require("full_page_writes", "on", &|value| value == "on")?;
+        require("synchronous_commit", "on or remote_apply", &|value| {
+            matches!(value, "on" | "remote_apply")
+        })?;
+        require(
+            "synchronous_standby_names",
+            "a list of standbys, because the URL lists several members",
+            &|value| self.members.len() == 1 || !value.is_empty(),
+        )?;
+        require("server_encoding", "UTF8", &|value| value == "UTF8")?;
+        Ok(Some(Primary {
+            member_index,
+            timeline,
+            started_at: row.get("started_at"),
+        }))
+    }
+
+    fn record_report(&self, member_index: usize, report: Report) {
+        let mut reports = self.reports.lock();
+        if reports[member_index] == report {
+            return;
+        }
+        let member = &self.members[member_index].address;
+        match &report {
+            Ok(_) => {}
+            Err(error) if is_unreachable(error) => {
+                tracing::warn!(member, %error, "database member is unreachable");
+            }
+            Err(error) => tracing::error!(member, %error, "refusing database member"),
+        }
+        reports[member_index] = report;
+        let current = *self.selection.borrow();
+        let selected = select_primary(&reports, current);
+        if selected != current {
+            if let Some(primary) = selected {
+                let member = &self.members[primary.member_index].address;
+                tracing::info!(member, primary.timeline, "following database primary");
+            }
+            self.selection.send_replace(selected);
+        }
+    }
+}
+
+async fn limit_poll<T>(
+    poll: impl Future<Output = Result<T, DatabaseError>>,
+) -> Result<T, DatabaseError> {
+    let result = tokio::time::timeout(POLL_TIMEOUT, poll).await;
+    result.unwrap_or(Err(DatabaseError::Timeout))
+}
+
+fn is_unreachable(error: &DatabaseError) -> bool {
+    error.is_transient() || *error == DatabaseError::Timeout
+}
+
+/// A promotion starts a higher timeline, so the new primary wins without any wait for the old one
+/// to answer or time out.
+fn select_primary(reports: &[Report], current: Option<Primary>) -> Option<Primary> {
+    let unreachable_current = current.filter(|current| {
+        reports[current.member_index]
+            .as_ref()
+            .is_err_and(is_unreachable)
+    });
+    reports
+        .iter()
+        .filter_map(|report| *report.as_ref().ok()?)
+        .max_by_key(|primary| (primary.timeline, Some(*primary) == current))
+        .or(unreachable_current)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_primary(member_index: usize, timeline: i64) -> Option<Primary> {
+        Some(Primary {
+            member_index,
+            timeline,
+            started_at: SystemTime::UNIX_EPOCH,
+        })
+    }
+
+    #[test]
+    fn highest_timeline_wins_and_a_tie_keeps_the_current_primary() {
+        let current = build_primary(0, 1);
+        let promoted = build_primary(1, 2);
+        assert_eq!(
+            select_primary(&[Ok(current), Ok(promoted)], current),
+            promoted
+        );
+        let alias = build_primary(1, 1);
+        assert_eq!(select_primary(&[Ok(current), Ok(alias)], current), current);
+    }
+
+    #[test]
+    fn primary_is_deselected_only_on_evidence() {
+        let current = build_primary(0, 1);
+        assert_eq!(
+            select_primary(&[Err(DatabaseError::Timeout)], current),
+            current
+        );
+        assert_eq!(
+            select_primary(&[Err(DatabaseError::LostHistory)], current),
+            None
+        );
+        assert_eq!(select_primary(&[Ok(None)], current), None);
+    }
+}

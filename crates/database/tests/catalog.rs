@@ -1,0 +1,105 @@
+//! Migrations, startup checks and the gateway's statements.
+
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError, OrphanEntries, parameters};
+use clonesafe_postgres::TemporaryServer;
+use clonesafe_protocol::rpc::FunctionVersion;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+fn build_version(version_id: u64) -> FunctionVersion {
+    FunctionVersion {
+        function_name: "tokenize".into(),
+        version_id,
+        image_id: format!("image-{version_id}"),
+        config: None,
+    }
+}
+
+#[tokio::test]
+async fn concurrent_first_connections_migrate_once() {
+    let server = TemporaryServer::start().await.unwrap();
+    let connections = (0..6).map(|_| Database::connect(server.url()));
+    for database in futures::future::try_join_all(connections).await.unwrap() {
+        assert_eq!(database.load_routing().await.unwrap(), Default::default());
+    }
+}
+
+#[tokio::test]
+async fn resent_publication_does_not_undo_a_later_one() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.url()).await.unwrap();
+    let first = build_version(database.reserve_version_id().await.unwrap());
+    let second = build_version(database.reserve_version_id().await.unwrap());
+    assert_eq!(database.get_version(first.version_id).await.unwrap(), None);
+    for version in [&first, &second, &first] {
+        database.publish_version(version).await.unwrap();
+    }
+    assert_eq!(database.load_routing().await.unwrap().versions, [second]);
+    assert_eq!(
+        database.get_version(first.version_id).await.unwrap(),
+        Some(first)
+    );
+}
+
+#[tokio::test]
+async fn entry_without_a_request_is_an_orphan() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.url()).await.unwrap();
+    assert_eq!(
+        database
+            .find_orphan_entries(10)
+            .await
+            .unwrap()
+            .request_count,
+        0
+    );
+    let sql = "INSERT INTO clonesafe.ledger_entries VALUES ('f', 'r', 0, 1, '{}', now())";
+    database.query(sql, parameters![], TIMEOUT).await.unwrap();
+    let expected = OrphanEntries {
+        request_count: 1,
+        examples: vec![("f".into(), "r".into())],
+    };
+    assert_eq!(database.find_orphan_entries(10).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn unsafe_setting_is_refused_by_name() {
+    let mut server = TemporaryServer::start().await.unwrap();
+    let administrator = Database::connect(server.url()).await.unwrap();
+    let get_refused_setting = async |url: &str| match Database::connect(url).await {
+        Err(DatabaseError::UnsafeSetting { name, .. }) => name,
+        other => panic!("expected a refusal, got {:?}", other.err()),
+    };
+
+    for value in ["off", "local", "remote_write"] {
+        let url = format!("{}?options=-csynchronous_commit%3D{value}", server.url());
+        assert_eq!(get_refused_setting(&url).await, "synchronous_commit");
+    }
+    let address = server.url().split(['@', '/']).nth(3).unwrap();
+    let url = server
+        .url()
+        .replace(address, &format!("{address},{address}"));
+    assert_eq!(get_refused_setting(&url).await, "synchronous_standby_names");
+
+    let sql = "ALTER SYSTEM SET fsync = off";
+    administrator
+        .query(sql, parameters![], TIMEOUT)
+        .await
+        .unwrap();
+    server.restart().await.unwrap();
+    assert_eq!(get_refused_setting(server.url()).await, "fsync");
+}
+
+#[tokio::test]
+async fn wrong_password_fails_without_appearing_in_the_error() {
+    let server = TemporaryServer::start().await.unwrap();
+    let url = server.url().replace('@', "wrong-suffix@");
+    let message = Database::connect(&url).await.err().unwrap().to_string();
+    assert!(
+        message.contains("password authentication failed"),
+        "{message}"
+    );
+    assert!(!message.contains("wrong-suffix"));
+}
