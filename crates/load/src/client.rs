@@ -1,0 +1,104 @@
+//! Sends one request until it has a final response, as the Invoke contract tells a client to.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, header};
+use http_body_util::Full;
+
+use crate::gateway::Gateway;
+use crate::{LoadError, LoadPlan};
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+pub(crate) struct Client {
+    gateways: Vec<Gateway>,
+    authorization: HeaderValue,
+    /// Rotates the choice among equally loaded gateways.
+    attempt_count: AtomicUsize,
+}
+
+#[derive(Default)]
+pub(crate) struct Outcome {
+    /// `None` if the request had no final response by its deadline.
+    pub(crate) response: Option<Response<Bytes>>,
+    pub(crate) refusal_count: u64,
+    pub(crate) retry_count: u64,
+}
+
+impl Client {
+    /// Opens `connection_count` connections, divided among the gateways. One gateway must be up.
+    pub(crate) async fn connect(plan: &LoadPlan, connection_count: usize) -> Result<Self, LoadError> {
+        let gateways = plan.gateway_urls.iter().map(|url| Gateway::new(url));
+        let gateways = gateways.collect::<Result<Vec<_>, _>>()?;
+        let results = join_all(gateways.iter().map(|gateway| {
+            gateway.open_connections(connection_count.max(1).div_ceil(gateways.len()))
+        }));
+        let first_success = results.await.into_iter().reduce(Result::or);
+        first_success.ok_or(LoadError::NoGateway)??;
+        let authorization = format!("Bearer {}", plan.api_token).parse();
+        Ok(Self {
+            gateways,
+            authorization: authorization.map_err(|_| LoadError::InvalidToken)?,
+            attempt_count: AtomicUsize::new(0),
+        })
+    }
+
+    pub(crate) async fn invoke_function(
+        &self,
+        uri: &Uri,
+        request_id: HeaderValue,
+        payload: Bytes,
+        deadline: Instant,
+    ) -> Outcome {
+        let mut outcome = Outcome::default();
+        let mut backoff = INITIAL_BACKOFF;
+        let mut gateway_index = None;
+        loop {
+            let mut request = Request::new(Full::new(payload.clone()));
+            *request.method_mut() = Method::POST;
+            *request.uri_mut() = uri.clone();
+            request.headers_mut().extend([
+                (header::AUTHORIZATION, self.authorization.clone()),
+                (IDEMPOTENCY_KEY, request_id.clone()),
+            ]);
+            let index = *gateway_index.insert(self.select_gateway(gateway_index));
+            let response = self.gateways[index].send_request(request, deadline).await;
+            match response.as_ref().map(Response::status) {
+                Some(StatusCode::TOO_MANY_REQUESTS) => outcome.refusal_count += 1,
+                Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT) | None => {}
+                Some(_) => return Outcome { response, ..outcome },
+            }
+            let retry_after = response.as_ref().and_then(parse_retry_after);
+            let retry_time =
+                Instant::now() + retry_after.unwrap_or_default() + backoff.mul_f64(fastrand::f64());
+            tokio::time::sleep_until(retry_time.min(deadline).into()).await;
+            if retry_time >= deadline {
+                return outcome;
+            }
+            backoff = MAX_BACKOFF.min(2 * backoff);
+            outcome.retry_count += 1;
+        }
+    }
+
+    /// Returns the index of the least loaded gateway, other than `previous_index` if possible.
+    fn select_gateway(&self, previous_index: Option<usize>) -> usize {
+        let first_index = self.attempt_count.fetch_add(1, Ordering::Relaxed);
+        (0..self.gateways.len())
+            .map(|offset| (first_index + offset) % self.gateways.len())
+            .min_by_key(|index| {
+                let (is_avoided, in_flight_count) = self.gateways[*index].estimate_load();
+                (is_avoided, Some(*index) == previous_index, in_flight_count)
+            })
+            .unwrap_or_default()
+    }
+}
+
+fn parse_retry_after(response: &Response<Bytes>) -> Option<Duration> {
+    let seconds = response.headers().get(header::RETRY_AFTER)?.to_str().ok()?;
+    Some(Duration::from_secs(seconds.parse::<u32>().ok()?.into()))
+}

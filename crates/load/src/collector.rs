@@ -1,0 +1,202 @@
+//! Turns completed requests into the report, away from the threads that send and time them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hdrhistogram::Histogram;
+use tokio::sync::mpsc;
+
+use crate::check::{Answer, UniqueValue};
+use crate::{LatencySummary, LoadReport, Workload, WorkloadReport};
+
+/// A run with fewer answers is checked only after its end. This many take about 200 MB.
+const CHECK_BATCH_SIZE: usize = 1 << 18;
+/// A signature takes about 50 µs, so this many threads keep up with 60,000 answers a second.
+const CHECK_THREAD_COUNT: usize = 4;
+const LOWEST_PRIORITY: i32 = 19;
+const MAX_CAUSE_COUNT: usize = 20;
+
+pub(crate) struct Completion {
+    pub(crate) workload_index: usize,
+    /// From the scheduled send time to the final response or the deadline.
+    pub(crate) interval: Range<Instant>,
+    pub(crate) send_delay: Duration,
+    pub(crate) refusal_count: u64,
+    pub(crate) retry_count: u64,
+    pub(crate) answer: Option<Answer>,
+}
+
+/// Blocks until `completions` is closed.
+pub(crate) fn collect_report(
+    workloads: &[Workload],
+    seed: u64,
+    mut completions: mpsc::Receiver<Completion>,
+) -> LoadReport {
+    let mut statistics: Vec<_> = workloads.iter().map(|_| Statistics::default()).collect();
+    let mut checker = Checker::default();
+    let mut batch = Vec::new();
+    while let Some(completion) = completions.blocking_recv() {
+        batch.push(completion);
+        if batch.len() == CHECK_BATCH_SIZE {
+            process_batch(&mut batch, workloads, &mut statistics, &mut checker);
+        }
+    }
+    process_batch(&mut batch, workloads, &mut statistics, &mut checker);
+    LoadReport {
+        seed,
+        workloads: (statistics.into_iter().zip(workloads))
+            .map(|(statistics, workload)| statistics.summarize(workload))
+            .collect(),
+        repeats: checker.count_repeats(),
+        wrong_answers: checker.wrong_answers,
+    }
+}
+
+fn process_batch<'a>(
+    batch: &mut Vec<Completion>,
+    workloads: &'a [Workload],
+    statistics: &mut [Statistics],
+    checker: &mut Checker<'a>,
+) {
+    let check_chunk = |chunk: &[Completion]| {
+        // Without the lower priority the results are the same, only the timings are noisier.
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
+        let results = chunk.iter().filter_map(|completion| {
+            let payload = &workloads[completion.workload_index].payload;
+            Some(completion.answer.as_ref()?.check(payload))
+        });
+        results.collect::<Vec<_>>()
+    };
+    thread::scope(|scope| {
+        let chunks = batch.chunks(batch.len().div_ceil(CHECK_THREAD_COUNT).max(1));
+        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| check_chunk(chunk))).collect();
+        for thread in threads {
+            for result in thread.join().expect("a check does not panic") {
+                checker.record_result(result);
+            }
+        }
+    });
+    for completion in batch.drain(..) {
+        statistics[completion.workload_index].record_completion(completion);
+    }
+}
+
+#[derive(Default)]
+struct Checker<'a> {
+    value_hashes: BTreeMap<&'a str, Vec<u128>>,
+    wrong_answers: BTreeMap<String, u64>,
+}
+
+impl<'a> Checker<'a> {
+    fn record_result(&mut self, result: Result<Vec<UniqueValue<'a>>, String>) {
+        match result {
+            Ok(unique_values) => {
+                for (name, hash) in unique_values {
+                    self.value_hashes.entry(name).or_default().push(hash);
+                }
+            }
+            Err(mut cause) => {
+                let causes = &mut self.wrong_answers;
+                if causes.len() >= MAX_CAUSE_COUNT && !causes.contains_key(&cause) {
+                    cause = "other causes".into();
+                }
+                *causes.entry(cause).or_default() += 1;
+            }
+        }
+    }
+
+    fn count_repeats(&mut self) -> BTreeMap<String, u64> {
+        let counts = self.value_hashes.iter_mut().map(|(name, hashes)| {
+            hashes.sort_unstable();
+            let repeats = hashes.windows(2).filter(|pair| pair[0] == pair[1]);
+            ((*name).to_owned(), repeats.count() as u64)
+        });
+        counts.filter(|(_, count)| *count > 0).collect()
+    }
+}
+
+/// Durations in microseconds, with three significant digits.
+struct Durations(Histogram<u64>);
+
+impl Default for Durations {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("3 is a valid number of digits"))
+    }
+}
+
+impl Durations {
+    fn record_duration(&mut self, duration: Duration) {
+        let microseconds = u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
+        self.0 += u64::from(microseconds);
+    }
+
+    fn summarize(&self) -> LatencySummary {
+        let get_quantile_ms = |quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0;
+        LatencySummary {
+            count: self.0.len(),
+            p50_ms: get_quantile_ms(0.5),
+            p99_ms: get_quantile_ms(0.99),
+            max_ms: get_quantile_ms(1.0),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Statistics {
+    counts: WorkloadReport,
+    interval: Option<Range<Instant>>,
+    latencies: Durations,
+    send_delays: Durations,
+    phases: BTreeMap<String, Durations>,
+}
+
+impl Statistics {
+    fn record_completion(&mut self, completion: Completion) {
+        let Range { start, end } = completion.interval;
+        let interval = self.interval.get_or_insert(start..end);
+        *interval = interval.start.min(start)..interval.end.max(end);
+        self.latencies.record_duration(end - start);
+        self.send_delays.record_duration(completion.send_delay);
+        let counts = &mut self.counts;
+        counts.request_count += 1;
+        counts.refusal_count += completion.refusal_count;
+        counts.retry_count += completion.retry_count;
+        counts.timeout_count += u64::from(completion.answer.is_none());
+        if let Some(answer) = completion.answer.filter(Answer::is_acknowledged) {
+            counts.acknowledged_count += 1;
+            counts.cold_count += u64::from(answer.is_cold == Some(true));
+            counts.replayed_count += u64::from(answer.is_replayed == Some(true));
+            for (name, duration) in parse_server_timing(&answer.server_timing) {
+                let durations = self.phases.entry(name.to_owned()).or_default();
+                durations.record_duration(duration);
+            }
+        }
+    }
+
+    fn summarize(self, workload: &Workload) -> WorkloadReport {
+        let duration = self.interval.map(|interval| interval.end - interval.start);
+        WorkloadReport {
+            function_name: workload.function_name.clone(),
+            traffic: workload.traffic.to_string(),
+            duration_s: duration.unwrap_or_default().as_secs_f64(),
+            latency: self.latencies.summarize(),
+            send_delay: self.send_delays.summarize(),
+            phases: (self.phases.into_iter())
+                .map(|(name, durations)| (name, durations.summarize()))
+                .collect(),
+            ..self.counts
+        }
+    }
+}
+
+/// Returns the metrics of a `Server-Timing` header that have a duration.
+fn parse_server_timing(header: &str) -> impl Iterator<Item = (&str, Duration)> {
+    header.split(',').filter_map(|metric| {
+        let mut parts = metric.split(';').map(str::trim);
+        let name = parts.next()?;
+        let milliseconds: f64 = parts.find_map(|part| part.strip_prefix("dur="))?.parse().ok()?;
+        Some((name, Duration::try_from_secs_f64(milliseconds / 1000.0).ok()?))
+    })
+}
