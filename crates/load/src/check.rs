@@ -87,7 +87,10 @@ impl Answer {
             return Err("function error; `clonesafe invoke` shows its message".into());
         }
         let headers = [
-            ("Clonesafe-Generation", self.generation.parse::<u64>().is_ok()),
+            (
+                "Clonesafe-Generation",
+                self.generation.parse::<u64>().is_ok(),
+            ),
             ("Clonesafe-Worker-Id", !self.worker_id.is_empty()),
             ("Clonesafe-Start", self.is_cold.is_some()),
             ("Clonesafe-Replayed", self.is_replayed.is_some()),
@@ -109,7 +112,10 @@ impl Answer {
                 .filter(|bytes| lengths.contains(&bytes.len()))
                 .ok_or_else(|| describe_field(name))
         };
-        for (name, header) in [("generation", &self.generation), ("worker_id", &self.worker_id)] {
+        for (name, header) in [
+            ("generation", &self.generation),
+            ("worker_id", &self.worker_id),
+        ] {
             if get_text(name)? != header {
                 return Err(format!("{name} differs from its header"));
             }
@@ -127,7 +133,10 @@ impl Answer {
             ("token", hash_value(token)),
             ("nonce", hash_value(decode_hex("nonce", 12..=12)?)),
             ("random", hash_value(decode_hex("random", 16..=usize::MAX)?)),
-            ("library_random", hash_value(decode_hex("library_random", 16..=16)?)),
+            (
+                "library_random",
+                hash_value(decode_hex("library_random", 16..=16)?),
+            ),
             ("signature r", hash_value(&signature[..32])),
         ])
     }

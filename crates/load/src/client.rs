@@ -32,7 +32,10 @@ pub(crate) struct Outcome {
 
 impl Client {
     /// Opens `connection_count` connections, divided among the gateways. One gateway must be up.
-    pub(crate) async fn connect(plan: &LoadPlan, connection_count: usize) -> Result<Self, LoadError> {
+    pub(crate) async fn connect(
+        plan: &LoadPlan,
+        connection_count: usize,
+    ) -> Result<Self, LoadError> {
         let gateways = plan.gateway_urls.iter().map(|url| Gateway::new(url));
         let gateways = gateways.collect::<Result<Vec<_>, _>>()?;
         let results = join_all(gateways.iter().map(|gateway| {
@@ -71,7 +74,12 @@ impl Client {
             match response.as_ref().map(Response::status) {
                 Some(StatusCode::TOO_MANY_REQUESTS) => outcome.refusal_count += 1,
                 Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT) | None => {}
-                Some(_) => return Outcome { response, ..outcome },
+                Some(_) => {
+                    return Outcome {
+                        response,
+                        ..outcome
+                    };
+                }
             }
             let retry_after = response.as_ref().and_then(parse_retry_after);
             let retry_time =

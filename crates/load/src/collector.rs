@@ -15,6 +15,8 @@ use crate::{LatencySummary, LoadReport, Workload, WorkloadReport};
 const CHECK_BATCH_SIZE: usize = 1 << 18;
 /// A signature takes about 50 µs, so this many threads keep up with 60,000 answers a second.
 const CHECK_THREAD_COUNT: usize = 4;
+/// Spares the senders a system call to wake the collector for each request.
+const RECEIVE_INTERVAL: Duration = Duration::from_millis(10);
 const LOWEST_PRIORITY: i32 = 19;
 const MAX_CAUSE_COUNT: usize = 20;
 
@@ -37,11 +39,11 @@ pub(crate) fn collect_report(
     let mut statistics: Vec<_> = workloads.iter().map(|_| Statistics::default()).collect();
     let mut checker = Checker::default();
     let mut batch = Vec::new();
-    while let Some(completion) = completions.blocking_recv() {
-        batch.push(completion);
-        if batch.len() == CHECK_BATCH_SIZE {
+    while completions.blocking_recv_many(&mut batch, CHECK_BATCH_SIZE) > 0 {
+        if batch.len() >= CHECK_BATCH_SIZE {
             process_batch(&mut batch, workloads, &mut statistics, &mut checker);
         }
+        thread::sleep(RECEIVE_INTERVAL);
     }
     process_batch(&mut batch, workloads, &mut statistics, &mut checker);
     LoadReport {
@@ -62,7 +64,8 @@ fn process_batch<'a>(
 ) {
     let check_chunk = |chunk: &[Completion]| {
         // Without the lower priority the results are the same, only the timings are noisier.
-        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
+        let _ =
+            rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
         let results = chunk.iter().filter_map(|completion| {
             let payload = &workloads[completion.workload_index].payload;
             Some(completion.answer.as_ref()?.check(payload))
@@ -71,7 +74,9 @@ fn process_batch<'a>(
     };
     thread::scope(|scope| {
         let chunks = batch.chunks(batch.len().div_ceil(CHECK_THREAD_COUNT).max(1));
-        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| check_chunk(chunk))).collect();
+        let threads: Vec<_> = chunks
+            .map(|chunk| scope.spawn(|| check_chunk(chunk)))
+            .collect();
         for thread in threads {
             for result in thread.join().expect("a check does not panic") {
                 checker.record_result(result);
@@ -196,7 +201,13 @@ fn parse_server_timing(header: &str) -> impl Iterator<Item = (&str, Duration)> {
     header.split(',').filter_map(|metric| {
         let mut parts = metric.split(';').map(str::trim);
         let name = parts.next()?;
-        let milliseconds: f64 = parts.find_map(|part| part.strip_prefix("dur="))?.parse().ok()?;
-        Some((name, Duration::try_from_secs_f64(milliseconds / 1000.0).ok()?))
+        let milliseconds: f64 = parts
+            .find_map(|part| part.strip_prefix("dur="))?
+            .parse()
+            .ok()?;
+        Some((
+            name,
+            Duration::try_from_secs_f64(milliseconds / 1000.0).ok()?,
+        ))
     })
 }

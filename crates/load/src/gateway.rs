@@ -88,7 +88,10 @@ impl Gateway {
         response
     }
 
-    async fn exchange_messages(&self, mut request: Request<Full<Bytes>>) -> Option<Response<Bytes>> {
+    async fn exchange_messages(
+        &self,
+        mut request: Request<Full<Bytes>>,
+    ) -> Option<Response<Bytes>> {
         (request.headers_mut()).insert(header::HOST, self.host_header.clone());
         let mut connection = match self.take_idle_connection() {
             Some(connection) => connection,

@@ -63,8 +63,12 @@ mod tests {
     #[test]
     fn one_merchant_is_frequent_and_most_cards_are_rare() {
         let mut random = fastrand::Rng::with_seed(1);
-        let payments: Vec<_> = (0..10_000).map(|_| Payment::generate(&mut random)).collect();
-        let top_merchant = payments.iter().filter(|payment| payment.merchant_id == "m_1");
+        let payments: Vec<_> = (0..10_000)
+            .map(|_| Payment::generate(&mut random))
+            .collect();
+        let top_merchant = payments
+            .iter()
+            .filter(|payment| payment.merchant_id == "m_1");
         assert!(top_merchant.count() > 500);
         let cards: HashSet<_> = payments.iter().map(|payment| &payment.pan).collect();
         assert!((5_000..8_000).contains(&cards.len()));

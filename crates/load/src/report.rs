@@ -68,7 +68,10 @@ impl fmt::Display for LoadReport {
             writeln!(formatter, "Repeated values: {count} x {name}")?;
         }
         if self.is_success() {
-            writeln!(formatter, "Every answer is right, and no unique value repeats.")?;
+            writeln!(
+                formatter,
+                "Every answer is right, and no unique value repeats."
+            )?;
         }
         Ok(())
     }
@@ -89,8 +92,15 @@ impl fmt::Display for WorkloadReport {
             self.retry_count,
             self.timeout_count,
         )?;
-        writeln!(formatter, "  {:<16}{:>10}{:>10}{:>10}{:>10}", "ms", "p50", "p99", "max", "count")?;
-        let totals = [("client latency", &self.latency), ("  send delay", &self.send_delay)];
+        writeln!(
+            formatter,
+            "  {:<16}{:>10}{:>10}{:>10}{:>10}",
+            "ms", "p50", "p99", "max", "count"
+        )?;
+        let totals = [
+            ("client latency", &self.latency),
+            ("  send delay", &self.send_delay),
+        ];
         let rows = (totals.into_iter().map(|(name, row)| (name.to_owned(), row)))
             .chain((self.phases.iter()).map(|(name, row)| (format!("  {name}"), row)));
         for (name, row) in rows {

@@ -9,6 +9,7 @@ use clonesafe_protocol::identifiers::is_valid_function_name;
 use http::{HeaderValue, Uri};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::check::Answer;
 use crate::client::Client;
@@ -33,9 +34,11 @@ pub async fn run_load(plan: LoadPlan) -> Result<LoadReport, LoadError> {
         in_flight_permits: Semaphore::new(MAX_IN_FLIGHT_COUNT),
         request_count: AtomicUsize::new(0),
         completions,
+        cancellation: CancellationToken::new(),
         start_time: Instant::now(),
         plan,
     });
+    let _cancel_on_drop = run.cancellation.clone().drop_guard();
     let mut random = fastrand::Rng::with_seed(run.plan.seed);
     let mut senders = JoinSet::new();
     for workload_index in 0..run.plan.workloads.len() {
@@ -52,9 +55,11 @@ pub async fn run_load(plan: LoadPlan) -> Result<LoadReport, LoadError> {
 
 fn format_invoke_uri(workload: &Workload) -> Result<Uri, LoadError> {
     let name = &workload.function_name;
-    (format!("/2015-03-31/functions/{name}/invocations").parse().ok())
-        .filter(|_| is_valid_function_name(name))
-        .ok_or_else(|| LoadError::InvalidFunctionName(name.clone()))
+    (format!("/2015-03-31/functions/{name}/invocations")
+        .parse()
+        .ok())
+    .filter(|_| is_valid_function_name(name))
+    .ok_or_else(|| LoadError::InvalidFunctionName(name.clone()))
 }
 
 struct Run {
@@ -65,6 +70,7 @@ struct Run {
     in_flight_permits: Semaphore,
     request_count: AtomicUsize,
     completions: mpsc::Sender<Completion>,
+    cancellation: CancellationToken,
     start_time: Instant,
 }
 
@@ -80,8 +86,7 @@ impl Run {
             Traffic::Steady { rate, duration } => {
                 let count = duration.as_millis() * rate as u128 / 1000;
                 let offsets = generate_offsets(count, duration, offset_random);
-                let run = Arc::clone(self);
-                senders.spawn_blocking(move || run.follow_schedule(workload_index, offsets, random));
+                senders.spawn_blocking(self.create_scheduler(workload_index, offsets, random));
             }
             Traffic::Bursts {
                 size,
@@ -94,8 +99,7 @@ impl Run {
                     generate_offsets(size as u128, spread, offset_random.fork())
                         .map(move |offset| delay + interval * burst_index + offset)
                 });
-                let run = Arc::clone(self);
-                senders.spawn_blocking(move || run.follow_schedule(workload_index, offsets, random));
+                senders.spawn_blocking(self.create_scheduler(workload_index, offsets, random));
             }
             Traffic::ClosedLoop {
                 request_count,
@@ -105,24 +109,33 @@ impl Run {
                 for client_index in 0..concurrency.min(request_count) {
                     let share = (client_index..request_count).step_by(concurrency).len();
                     let run = Arc::clone(self);
-                    senders.spawn(run.send_in_sequence(workload_index, share, pause, random.fork()));
+                    senders.spawn(run.send_in_sequence(
+                        workload_index,
+                        share,
+                        pause,
+                        random.fork(),
+                    ));
                 }
             }
         }
     }
 
-    /// Runs on its own thread, because Tokio's timers round up to a millisecond.
-    fn follow_schedule(
-        self: Arc<Self>,
+    /// Returns a loop for its own thread, because Tokio's timers round up to a millisecond. The loop
+    /// also ends if `run_load` is cancelled.
+    fn create_scheduler<Offsets: Iterator<Item = Duration>>(
+        self: &Arc<Self>,
         workload_index: usize,
-        offsets: impl Iterator<Item = Duration>,
+        offsets: Offsets,
         mut random: fastrand::Rng,
-    ) {
-        for offset in offsets {
-            let scheduled_time = self.start_time + offset;
-            std::thread::sleep(scheduled_time.saturating_duration_since(Instant::now()));
-            let run = Arc::clone(&self);
-            tokio::spawn(run.send_request(workload_index, scheduled_time, random.fork()));
+    ) -> impl FnOnce() + use<Offsets> {
+        let run = Arc::clone(self);
+        move || {
+            for offset in offsets.take_while(|_| !run.cancellation.is_cancelled()) {
+                let scheduled_time = run.start_time + offset;
+                std::thread::sleep(scheduled_time.saturating_duration_since(Instant::now()));
+                let run = Arc::clone(&run);
+                tokio::spawn(run.send_request(workload_index, scheduled_time, random.fork()));
+            }
         }
     }
 
@@ -138,7 +151,8 @@ impl Run {
                 tokio::time::sleep(pause).await;
             }
             let run = Arc::clone(&self);
-            run.send_request(workload_index, Instant::now(), random.fork()).await;
+            run.send_request(workload_index, Instant::now(), random.fork())
+                .await;
         }
     }
 
@@ -164,7 +178,10 @@ impl Run {
         let _permit = self.in_flight_permits.acquire().await;
         let send_delay = scheduled_time.elapsed();
         let uri = &self.uris[workload_index];
-        let outcome = (self.client.invoke_function(uri, request_id, payload, deadline)).await;
+        let outcome = (self
+            .client
+            .invoke_function(uri, request_id, payload, deadline))
+        .await;
         let end_time = Instant::now();
         let completion = Completion {
             workload_index,

@@ -42,8 +42,14 @@ fn create_receipt() -> Value {
 /// Returns an acknowledgement with the headers of `receipt` and the given `body`.
 fn acknowledge(receipt: &Value, body: &Value) -> Response {
     let headers = [
-        ("clonesafe-generation", receipt["generation"].as_str().unwrap()),
-        ("clonesafe-worker-id", receipt["worker_id"].as_str().unwrap()),
+        (
+            "clonesafe-generation",
+            receipt["generation"].as_str().unwrap(),
+        ),
+        (
+            "clonesafe-worker-id",
+            receipt["worker_id"].as_str().unwrap(),
+        ),
         ("clonesafe-start", "cold"),
         ("clonesafe-replayed", "false"),
         ("server-timing", "resume;dur=1.5, commit;desc=x;dur=2, hit"),
@@ -99,7 +105,10 @@ async fn schedule_does_not_wait_for_responses() {
     let report = send_payments(vec![url.await]).await;
     assert!(report.is_success(), "{report}");
     let workload = &report.workloads[0];
-    assert_eq!((workload.cold_count, workload.retry_count), (REQUEST_COUNT, 0));
+    assert_eq!(
+        (workload.cold_count, workload.retry_count),
+        (REQUEST_COUNT, 0)
+    );
     let phases = (workload.phases.iter()).map(|(name, phase)| (&**name, phase.p50_ms));
     assert_eq!(Vec::from_iter(phases), [("commit", 2.0), ("resume", 1.5)]);
 }
@@ -152,11 +161,27 @@ async fn request_without_a_final_response_fails_the_run() {
 #[tokio::test]
 async fn each_wrong_field_is_reported() {
     for (field, value, expected) in [
-        ("token", json!("other"), "signature does not match token and public_key"),
+        (
+            "token",
+            json!("other"),
+            "signature does not match token and public_key",
+        ),
         ("nonce", json!("00"), "nonce is missing or malformed"),
-        ("payment_id", json!(null), "payment_id is missing or malformed"),
-        ("fraud_score", json!("1"), "fraud_score is missing or malformed"),
-        ("generation", json!("1"), "generation differs from its header"),
+        (
+            "payment_id",
+            json!(null),
+            "payment_id is missing or malformed",
+        ),
+        (
+            "fraud_score",
+            json!("1"),
+            "fraud_score is missing or malformed",
+        ),
+        (
+            "generation",
+            json!("1"),
+            "generation differs from its header",
+        ),
         ("worker_id", json!("w"), "worker_id differs from its header"),
         ("pan", json!(null), "the response contains the card number"),
     ] {
@@ -167,7 +192,10 @@ async fn each_wrong_field_is_reported() {
             std::future::ready(acknowledge(&receipt, &body))
         });
         let report = send_payments(vec![url.await]).await;
-        assert_eq!(report.wrong_answers, BTreeMap::from([(expected.into(), REQUEST_COUNT)]));
+        assert_eq!(
+            report.wrong_answers,
+            BTreeMap::from([(expected.into(), REQUEST_COUNT)])
+        );
         assert!(!report.is_success());
     }
 }
@@ -176,7 +204,12 @@ async fn each_wrong_field_is_reported() {
 async fn error_responses_are_wrong_answers() {
     for status in [StatusCode::OK, StatusCode::INTERNAL_SERVER_ERROR] {
         let url = start_gateway(move |_, _| async move {
-            (status, [("x-amz-function-error", "Unhandled")], answer_correctly()).into_response()
+            (
+                status,
+                [("x-amz-function-error", "Unhandled")],
+                answer_correctly(),
+            )
+                .into_response()
         });
         let report = send_payments(vec![url.await]).await;
         assert_eq!(report.wrong_answers.values().sum::<u64>(), REQUEST_COUNT);
@@ -191,7 +224,9 @@ async fn each_repeated_field_is_reported() {
     let report = send_payments(vec![url.clone()]).await;
     assert!(!report.is_success());
     let fields = "generation,library_random,nonce,payment_id,random,signature r,token,worker_id";
-    let expected = fields.split(',').map(|name| (name.to_owned(), REQUEST_COUNT - 1));
+    let expected = fields
+        .split(',')
+        .map(|name| (name.to_owned(), REQUEST_COUNT - 1));
     assert_eq!(report.repeats, expected.collect());
 
     let payload = Payload::Fixed {
@@ -203,6 +238,8 @@ async fn each_repeated_field_is_reported() {
         concurrency: 3,
         pause: Duration::ZERO,
     };
-    let report = run_load(create_plan(vec![url], payload, traffic)).await.unwrap();
+    let report = run_load(create_plan(vec![url], payload, traffic))
+        .await
+        .unwrap();
     assert_eq!(report.repeats["/nonce"], 6);
 }

@@ -1,6 +1,7 @@
 //! One module for each subcommand.
 
 mod audit;
+mod bench;
 mod invoke;
 
 use anyhow::Result;
@@ -11,6 +12,8 @@ pub enum Command {
     Invoke(invoke::Arguments),
     /// Check every stored response and ledger entry
     Audit(audit::Arguments),
+    /// Send load, check every answer and report latencies
+    Bench(bench::Arguments),
 }
 
 impl Command {
@@ -18,6 +21,7 @@ impl Command {
         match self {
             Self::Invoke(arguments) => invoke::run(arguments).await,
             Self::Audit(arguments) => audit::run(arguments).await,
+            Self::Bench(arguments) => bench::run(arguments).await,
         }
     }
 
