@@ -1,0 +1,55 @@
+"""Exercises the Python SDK. `FAILING_PHASE` names a phase that raises."""
+
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from functools import partial
+
+import snapshot_restore_py
+
+import clonesafe
+
+events = []
+
+
+def record_event(name):
+    if os.environ.get("FAILING_PHASE") == name:
+        raise RuntimeError(f"{name} failed on purpose")
+    events.append(name)
+
+
+record_event("import")
+for suffix in ("1", "2"):
+    clonesafe.register_before_checkpoint(partial(record_event, f"before_{suffix}"))
+    clonesafe.register_after_restore(partial(record_event, f"after_{suffix}"))
+snapshot_restore_py.register_before_snapshot(record_event, "aws_before")
+snapshot_restore_py.register_after_restore(record_event, name="aws_after")
+
+# The runtime's own connections must ignore this.
+socket.setdefaulttimeout(0.001)
+ledger = clonesafe.Ledger(4)
+image_credential = clonesafe.get_credential()
+
+
+def handler(event, context):
+    if event["action"] == "echo":
+        return event
+    if event["action"] == "return_object":
+        return object()
+    if event["action"] == "stage":
+        with ThreadPoolExecutor(4) as executor:
+            batches = [[{"index": index}] for index in range(event["count"])]
+            list(executor.map(partial(ledger.stage_entries, context), batches))
+    if "error" in event:
+        raise ValueError(event["error"])
+    credential = clonesafe.get_credential()
+    return {
+        "events": events,
+        "identity": clonesafe.get_identity(),
+        "request_id": context.request_id,
+        "function_name": context.function_name,
+        "has_time_left": context.get_remaining_time_in_millis() > 0,
+        "has_image_credential": credential.expose_secret() == image_credential.expose_secret(),
+        "decimal": Decimal("1.5"),
+    }
