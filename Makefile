@@ -1,0 +1,19 @@
+.PHONY: demo test lint setup install-packages
+
+# Builds the release binary, sends a burst to the 2 GiB example and audits the result.
+demo: install-packages
+	scripts/run-demo.sh
+
+test: setup
+	scripts/run-tests.sh
+
+lint: setup
+	scripts/run-linters.sh
+
+# Installs what is missing. Only system packages need root; everything else goes into .tools/.
+setup: install-packages
+	scripts/install-ha-tools.sh
+	scripts/install-python-tools.sh
+
+install-packages:
+	scripts/install-packages.sh

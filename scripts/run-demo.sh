@@ -1,0 +1,58 @@
+#!/usr/bin/env bash
+# Starts a disposable cluster, deploys the 2 GiB example, measures resumes and audits every output.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# The full load is meant for 32 cores; a smaller machine gets its share.
+core_count=$(($(nproc) < 32 ? $(nproc) : 32))
+burst_size=$((5000 * core_count / 32))
+warm_rate=$((1000 * core_count / 32))
+
+print_step() {
+    printf '\n== %s\n' "$1"
+}
+
+stop_cluster() {
+    local exit_code=$?
+    kill "$supervisor_pid" 2>/dev/null || true
+    wait "$supervisor_pid" || true
+    if ((exit_code != 0)); then
+        tail --lines=20 "$data_directory"/*.log "$data_directory"/logs/*.log >&2 || true
+    fi
+    rm -rf "$data_directory"
+}
+
+print_step "Building"
+cargo build --release --locked --target-dir target --package clonesafe
+clonesafe=target/release/clonesafe
+
+print_step "Starting a local cluster"
+# Not in /tmp, which can be in memory: commits are timed with a real fsync.
+data_directory=$(mktemp --directory "$PWD/target/demo.XXXXXX")
+export CLONESAFE_CLUSTER=$data_directory/cluster.json
+"$clonesafe" up --data-dir "$data_directory" --port 0 2>"$data_directory/up.log" &
+supervisor_pid=$!
+trap stop_cluster EXIT
+until [[ -e $CLONESAFE_CLUSTER ]]; do
+    kill -0 "$supervisor_pid"
+    sleep 0.1
+done
+
+print_step "Deploying the example as tokenize, which reuses workers"
+"$clonesafe" deploy examples/tokenize
+
+print_step "Deploying it as tokenize-cold, which resumes a new worker for every request"
+"$clonesafe" deploy examples/tokenize --name tokenize-cold --max-invocations-per-worker 1
+
+print_step "One request"
+"$clonesafe" invoke tokenize-cold --payload \
+    '{"pan": "4111111111111111", "expiry": "12/99", "amount_minor": 1250, "currency": "EUR", "merchant_id": "m_1"}'
+
+print_step "200 resumes, one at a time"
+"$clonesafe" bench tokenize-cold --sequential 200 --pause 5ms
+
+print_step "$burst_size resumes in one second, over $warm_rate warm requests a second (sized for $core_count cores)"
+"$clonesafe" bench tokenize-cold --burst "$burst_size" --background tokenize --background-rate "$warm_rate"
+
+print_step "Auditing every stored output"
+"$clonesafe" audit
