@@ -16,7 +16,7 @@ mod error;
 mod features;
 mod full_repeats;
 mod partial_repeats;
-mod pointer;
+pub mod pointer;
 mod unique_fields;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,36 @@
+//! Checks of a deployment's settings.
+
+use clonesafe_protocol::api::DeployRequest;
+
+/// Returns a message for the user that names the first invalid setting.
+pub fn validate_request(request: &DeployRequest) -> Result<(), String> {
+    let DeployRequest { config, build, .. } = request;
+    let limits = [
+        ("config.memory_mib", config.memory_mib),
+        ("config.tmp_mib", config.tmp_mib),
+        ("config.max_threads", config.max_threads),
+        ("config.cpu_millicores", config.cpu_millicores),
+        ("config.hook_timeout_ms", config.hook_timeout_ms),
+        ("config.handler_timeout_ms", config.handler_timeout_ms),
+        ("config.idle_timeout_ms", config.idle_timeout_ms),
+        ("build.init_timeout_ms", build.init_timeout_ms),
+        ("build.init_memory_mib", build.init_memory_mib),
+    ];
+    if let Some((name, _)) = limits.iter().find(|(_, value)| *value == 0) {
+        return Err(format!("{name} must be greater than 0"));
+    }
+    if !build
+        .command
+        .first()
+        .is_some_and(|path| path.starts_with('/'))
+    {
+        return Err("build.command must start with an absolute path".to_owned());
+    }
+    let mut pointers = config.unique_fields.iter();
+    match pointers.find(|pointer| !pointer.is_empty() && !pointer.starts_with('/')) {
+        Some(pointer) => Err(format!(
+            "{pointer:?} in config.unique_fields is not a JSON pointer such as \"/payment_id\""
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,79 @@
+//! Error responses in the shape of the AWS Lambda API.
+
+use axum::Json;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use clonesafe_protocol::api::ErrorBody;
+
+/// No message holds any part of a payload or a credential.
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("the API token is missing or wrong; send the header Authorization: Bearer <api_token>")]
+    Unauthorized,
+    #[error("function {0} is not deployed")]
+    FunctionNotFound(String),
+    #[error("the API has no operation with this method and path")]
+    UnknownOperation,
+    #[error("the request body exceeds the limit of {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("the Idempotency-Key is already committed with another payload; use a new key")]
+    Conflict,
+    #[error("{0}; retry later")]
+    Refused(String),
+    #[error("{0}; the outcome is unknown, so retry with the same Idempotency-Key")]
+    OutcomeUnknown(String),
+    #[error("the deadline passed; the outcome is unknown, so retry with the same Idempotency-Key")]
+    TimedOut,
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl ApiError {
+    fn get_status_and_type(&self) -> (StatusCode, &'static str) {
+        match self {
+            Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "InvalidParameterValueException"),
+            Self::Unauthorized => (StatusCode::UNAUTHORIZED, "UnrecognizedClientException"),
+            Self::FunctionNotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
+            Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
+            Self::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "RequestTooLargeException"),
+            Self::Conflict => (
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "IdempotencyConflictException",
+            ),
+            Self::Refused(_) => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequestsException"),
+            Self::OutcomeUnknown(_) | Self::Unavailable(_) => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "ServiceUnavailableException",
+            ),
+            Self::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "GatewayTimeoutException"),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let (status, error_type) = self.get_status_and_type();
+        let body = ErrorBody {
+            error_type: if status.is_client_error() {
+                "User"
+            } else {
+                "Service"
+            }
+            .to_owned(),
+            message: self.to_string(),
+        };
+        let mut response = (status, [("x-amzn-errortype", error_type)], Json(body)).into_response();
+        let headers = response.headers_mut();
+        match self {
+            Self::Refused(_) => headers.insert(RETRY_AFTER, HeaderValue::from_static("1")),
+            Self::Unauthorized => {
+                headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))
+            }
+            _ => None,
+        };
+        response
+    }
+}

@@ -1,0 +1,164 @@
+//! The AWS Lambda Invoke API.
+
+use std::fmt::Write;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use clonesafe_protocol::identifiers::{format_worker_id, is_valid_request_id};
+use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::rpc::{PhaseTiming, RequestKey};
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use super::admission::PAYLOAD_TIMEOUT;
+use super::error::ApiError;
+use super::{FunctionName, GatewayState};
+use crate::Gateway;
+use crate::invoke::{Acknowledgement, Invocation, Outcome};
+use crate::routing::RouteError;
+
+const EXECUTED_VERSION: HeaderName = HeaderName::from_static("x-amz-executed-version");
+const FUNCTION_ERROR: HeaderName = HeaderName::from_static("x-amz-function-error");
+const GENERATION: HeaderName = HeaderName::from_static("clonesafe-generation");
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");
+const REPLAYED: HeaderName = HeaderName::from_static("clonesafe-replayed");
+const REQUEST_ID: HeaderName = HeaderName::from_static("clonesafe-request-id");
+const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
+const START: HeaderName = HeaderName::from_static("clonesafe-start");
+const WORKER_ID: HeaderName = HeaderName::from_static("clonesafe-worker-id");
+
+pub(super) async fn invoke_function(
+    State(gateway): GatewayState,
+    FunctionName(function_name): FunctionName,
+    request: Request,
+) -> Result<Response, ApiError> {
+    check_options(&request)?;
+    let client_request_id = parse_request_id(request.headers())?;
+    let is_request_id_new = client_request_id.is_none();
+    let request_id = client_request_id.unwrap_or_else(|| Uuid::now_v7().to_string());
+    let request_id_header = [(REQUEST_ID, request_id.clone())];
+    let body = request.into_body();
+    let response = run_invocation(&gateway, function_name, request_id, is_request_id_new, body);
+    Ok((request_id_header, response.await).into_response())
+}
+
+/// Refuses the options of Lambda's API that would be unsafe to ignore, such as a dry run.
+fn check_options(request: &Request) -> Result<(), ApiError> {
+    let invocation_type = request.headers().get(INVOCATION_TYPE);
+    let message = if invocation_type.is_some_and(|value| value != "RequestResponse") {
+        "X-Amz-Invocation-Type must be RequestResponse"
+    } else if !matches!(
+        request.uri().query(),
+        None | Some("" | "Qualifier=$LATEST" | "Qualifier=%24LATEST")
+    ) {
+        "the only supported query parameter is Qualifier=$LATEST"
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::InvalidRequest(message.to_owned()))
+}
+
+fn parse_request_id(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+    let mut values = headers.get_all(IDEMPOTENCY_KEY).into_iter();
+    match (values.next().map(HeaderValue::to_str), values.next()) {
+        (None, _) => Ok(None),
+        (Some(Ok(text)), None) if is_valid_request_id(text) => Ok(Some(text.to_owned())),
+        _ => Err(ApiError::InvalidRequest(
+            "Idempotency-Key must appear once, with 1 to 255 visible ASCII characters".to_owned(),
+        )),
+    }
+}
+
+async fn run_invocation(
+    gateway: &Gateway,
+    function_name: String,
+    request_id: String,
+    is_request_id_new: bool,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let start_time = Instant::now();
+    let (payload, admission_permit) = gateway
+        .admission
+        .read_body(body, MAX_PAYLOAD_BYTES, PAYLOAD_TIMEOUT)
+        .await?;
+    let route = match gateway.routing.find_route(&function_name).await {
+        Ok(route) => route,
+        Err(RouteError::FunctionNotFound) => return Err(ApiError::FunctionNotFound(function_name)),
+        Err(RouteError::DatabaseUnavailable) => {
+            let cause = "the database is unavailable".to_owned();
+            return Err(ApiError::OutcomeUnknown(cause));
+        }
+    };
+    let invocation = Invocation {
+        key: RequestKey {
+            function_name,
+            request_id,
+            payload_digest: Bytes::copy_from_slice(blake3::hash(&payload).as_bytes()),
+        },
+        is_request_id_new,
+        payload,
+        _admission_permit: admission_permit,
+        deadline: start_time + route.attempt_timeout(),
+        route,
+    };
+    match gateway.invoker.invoke(invocation).await {
+        Outcome::Acknowledged(acknowledgement) => {
+            Ok(build_acknowledgement(acknowledgement, start_time))
+        }
+        Outcome::FunctionError {
+            document,
+            is_replayed,
+        } => {
+            let response = build_response(document, is_replayed);
+            Ok(([(FUNCTION_ERROR, "Unhandled")], response).into_response())
+        }
+        Outcome::Conflict => Err(ApiError::Conflict),
+        Outcome::Refused(cause) => Err(ApiError::Refused(cause)),
+        Outcome::Unavailable(cause) => Err(ApiError::OutcomeUnknown(cause)),
+        Outcome::TimedOut => Err(ApiError::TimedOut),
+    }
+}
+
+fn build_response(body: Bytes, is_replayed: bool) -> Response {
+    let headers = [
+        (CONTENT_TYPE, "application/json"),
+        (REPLAYED, if is_replayed { "true" } else { "false" }),
+    ];
+    (headers, Body::from(body)).into_response()
+}
+
+fn build_acknowledgement(acknowledgement: Acknowledgement, start_time: Instant) -> Response {
+    let stored = acknowledgement.response;
+    let start = if stored.is_cold_start { "cold" } else { "warm" };
+    let headers = [
+        (GENERATION, stored.generation.to_string()),
+        (WORKER_ID, format_worker_id(stored.generation)),
+        (START, start.to_owned()),
+        (EXECUTED_VERSION, stored.version_id.to_string()),
+        (
+            SERVER_TIMING,
+            format_server_timing(&acknowledgement.timings, start_time),
+        ),
+    ];
+    let response = build_response(stored.body, acknowledgement.is_replayed);
+    (headers, response).into_response()
+}
+
+fn format_server_timing(timings: &[PhaseTiming], start_time: Instant) -> String {
+    let phases = timings
+        .iter()
+        .map(|timing| (timing.name.as_str(), u128::from(timing.duration_us)))
+        .chain([("total", start_time.elapsed().as_micros())]);
+    let mut text = String::with_capacity(160);
+    for (name, duration_us) in phases {
+        let separator = if text.is_empty() { "" } else { ", " };
+        let (milliseconds, fraction) = (duration_us / 1000, duration_us % 1000);
+        let _ = write!(text, "{separator}{name};dur={milliseconds}.{fraction:03}");
+    }
+    text
+}

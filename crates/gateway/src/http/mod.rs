@@ -1,0 +1,87 @@
+//! The HTTP API: its routes and their authentication.
+
+mod admission;
+mod error;
+mod invoke;
+mod management;
+mod server;
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use axum::middleware::map_request_with_state;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use clonesafe_protocol::identifiers::is_valid_function_name;
+
+pub use self::admission::{Admission, AdmissionPermit};
+use self::error::ApiError;
+pub use self::server::serve_connections;
+use crate::Gateway;
+
+type GatewayState = State<Arc<Gateway>>;
+
+pub fn build_router(gateway: Arc<Gateway>) -> Router {
+    let refuse_operation = async || ApiError::UnknownOperation;
+    Router::new()
+        .route(
+            "/2015-03-31/functions/{name}/invocations",
+            post(invoke::invoke_function),
+        )
+        .route(
+            "/v1/functions/{name}/deployments",
+            post(management::deploy_function),
+        )
+        .route(
+            "/v1/objects/missing",
+            post(management::find_missing_objects),
+        )
+        .route("/v1/objects/{object_id}", put(management::put_object))
+        .route("/v1/audit", post(management::audit_ledger))
+        .fallback(refuse_operation)
+        .method_not_allowed_fallback(refuse_operation)
+        // The layer covers everything above it.
+        .layer(map_request_with_state(Arc::clone(&gateway), authenticate))
+        .route("/healthz", get(check_health))
+        .with_state(gateway)
+}
+
+async fn authenticate(State(gateway): GatewayState, request: Request) -> Result<Request, ApiError> {
+    let (scheme, token) = request
+        .headers()
+        .get(AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .ok_or(ApiError::Unauthorized)?;
+    // Equality of `blake3::Hash` takes constant time, and hashing hides the token's length.
+    let is_token_valid = blake3::hash(token.trim_start().as_bytes()) == gateway.api_token_digest;
+    if !(scheme.eq_ignore_ascii_case("bearer") && is_token_valid) {
+        return Err(ApiError::Unauthorized);
+    }
+    Ok(request)
+}
+
+async fn check_health(State(gateway): GatewayState) -> Result<Json<serde_json::Value>, ApiError> {
+    let count = gateway.routing.get_live_host_count().ok_or_else(|| {
+        ApiError::Unavailable("the routing table has not been loaded yet".to_owned())
+    })?;
+    Ok(Json(serde_json::json!({ "live_host_count": count })))
+}
+
+/// The valid function name in the request's path.
+struct FunctionName(String);
+
+impl<S: Send + Sync> FromRequestParts<S> for FunctionName {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        match Path::<String>::from_request_parts(parts, state).await {
+            Ok(Path(name)) if is_valid_function_name(&name) => Ok(Self(name)),
+            _ => Err(ApiError::InvalidRequest(
+                "a function name must have 1 to 64 ASCII letters, digits, hyphens and underscores"
+                    .to_owned(),
+            )),
+        }
+    }
+}

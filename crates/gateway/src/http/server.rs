@@ -1,0 +1,80 @@
+//! HTTP/1.1 connections.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{copy, sink};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+const MAX_CONNECTION_COUNT: usize = 100_000;
+/// Also closes idle connections, so it exceeds the 90 s for which common clients pool them.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(100);
+/// The largest request head, and the most that one connection buffers.
+const MAX_BUFFER_BYTES: usize = 128 * 1024;
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves `router` until `shutdown`, and then lets running requests finish for a short time.
+pub async fn serve_connections(listener: TcpListener, router: Router, shutdown: CancellationToken) {
+    let connections = TaskTracker::new();
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let accept_connections = async {
+        while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    // A child token has its own lock, which each poll of the connection takes.
+                    let connection =
+                        serve_connection(stream, router.clone(), shutdown.child_token());
+                    connections.spawn(async move {
+                        connection.await;
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    };
+    shutdown.run_until_cancelled(accept_connections).await;
+    drop(listener);
+    connections.close();
+    let _ = timeout(SHUTDOWN_TIMEOUT, connections.wait()).await;
+}
+
+/// Errors are ignored: each one means that the client is gone or has violated the protocol.
+async fn serve_connection(mut stream: TcpStream, router: Router, shutdown: CancellationToken) {
+    let _ = stream.set_nodelay(true);
+    {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(MAX_BUFFER_BYTES)
+            .title_case_headers(true)
+            .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+        let mut connection = pin!(connection);
+        if shutdown
+            .run_until_cancelled(&mut connection)
+            .await
+            .is_none()
+        {
+            connection.as_mut().graceful_shutdown();
+            let _ = connection.await;
+            return;
+        }
+    }
+    // Closing a socket with unread input resets the connection, and a client that is still sending
+    // a refused body would see that instead of the response.
+    let _ = timeout(LINGER_TIMEOUT, copy(&mut stream, &mut sink())).await;
+}

@@ -1,0 +1,80 @@
+//! One call of `Host.Invoke`, and what its result teaches the routing table.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use clonesafe_protocol::rpc::invoke_response::Outcome as HostOutcome;
+use clonesafe_protocol::rpc::{self, InvokeRequest};
+use tokio::time::Instant;
+use tonic::{ConnectError, Status};
+
+use super::outcome::{Acknowledgement, DispatchResult};
+use crate::routing::{HostCall, Route};
+
+/// Dropping the future cancels the call.
+pub async fn send_dispatch(
+    route: Arc<Route>,
+    call: HostCall,
+    request: InvokeRequest,
+) -> DispatchResult {
+    let host = call.host();
+    let start_time = Instant::now();
+    let response = match host.create_client().invoke(request).await {
+        Ok(response) => response.into_inner(),
+        Err(status) => {
+            let result = convert_status(&status, host.id());
+            if matches!(result, DispatchResult::Unknown(_)) {
+                route.record_refusal(host);
+            } else {
+                host.record_disconnection();
+            }
+            return result;
+        }
+    };
+    host.record_response();
+    route.record_idle_workers(host, response.idle_worker_count);
+    let result = convert_outcome(response.outcome, host.id());
+    match &result {
+        DispatchResult::Acknowledged(acknowledgement) => {
+            route.record_latency(start_time.elapsed(), &acknowledgement.timings);
+        }
+        DispatchResult::Refused(_) | DispatchResult::Unknown(_) => route.record_refusal(host),
+        _ => {}
+    }
+    result
+}
+
+fn convert_outcome(outcome: Option<HostOutcome>, host_id: &str) -> DispatchResult {
+    let describe = |cause: String| format!("host {host_id}: {cause}");
+    match outcome {
+        Some(HostOutcome::Acknowledgement(rpc::Acknowledgement {
+            response: Some(response),
+            is_replayed,
+            timings,
+        })) => DispatchResult::Acknowledged(Acknowledgement {
+            response,
+            is_replayed,
+            timings,
+        }),
+        Some(HostOutcome::FunctionError(document)) => DispatchResult::FunctionError(document),
+        Some(HostOutcome::Conflict(_)) => DispatchResult::Conflict,
+        Some(HostOutcome::Refused(cause)) => DispatchResult::Refused(describe(cause)),
+        Some(HostOutcome::Aborted(cause)) => DispatchResult::Aborted(describe(cause)),
+        Some(HostOutcome::Unknown(cause)) => DispatchResult::Unknown(describe(cause)),
+        Some(HostOutcome::Acknowledgement(_)) | None => {
+            DispatchResult::Unknown(describe("the response has no outcome".to_owned()))
+        }
+    }
+}
+
+/// A status has a source only if the local transport produced it.
+fn convert_status(status: &Status, host_id: &str) -> DispatchResult {
+    let mut sources = std::iter::successors(status.source(), |&error| error.source());
+    if status.source().is_none() {
+        DispatchResult::Unknown(format!("host {host_id}: {}", status.message()))
+    } else if sources.any(|error| error.is::<ConnectError>()) {
+        DispatchResult::NotSent(format!("host {host_id} is unreachable"))
+    } else {
+        DispatchResult::Disconnected(format!("the connection to host {host_id} failed"))
+    }
+}

@@ -1,0 +1,124 @@
+//! Runs the actions of an [`Attempt`] against the ledger and the hosts.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::rpc::InvokeRequest;
+use futures::future::{Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep_until};
+
+use super::Invocation;
+use super::attempt::{Action, Attempt, Conditions};
+use super::dispatch::send_dispatch;
+use super::lookup::LedgerLookup;
+use super::outcome::{DispatchResult, Outcome};
+use crate::routing::{BudgetKind, Host, Route, RoutingTable};
+
+/// A host gives up this long before the deadline, so that its definite answer arrives in time.
+const RESPONSE_MARGIN: Duration = Duration::from_millis(200);
+
+struct AttemptView {
+    route: Arc<Route>,
+    /// The host of each dispatch, by dispatch index. `None` if no host was left to select.
+    hosts: Vec<Option<Arc<Host>>>,
+}
+
+impl AttemptView {
+    fn is_tried(&self, host: &Host) -> bool {
+        let mut tried_hosts = self.hosts.iter().flatten();
+        tried_hosts.any(|tried_host| tried_host.key() == host.key())
+    }
+}
+
+impl Conditions for AttemptView {
+    fn has_available_host(&self) -> bool {
+        self.route.has_available_host()
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        self.route.get_hedge_delay()
+    }
+
+    fn get_unresponsive_duration(&self, dispatch_index: usize) -> Option<Duration> {
+        let host = self.hosts[dispatch_index].as_ref()?;
+        host.get_unresponsive_duration()
+    }
+
+    fn acquire_token(&self, kind: BudgetKind) -> bool {
+        self.route.acquire_token(kind)
+    }
+}
+
+pub async fn run_attempt(
+    invocation: &Invocation,
+    routing: &RoutingTable,
+    ledger: &LedgerLookup,
+) -> Outcome {
+    let Invocation { key, deadline, .. } = invocation;
+    let start_time = Instant::now();
+    let dispatch_deadline = *deadline - RESPONSE_MARGIN;
+    let mut attempt = Attempt::new(*deadline - start_time, invocation.is_request_id_new);
+    let mut view = AttemptView {
+        route: Arc::clone(&invocation.route),
+        hosts: Vec::new(),
+    };
+    view.route.record_attempt();
+    let mut dispatches = FuturesUnordered::new();
+    let mut lookup = pin!(Fuse::terminated());
+    loop {
+        match attempt.poll(start_time.elapsed(), &view) {
+            Action::Respond(outcome) => {
+                if let Some(kind) = attempt.get_refund() {
+                    view.route.refund_token(kind);
+                    if let (BudgetKind::Hedge, Some(Some(host))) = (kind, view.hosts.first()) {
+                        view.route.record_stall(host);
+                    }
+                }
+                return outcome;
+            }
+            Action::LookUp => lookup.set(ledger.look_up(key.clone(), *deadline).fuse()),
+            Action::Dispatch {
+                requires_new_worker,
+            } => {
+                let index = view.hosts.len();
+                let is_tried = |host: &Host| view.is_tried(host);
+                let call = view.route.start_call(requires_new_worker, is_tried);
+                let host = call.as_ref().map(|call| Arc::clone(call.host()));
+                view.hosts.push(host);
+                let Some(call) = call else {
+                    let result = DispatchResult::NotSent("no host is responsive".to_owned());
+                    attempt.record_dispatch(start_time.elapsed(), index, result);
+                    continue;
+                };
+                let timeout = dispatch_deadline - Instant::now();
+                let request = InvokeRequest {
+                    key: Some(key.clone()),
+                    version_id: view.route.version_id(),
+                    payload: invocation.payload.clone(),
+                    timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
+                    requires_new_worker,
+                };
+                let result = send_dispatch(Arc::clone(&view.route), call, request);
+                dispatches.push(result.map(move |result| (index, result)));
+            }
+            Action::WaitUntil(time) => tokio::select! {
+                biased;
+                Some((index, result)) = dispatches.next() => {
+                    attempt.record_dispatch(start_time.elapsed(), index, result);
+                }
+                result = &mut lookup, if !lookup.is_terminated() => {
+                    attempt.record_lookup(start_time.elapsed(), result);
+                }
+                () = sleep_until(start_time + time) => {
+                    // Hosts unload a version soon after a deploy supersedes it.
+                    if let Some(route) = routing.get_cached_route(&key.function_name) {
+                        view.route = route;
+                    }
+                }
+            },
+        }
+    }
+}

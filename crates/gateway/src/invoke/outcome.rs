@@ -1,0 +1,68 @@
+//! What a dispatch, a lookup and a whole attempt can end in.
+
+use bytes::Bytes;
+use clonesafe_protocol::rpc::{PhaseTiming, StoredResponse};
+
+/// A committed response.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Acknowledgement {
+    pub response: StoredResponse,
+    /// Whether another attempt's execution may have produced the response.
+    pub is_replayed: bool,
+    pub timings: Vec<PhaseTiming>,
+}
+
+impl Acknowledgement {
+    pub fn from_ledger(response: StoredResponse) -> Self {
+        Self {
+            response,
+            is_replayed: true,
+            timings: Vec::new(),
+        }
+    }
+}
+
+/// The answer to an attempt, which is one HTTP request. Texts name the cause.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    Acknowledged(Acknowledgement),
+    /// No dispatch of the attempt has committed or can commit.
+    FunctionError {
+        document: Bytes,
+        is_replayed: bool,
+    },
+    /// The request ID is committed with another payload.
+    Conflict,
+    /// No handler has run for the attempt, and none will.
+    Refused(String),
+    Unavailable(String),
+    /// A dispatch was still running at the deadline.
+    TimedOut,
+}
+
+/// The result of a dispatch, which is one call of `Host.Invoke`. Texts name the cause.
+#[derive(Clone, Debug)]
+pub enum DispatchResult {
+    Acknowledged(Acknowledgement),
+    FunctionError(Bytes),
+    Conflict,
+    /// No handler ran.
+    Refused(String),
+    /// A handler started and commits nothing.
+    Aborted(String),
+    /// The dispatch may have committed, or may still commit.
+    Unknown(String),
+    /// No connection was established, so the host never received the dispatch.
+    NotSent(String),
+    /// The connection failed. The dispatch may have committed, or may still commit.
+    Disconnected(String),
+}
+
+/// What the ledger holds for a request ID.
+#[derive(Clone, Debug)]
+pub enum LookupResult {
+    Committed(StoredResponse),
+    Conflict,
+    NotCommitted,
+    Failed,
+}

@@ -1,0 +1,112 @@
+//! The gateway role: the Invoke API, routing to hosts, deployments, the image store and the audit.
+//!
+//! A gateway keeps no durable state apart from the image store's directory. It is the only layer
+//! that retries or hedges a request.
+
+mod audit;
+mod deploy;
+mod http;
+mod invoke;
+mod routing;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use clonesafe_database::{Database, DatabaseError};
+use clonesafe_image::{DirectoryStore, StoreError, StoreService};
+use clonesafe_transport::{
+    NodeIdentity, ReplicaSet, Role, TransportError, accept_connections, build_server,
+};
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, Semaphore, SetOnce};
+use tokio_util::sync::CancellationToken;
+
+use crate::http::Admission;
+use crate::invoke::Invoker;
+use crate::routing::RoutingTable;
+
+/// Enough for 5,000 requests a second to wait for their whole timeout.
+const MAX_REQUEST_COUNT: usize = 40_000;
+const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
+const MAX_DEPLOYMENT_COUNT: usize = 64;
+
+pub struct GatewayConfig {
+    pub identity: NodeIdentity,
+    /// Serves the HTTP API to clients.
+    pub http_listener: TcpListener,
+    /// Serves the image store to hosts.
+    pub store_listener: TcpListener,
+    pub api_token: String,
+    pub database_url: String,
+    /// The HOST:PORT of each ledger node.
+    pub ledger_addresses: Vec<String>,
+    /// The image store, which all gateways of a cluster share.
+    pub store_directory: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("the API token must be one or more visible ASCII characters")]
+    InvalidApiToken,
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("cannot serve the image store")]
+    StoreServer(#[from] tonic::transport::Error),
+}
+
+/// The state that requests share.
+struct Gateway {
+    api_token_digest: blake3::Hash,
+    admission: Admission,
+    routing: Arc<RoutingTable>,
+    invoker: Arc<Invoker>,
+    /// Empty until the first connection succeeds.
+    database: SetOnce<Database>,
+    ledger: ReplicaSet,
+    store: DirectoryStore,
+    deployment_permits: Arc<Semaphore>,
+    /// Audits run one at a time, since each needs memory in proportion to the ledger.
+    audit_lock: Mutex<()>,
+}
+
+/// Serves until `shutdown`. An unavailable dependency fails requests, never this function.
+pub async fn run(config: GatewayConfig, shutdown: CancellationToken) -> Result<(), GatewayError> {
+    let api_token = config.api_token.as_bytes();
+    if api_token.is_empty() || !api_token.iter().all(u8::is_ascii_graphic) {
+        return Err(GatewayError::InvalidApiToken);
+    }
+    let routing = Arc::new(RoutingTable::default());
+    let ledger = ReplicaSet::new(&config.identity, Role::Ledger, &config.ledger_addresses)?;
+    let invoker = Invoker::new(Arc::clone(&routing), ledger.clone(), MAX_REQUEST_COUNT);
+    let gateway = Arc::new(Gateway {
+        api_token_digest: blake3::hash(api_token),
+        admission: Admission::new(MAX_REQUEST_COUNT, MAX_BUFFERED_BYTES),
+        routing,
+        invoker: Arc::new(invoker),
+        database: SetOnce::new(),
+        ledger,
+        store: DirectoryStore::open(&config.store_directory)?,
+        deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
+        audit_lock: Mutex::new(()),
+    });
+    let store_server = build_server(&config.identity)?
+        .add_service(StoreService::new(gateway.store.clone()).into_server())
+        .serve_with_incoming(accept_connections(config.store_listener));
+    let router = http::build_router(Arc::clone(&gateway));
+    let follow_database = async {
+        let database = Database::connect(&config.database_url).await?;
+        let _ = gateway.database.set(database.clone());
+        let routing = &gateway.routing;
+        routing.run_refreshes(&database, &config.identity).await;
+        Ok(())
+    };
+    tokio::select! {
+        () = http::serve_connections(config.http_listener, router, shutdown) => Ok(()),
+        result = follow_database => result,
+        result = store_server => Ok(result?),
+    }
+}

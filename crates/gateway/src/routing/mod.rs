@@ -1,0 +1,15 @@
+//! Which hosts serve which function, how healthy they are, and how much extra work they may get.
+
+mod budget;
+mod host;
+mod latency;
+mod route;
+mod selection;
+#[cfg(test)]
+mod selection_tests;
+mod table;
+
+pub use budget::BudgetKind;
+pub use host::{Host, HostCall};
+pub use route::Route;
+pub use table::{MAX_SNAPSHOT_AGE, RouteError, RoutingTable};

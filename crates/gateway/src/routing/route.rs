@@ -1,0 +1,122 @@
+//! What one gateway knows about one version: its hosts, its latency and its budgets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::budget::{Budget, BudgetKind};
+use super::host::{Host, HostCall};
+use super::latency::LatencyEstimate;
+use super::selection::HostSelector;
+
+/// Leaves half a second of the promised 8 s for the network and for scheduling delays.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(7500);
+/// The time for lookup, queueing and commit, beyond the hook and handler timeouts.
+const ATTEMPT_OVERHEAD: Duration = Duration::from_millis(500);
+/// A host that refuses at once has few calls in flight, and would otherwise attract all traffic.
+const REFUSAL_PENALTY: Duration = Duration::from_millis(100);
+const STALL_PENALTY: Duration = Duration::from_millis(500);
+/// The phases whose duration depends on the function rather than on load.
+const EXECUTION_PHASES: [&str; 3] = ["restore", "hooks", "handler"];
+
+pub struct Route {
+    version_id: u64,
+    attempt_timeout: Duration,
+    selector: Mutex<HostSelector>,
+    latency: Mutex<LatencyEstimate>,
+    /// Indexed by [`BudgetKind`].
+    budgets: Mutex<[Budget; 2]>,
+}
+
+impl Route {
+    pub fn new(version: &FunctionVersion) -> Self {
+        let execution_timeout = version.config.as_ref().map_or(Duration::ZERO, |config| {
+            Duration::from_millis(config.hook_timeout_ms.into())
+                + Duration::from_millis(config.handler_timeout_ms.into())
+        });
+        let now = Instant::now();
+        Self {
+            version_id: version.version_id,
+            attempt_timeout: MIN_ATTEMPT_TIMEOUT.max(execution_timeout + ATTEMPT_OVERHEAD),
+            selector: Mutex::default(),
+            latency: Mutex::default(),
+            budgets: Mutex::new([Budget::new(now), Budget::new(now)]),
+        }
+    }
+
+    pub fn version_id(&self) -> u64 {
+        self.version_id
+    }
+
+    pub fn attempt_timeout(&self) -> Duration {
+        self.attempt_timeout
+    }
+
+    pub fn set_hosts(&self, hosts: Vec<Arc<Host>>) {
+        self.selector.lock().set_hosts(hosts);
+    }
+
+    pub fn has_available_host(&self) -> bool {
+        self.selector.lock().has_available_host()
+    }
+
+    /// Selects a host, and one for which `is_tried` holds only if there is no other.
+    pub fn start_call(
+        &self,
+        requires_new_worker: bool,
+        is_tried: impl Fn(&Host) -> bool,
+    ) -> Option<HostCall> {
+        let now = Instant::now();
+        let mut selector = self.selector.lock();
+        let warm_host = (!requires_new_worker).then(|| selector.select_warm_host(now, &is_tried));
+        let host = warm_host
+            .flatten()
+            .or_else(|| selector.select_any_host(now, &is_tried))?;
+        drop(selector);
+        Some(host.start_call())
+    }
+
+    pub fn record_idle_workers(&self, host: &Host, count: u32) {
+        self.selector.lock().set_idle_worker_count(host, count);
+    }
+
+    pub fn record_refusal(&self, host: &Host) {
+        let time = Instant::now() + REFUSAL_PENALTY;
+        self.selector.lock().avoid_host(host, time);
+    }
+
+    /// Records that a dispatch to `host` lost to its hedge.
+    pub fn record_stall(&self, host: &Host) {
+        let time = Instant::now() + STALL_PENALTY;
+        self.selector.lock().avoid_host(host, time);
+    }
+
+    pub fn record_latency(&self, total: Duration, timings: &[PhaseTiming]) {
+        let execution = timings
+            .iter()
+            .filter(|timing| EXECUTION_PHASES.contains(&timing.name.as_str()))
+            .map(|timing| Duration::from_micros(timing.duration_us.into()))
+            .sum();
+        self.latency.lock().record(Instant::now(), total, execution);
+    }
+
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.latency.lock().get_hedge_delay(Instant::now())
+    }
+
+    pub fn record_attempt(&self) {
+        let mut budgets = self.budgets.lock();
+        budgets.iter_mut().for_each(Budget::record_attempt);
+    }
+
+    pub fn acquire_token(&self, kind: BudgetKind) -> bool {
+        self.budgets.lock()[kind as usize].acquire_token(Instant::now())
+    }
+
+    pub fn refund_token(&self, kind: BudgetKind) {
+        self.budgets.lock()[kind as usize].refund_token();
+    }
+}

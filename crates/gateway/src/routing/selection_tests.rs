@@ -1,0 +1,98 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::time::Instant;
+use tonic::transport::Endpoint;
+
+use super::host::Host;
+use super::selection::HostSelector;
+
+/// The tests never yield afterwards, so no monitor runs and health changes only as they record it.
+async fn create_selector(host_count: usize) -> (HostSelector, Vec<Arc<Host>>) {
+    fastrand::seed(1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let channel = Endpoint::from_shared(url).unwrap().connect_lazy();
+    let hosts: Vec<_> = (0..host_count)
+        .map(|index| Host::spawn(index.to_string(), channel.clone()))
+        .collect();
+    let mut selector = HostSelector::default();
+    selector.set_hosts(hosts.clone());
+    (selector, hosts)
+}
+
+fn collect_selected_ids(
+    selector: &HostSelector,
+    now: Instant,
+    is_tried: impl Fn(&Host) -> bool,
+) -> Vec<String> {
+    let hosts = (0..200).filter_map(|_| selector.select_any_host(now, &is_tried));
+    let ids: BTreeSet<_> = hosts.map(|host| host.id().to_owned()).collect();
+    ids.into_iter().collect()
+}
+
+#[tokio::test]
+async fn each_idle_worker_is_reserved_once() {
+    let (mut selector, hosts) = create_selector(1000).await;
+    selector.set_idle_worker_count(&hosts[7], 2);
+    selector.set_idle_worker_count(&hosts[8], 1);
+    selector.set_idle_worker_count(&hosts[9], 1);
+    selector.set_hosts(hosts[..9].to_vec());
+    let selections = std::iter::from_fn(|| selector.select_warm_host(Instant::now(), |_| false));
+    let mut ids: Vec<_> = selections.map(|host| host.id().to_owned()).collect();
+    ids.sort();
+    assert_eq!(ids, ["7", "7", "8"]);
+}
+
+#[tokio::test]
+async fn idle_workers_of_unsuitable_hosts_are_skipped() {
+    let (mut selector, hosts) = create_selector(3).await;
+    let now = Instant::now();
+    hosts[0].record_disconnection();
+    selector.avoid_host(&hosts[1], now + Duration::from_secs(1));
+    for host in &hosts {
+        selector.set_idle_worker_count(host, 100);
+    }
+    for _ in 0..50 {
+        assert_eq!(selector.select_warm_host(now, |_| false).unwrap().id(), "2");
+    }
+    let selected_host = selector.select_warm_host(now, |host| host.id() == "2");
+    assert!(selected_host.is_none());
+}
+
+#[tokio::test]
+async fn burst_spreads_evenly() {
+    let (selector, hosts) = create_selector(1000).await;
+    let select_host = |_| selector.select_any_host(Instant::now(), |_| false).unwrap();
+    let _calls: Vec<_> = (0..5000)
+        .map(select_host)
+        .map(|host| host.start_call())
+        .collect();
+    let highest_count = hosts.iter().map(|host| host.get_call_count()).max();
+    assert!(highest_count <= Some(8), "{highest_count:?}");
+}
+
+#[tokio::test]
+async fn avoided_and_tried_hosts_are_the_last_choice() {
+    let (mut selector, hosts) = create_selector(3).await;
+    let now = Instant::now();
+    let later = now + Duration::from_secs(1);
+    hosts[0].record_disconnection();
+    selector.avoid_host(&hosts[1], later);
+    assert_eq!(collect_selected_ids(&selector, now, |_| false), ["2"]);
+    let is_tried = |host: &Host| host.id() == "2";
+    assert_eq!(collect_selected_ids(&selector, now, is_tried), ["1"]);
+    assert_eq!(
+        collect_selected_ids(&selector, later, |_| false),
+        ["1", "2"]
+    );
+    hosts[1].record_disconnection();
+    assert_eq!(collect_selected_ids(&selector, now, is_tried), ["2"]);
+    hosts[2].record_disconnection();
+    assert!(!selector.has_available_host());
+    assert!(selector.select_any_host(now, |_| false).is_none());
+    hosts[0].record_response();
+    assert_eq!(collect_selected_ids(&selector, now, |_| false), ["0"]);
+}

@@ -1,0 +1,228 @@
+//! Starts gateways against the test peers, and calls their API.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use clonesafe_database::{Database, parameters};
+use clonesafe_gateway::GatewayConfig;
+use clonesafe_image::ObjectId;
+use clonesafe_postgres::TemporaryServer;
+use clonesafe_protocol::api::{DeployEvent, DeployRequest, ErrorBody};
+use clonesafe_protocol::rpc::ledger_server::LedgerServer;
+use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig};
+use clonesafe_transport::{CertificateAuthority, Role};
+use reqwest::{Body, Client, Method, RequestBuilder, Response};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tonic::service::Routes;
+
+use crate::peers::{Node, TestHost, TestLedger};
+
+pub type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
+
+pub const API_TOKEN: &str = "test-token";
+pub const INVOKE_PATH: &str = "/2015-03-31/functions/echo/invocations";
+const TIMEOUT: Duration = Duration::from_secs(30);
+const ROOT_CONTENT: &str = "root";
+
+pub struct Cluster {
+    pub gateway: Gateway,
+    pub hosts: Vec<(Arc<TestHost>, Node)>,
+    pub ledger: Arc<TestLedger>,
+    pub database: Database,
+    pub postgres: TemporaryServer,
+    ledger_node: Node,
+    authority: CertificateAuthority,
+}
+
+pub struct Gateway {
+    pub address: String,
+    pub client: Client,
+    _store_directory: TempDir,
+}
+
+impl Cluster {
+    /// Also deploys the function `echo`.
+    pub async fn start(host_count: usize) -> TestResult<Self> {
+        let postgres = TemporaryServer::start().await?;
+        let database = Database::connect(postgres.url()).await?;
+        let authority = CertificateAuthority::generate()?;
+        let ledger = Arc::new(TestLedger::default());
+        let routes = Routes::new(LedgerServer::from_arc(Arc::clone(&ledger)));
+        let ledger_node = Node::start(&authority.issue(Role::Ledger, "ledger")?, routes);
+        let mut hosts = Vec::new();
+        for index in 0..host_count {
+            let host = Arc::new(TestHost {
+                id: format!("host-{index}"),
+                ledger: Arc::clone(&ledger),
+                database: database.clone(),
+                state: Default::default(),
+            });
+            let node = host.start(&authority.issue(Role::Host, &host.id)?);
+            let sql = "INSERT INTO clonesafe.hosts (host_id, address, epoch, expires_at)
+                VALUES ($1, $2, 1, 'infinity')";
+            let parameters = parameters![host.id.clone(), node.address.clone()];
+            database.query(sql, parameters, TIMEOUT).await?;
+            hosts.push((host, node));
+        }
+        let cluster = Self {
+            gateway: Gateway::start(&authority, &postgres, &ledger_node).await?,
+            hosts,
+            ledger,
+            database,
+            postgres,
+            ledger_node,
+            authority,
+        };
+        cluster.gateway.wait_until_healthy().await;
+        cluster.gateway.publish("echo").await?;
+        Ok(cluster)
+    }
+
+    pub async fn add_gateway(&self) -> TestResult<Gateway> {
+        Gateway::start(&self.authority, &self.postgres, &self.ledger_node).await
+    }
+
+    pub fn get_dispatch_count(&self) -> usize {
+        let hosts = self.hosts.iter();
+        hosts
+            .map(|(host, _)| host.state.dispatch_count.load(SeqCst))
+            .sum()
+    }
+
+    pub async fn wait_for_dispatches(&self, count: usize) {
+        wait_until(async || self.get_dispatch_count() >= count).await;
+    }
+
+    pub fn set_handlers_blocked(&self, is_blocked: bool) {
+        for (host, _) in &self.hosts {
+            host.state.is_blocked.send_replace(is_blocked);
+        }
+    }
+}
+
+impl Gateway {
+    async fn start(
+        authority: &CertificateAuthority,
+        postgres: &TemporaryServer,
+        ledger_node: &Node,
+    ) -> TestResult<Self> {
+        let store_directory = TempDir::new()?;
+        let config = GatewayConfig {
+            identity: authority.issue(Role::Gateway, "gateway")?,
+            http_listener: TcpListener::bind("127.0.0.1:0").await?,
+            store_listener: TcpListener::bind("127.0.0.1:0").await?,
+            api_token: API_TOKEN.to_owned(),
+            database_url: postgres.url().to_owned(),
+            ledger_addresses: vec![ledger_node.address.clone()],
+            store_directory: store_directory.path().to_owned(),
+        };
+        let address = config.http_listener.local_addr()?.to_string();
+        tokio::spawn(clonesafe_gateway::run(config, Default::default()));
+        Ok(Self {
+            address,
+            client: Client::builder().no_proxy().timeout(TIMEOUT).build()?,
+            _store_directory: store_directory,
+        })
+    }
+
+    pub fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("http://{}{path}", self.address);
+        self.client.request(method, url).bearer_auth(API_TOKEN)
+    }
+
+    pub fn post(&self, path: &str) -> RequestBuilder {
+        self.create_request(Method::POST, path)
+    }
+
+    pub async fn wait_until_healthy(&self) {
+        wait_until(async || {
+            let response = self.create_request(Method::GET, "/healthz").send().await;
+            response.is_ok_and(|response| response.status() == 200)
+        })
+        .await;
+    }
+
+    pub async fn invoke(&self, request_id: &str, payload: impl Into<Body>) -> Response {
+        let request = self.post(INVOKE_PATH).header("idempotency-key", request_id);
+        request.body(payload).send().await.expect("a response")
+    }
+
+    /// Sends `count` requests with distinct IDs at once, and returns their statuses.
+    pub async fn invoke_many(&self, prefix: &str, count: usize, payload: &'static str) -> Vec<u16> {
+        let invoke = async |index| {
+            let response = self.invoke(&format!("{prefix}-{index}"), payload).await;
+            response.status().as_u16()
+        };
+        futures::future::join_all((0..count).map(invoke)).await
+    }
+
+    pub async fn deploy(
+        &self,
+        name: &str,
+        request: &DeployRequest,
+    ) -> TestResult<Vec<DeployEvent>> {
+        let upload = self.create_request(Method::PUT, &format!("/v1/objects/{}", request.root_id));
+        upload.body(ROOT_CONTENT).send().await?.error_for_status()?;
+        let deployment = self.post(&format!("/v1/functions/{name}/deployments"));
+        let response = deployment.json(request).send().await?.error_for_status()?;
+        let text = response.text().await?;
+        let lines = text.lines().filter(|line| !line.is_empty());
+        Ok(lines.map(serde_json::from_str).collect::<Result<_, _>>()?)
+    }
+
+    /// Returns the new version's ID.
+    pub async fn publish(&self, name: &str) -> TestResult<u64> {
+        match self.deploy(name, &create_deploy_request()).await?.pop() {
+            Some(DeployEvent::Published { version_id, .. }) => Ok(version_id),
+            event => Err(format!("the deployment ended with {event:?}").into()),
+        }
+    }
+}
+
+pub fn create_deploy_request() -> DeployRequest {
+    DeployRequest {
+        root_id: ObjectId::compute(ROOT_CONTENT.as_bytes()).to_string(),
+        config: FunctionConfig {
+            memory_mib: 256,
+            tmp_mib: 64,
+            max_threads: 256,
+            cpu_millicores: 2000,
+            hook_timeout_ms: 2000,
+            handler_timeout_ms: 5000,
+            idle_timeout_ms: 60_000,
+            max_invocations_per_worker: 2,
+            unique_fields: vec!["/id".to_owned()],
+        },
+        build: BuildConfig {
+            command: vec!["/var/task/bootstrap".to_owned()],
+            init_timeout_ms: 120_000,
+            init_memory_mib: 1024,
+            ..BuildConfig::default()
+        },
+    }
+}
+
+pub fn get_header<'a>(response: &'a Response, name: &str) -> &'a str {
+    let value = response.headers().get(name);
+    value.and_then(|value| value.to_str().ok()).unwrap_or("")
+}
+
+pub async fn assert_error(response: Response, expected_status: u16, expected_text: &str) {
+    let status = response.status();
+    assert_ne!(get_header(&response, "x-amzn-errortype"), "", "{status}");
+    let body: ErrorBody = response.json().await.expect("an error body");
+    assert_eq!(status, expected_status, "{body:?}");
+    assert!(body.message.contains(expected_text), "{body:?}");
+}
+
+pub async fn wait_until(condition: impl AsyncFn() -> bool) {
+    let poll_condition = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let result = tokio::time::timeout(TIMEOUT, poll_condition).await;
+    result.expect("the condition holds before the timeout");
+}

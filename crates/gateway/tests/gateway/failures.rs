@@ -1,0 +1,120 @@
+//! The Invoke API while workers, hosts, the ledger or the database fail.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crate::cluster::{Cluster, INVOKE_PATH, TestResult, assert_error, get_header, wait_until};
+
+#[tokio::test]
+async fn requests_leave_a_host_that_dies() -> TestResult {
+    let cluster = Cluster::start(2).await?;
+    cluster.set_handlers_blocked(true);
+    let (statuses, ()) = tokio::join!(cluster.gateway.invoke_many("a", 300, "1"), async {
+        cluster.wait_for_dispatches(300).await;
+        cluster.hosts[0].1.kill();
+        cluster.hosts[1].0.state.is_blocked.send_replace(false);
+    });
+    assert_eq!(statuses, [200; 300]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn refused_connection_does_not_hide_a_function_error() -> TestResult {
+    let cluster = Cluster::start(2).await?;
+    cluster.hosts[0].1.kill();
+    let gateway = cluster.add_gateway().await?;
+    for index in 0..20 {
+        let response = gateway.invoke(&index.to_string(), "error").await;
+        assert_eq!(get_header(&response, "x-amz-function-error"), "Unhandled");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn paused_host_loses_traffic_until_it_continues() -> TestResult {
+    let cluster = Cluster::start(2).await?;
+    let (host, node) = &cluster.hosts[0];
+    let pause = node.pause();
+    assert_eq!(cluster.gateway.invoke_many("a", 300, "1").await, [200; 300]);
+    // A dispatch to the paused host could still commit, which would turn these into 504.
+    let statuses = cluster.gateway.invoke_many("b", 50, "error").await;
+    assert_eq!(statuses, [200; 50]);
+    drop(pause);
+    cluster.hosts[1].1.kill();
+    assert_eq!(cluster.gateway.invoke("c", "1").await.status(), 200);
+    assert_ne!(host.state.dispatch_count.load(SeqCst), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn many_paused_workers_are_routed_around() -> TestResult {
+    let cluster = Cluster::start(1).await?;
+    let state = &cluster.hosts[0].0.state;
+    state.are_idle_workers_paused.store(true, SeqCst);
+    assert_eq!(cluster.gateway.invoke_many("a", 400, "1").await, [200; 400]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn stalled_handlers_time_out_without_multiplying_work() -> TestResult {
+    let cluster = Cluster::start(2).await?;
+    cluster.set_handlers_blocked(true);
+    assert_eq!(cluster.gateway.invoke_many("a", 300, "1").await, [504; 300]);
+    let dispatch_count = cluster.get_dispatch_count();
+    assert!(dispatch_count < 450, "{dispatch_count}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn refusals_and_crashes_cause_no_retry_storm() -> TestResult {
+    let cluster = Cluster::start(2).await?;
+    let refusal = cluster.gateway.invoke("a", "refuse").await;
+    assert_eq!(get_header(&refusal, "retry-after"), "1");
+    assert_error(refusal, 429, "the queue is full").await;
+    assert_error(cluster.gateway.invoke("b", "crash").await, 503, "exited").await;
+    assert_eq!(cluster.get_dispatch_count(), 6);
+
+    let statuses = cluster.gateway.invoke_many("c", 300, "refuse").await;
+    assert_eq!(statuses, [429; 300]);
+    let statuses = cluster.gateway.invoke_many("d", 300, "crash").await;
+    assert_eq!(statuses, [503; 300]);
+    let dispatch_count = cluster.get_dispatch_count();
+    assert!(dispatch_count < 900, "{dispatch_count}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_handler_runs_until_the_ledger_answers() -> TestResult {
+    let cluster = Cluster::start(1).await?;
+    cluster.ledger.is_unavailable.store(true, SeqCst);
+    let early_request = async {
+        assert_error(cluster.gateway.invoke("a", "1").await, 503, "ledger").await;
+        assert_eq!(cluster.get_dispatch_count(), 0);
+        cluster.ledger.is_unavailable.store(false, SeqCst);
+    };
+    let late_request = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        assert_eq!(cluster.gateway.invoke("b", "1").await.status(), 200);
+    };
+    tokio::join!(early_request, late_request);
+    Ok(())
+}
+
+#[tokio::test]
+async fn database_outage_keeps_routes_and_never_gives_404() -> TestResult {
+    let mut cluster = Cluster::start(1).await?;
+    cluster.postgres.kill();
+    let new_gateway = cluster.add_gateway().await?;
+    let unknown_path = INVOKE_PATH.replace("echo", "absent");
+    let (unknown, before_snapshot) = tokio::join!(
+        cluster.gateway.post(&unknown_path).send(),
+        new_gateway.invoke("a", "1")
+    );
+    assert_error(unknown?, 503, "database").await;
+    assert_error(before_snapshot, 503, "database").await;
+    assert_eq!(cluster.gateway.invoke("b", "1").await.status(), 200);
+
+    cluster.postgres.restart().await?;
+    wait_until(async || new_gateway.invoke("a", "1").await.status() == 200).await;
+    Ok(())
+}

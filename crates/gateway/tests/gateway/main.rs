@@ -1,0 +1,7 @@
+//! A real gateway and PostgreSQL, with hosts and a ledger that the tests control.
+
+mod cluster;
+mod failures;
+mod http;
+mod management;
+mod peers;

@@ -1,0 +1,225 @@
+//! In-process implementations of the Host and Ledger services.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use clonesafe_database::{Database, parameters};
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::build_image_event::Event;
+use clonesafe_protocol::rpc::invoke_response::Outcome;
+use clonesafe_protocol::rpc::*;
+use clonesafe_transport::{NodeIdentity, accept_connections, build_server};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+
+pub type RpcResult<T> = Result<Response<T>, Status>;
+
+/// A gRPC server on a thread of its own, which can be paused and killed as a process can.
+pub struct Node {
+    pub address: String,
+    runtime: Mutex<Option<Runtime>>,
+}
+
+impl Node {
+    pub fn start(identity: &NodeIdentity, routes: Routes) -> Self {
+        let runtime = (Builder::new_multi_thread().worker_threads(1).enable_all())
+            .build()
+            .expect("a runtime");
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").expect("a free port");
+        listener.set_nonblocking(true).expect("a valid socket");
+        let address = listener.local_addr().expect("an address").to_string();
+        let mut server = build_server(identity).expect("a valid identity");
+        runtime.spawn(async move {
+            let listener = TcpListener::from_std(listener).expect("a valid socket");
+            let router = server.add_routes(routes);
+            router
+                .serve_with_incoming(accept_connections(listener))
+                .await
+        });
+        let runtime = Mutex::new(Some(runtime));
+        Self { address, runtime }
+    }
+
+    /// The node stays paused until the result is dropped.
+    pub fn pause(&self) -> impl Drop + use<> {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let runtime = self.runtime.lock();
+        let runtime = runtime.as_ref().expect("a running node");
+        runtime.spawn(async move { while sender.send(()).is_ok() {} });
+        receiver.recv().expect("a running node");
+        Box::new(receiver)
+    }
+
+    pub fn kill(&self) {
+        if let Some(runtime) = self.runtime.lock().take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+#[derive(Default)]
+pub struct TestLedger {
+    committed: Mutex<HashMap<(String, String), (RequestKey, StoredResponse)>>,
+    pub is_unavailable: AtomicBool,
+    pub scanned_requests: Mutex<Vec<CommittedRequest>>,
+}
+
+impl TestLedger {
+    pub fn commit_response(&self, key: RequestKey, response: StoredResponse) -> Outcome {
+        let mut committed = self.committed.lock();
+        let (stored_key, stored) = committed
+            .entry((key.function_name.clone(), key.request_id.clone()))
+            .or_insert((key.clone(), response.clone()));
+        if *stored_key != key {
+            return Outcome::Conflict(true);
+        }
+        Outcome::Acknowledgement(Acknowledgement {
+            is_replayed: *stored != response,
+            response: Some(stored.clone()),
+            timings: vec![PhaseTiming {
+                name: "resume".to_owned(),
+                duration_us: 1050,
+            }],
+        })
+    }
+}
+
+#[tonic::async_trait]
+impl ledger_server::Ledger for TestLedger {
+    type ScanRequestsStream = BoxStream<'static, Result<ScanRequestsResponse, Status>>;
+
+    async fn commit(&self, _: Request<CommitRequest>) -> RpcResult<CommitResponse> {
+        Err(Status::permission_denied("gateways do not commit"))
+    }
+
+    async fn lookup(&self, request: Request<LookupRequest>) -> RpcResult<LookupResponse> {
+        if self.is_unavailable.load(SeqCst) {
+            return Err(Status::unavailable("no primary"));
+        }
+        let committed = self.committed.lock();
+        let look_up = |key: RequestKey| {
+            let stored = committed.get(&(key.function_name.clone(), key.request_id.clone()));
+            let matching = stored.filter(|(stored_key, _)| *stored_key == key);
+            LookupResult {
+                is_conflict: stored.is_some() && matching.is_none(),
+                stored_response: matching.map(|(_, response)| response.clone()),
+            }
+        };
+        let results = request.into_inner().keys.into_iter().map(look_up).collect();
+        Ok(Response::new(LookupResponse { results }))
+    }
+
+    async fn scan_requests(
+        &self,
+        _: Request<ScanRequestsRequest>,
+    ) -> RpcResult<Self::ScanRequestsStream> {
+        let requests = self.scanned_requests.lock().clone();
+        let batches = stream::iter(requests).chunks(1000);
+        let batches = batches.map(|requests| Ok(ScanRequestsResponse { requests }));
+        Ok(Response::new(batches.boxed()))
+    }
+}
+
+/// Echoes each payload, except `error`, `crash` and `refuse`, which select those outcomes.
+pub struct TestHost {
+    pub id: String,
+    pub ledger: Arc<TestLedger>,
+    pub database: Database,
+    pub state: HostState,
+}
+
+#[derive(Default)]
+pub struct HostState {
+    pub dispatch_count: AtomicUsize,
+    /// Every handler waits while this is true.
+    pub is_blocked: watch::Sender<bool>,
+    pub are_idle_workers_paused: AtomicBool,
+    pub refuses_images: AtomicBool,
+}
+
+impl TestHost {
+    pub fn start(self: &Arc<Self>, identity: &NodeIdentity) -> Node {
+        let service = host_server::HostServer::from_arc(Arc::clone(self))
+            .max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
+        Node::start(identity, Routes::new(service))
+    }
+}
+
+#[tonic::async_trait]
+impl host_server::Host for TestHost {
+    type BuildImageStream = BoxStream<'static, Result<BuildImageEvent, Status>>;
+
+    async fn invoke(&self, request: Request<InvokeRequest>) -> RpcResult<InvokeResponse> {
+        static NEXT_GENERATION: AtomicU64 = AtomicU64::new(1);
+        let request = request.into_inner();
+        self.state.dispatch_count.fetch_add(1, SeqCst);
+        if self.state.are_idle_workers_paused.load(SeqCst) && !request.requires_new_worker {
+            std::future::pending::<()>().await;
+        }
+        let mut is_blocked = self.state.is_blocked.subscribe();
+        let _ = is_blocked.wait_for(|is_blocked| !is_blocked).await;
+        let outcome = match &request.payload[..] {
+            b"error" => Outcome::FunctionError("{}".into()),
+            b"crash" => Outcome::Aborted("the worker exited".to_owned()),
+            b"refuse" => Outcome::Refused("the queue is full".to_owned()),
+            _ => {
+                let response = StoredResponse {
+                    generation: NEXT_GENERATION.fetch_add(1, SeqCst),
+                    version_id: request.version_id,
+                    is_cold_start: true,
+                    body: request.payload,
+                };
+                (self.ledger).commit_response(request.key.unwrap_or_default(), response)
+            }
+        };
+        Ok(Response::new(InvokeResponse {
+            outcome: Some(outcome),
+            idle_worker_count: 0,
+        }))
+    }
+
+    async fn build_image(
+        &self,
+        request: Request<BuildImageRequest>,
+    ) -> RpcResult<Self::BuildImageStream> {
+        let last_event = match request.into_inner().function_name.as_str() {
+            "broken" => Err(Status::failed_precondition("initialization failed")),
+            _ => Ok(Event::ImageId("image".to_owned())),
+        };
+        let events = [Ok(Event::Progress("Initializing".to_owned())), last_event];
+        let events = events.map(|event| event.map(|event| BuildImageEvent { event: Some(event) }));
+        Ok(Response::new(stream::iter(events).boxed()))
+    }
+
+    async fn load_image(&self, request: Request<FunctionVersion>) -> RpcResult<LoadImageResponse> {
+        if self.state.refuses_images.load(SeqCst) {
+            return Err(Status::failed_precondition("the CPU lacks avx512f"));
+        }
+        let sql = "UPDATE clonesafe.hosts SET ready_version_ids = ready_version_ids || $1::bigint
+            WHERE host_id = $2";
+        let parameters = parameters![request.get_ref().version_id.cast_signed(), self.id.clone()];
+        (self
+            .database
+            .query(sql, parameters, Duration::from_secs(30)))
+        .await?;
+        Ok(Response::new(LoadImageResponse {}))
+    }
+
+    async fn ping(&self, _: Request<PingRequest>) -> RpcResult<PingResponse> {
+        Ok(Response::new(PingResponse {}))
+    }
+}
