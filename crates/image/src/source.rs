@@ -59,6 +59,12 @@ impl SourceFile {
         }
     }
 
+    /// Returns the whole content.
+    pub fn read_content(&self) -> Result<Vec<u8>, TreeError> {
+        let mut content = vec![0; usize::try_from(self.attributes.size).unwrap_or(usize::MAX)];
+        self.read_at(0, &mut content).map(|()| content)
+    }
+
     /// Fills `buffer` with the content from `file_offset` on.
     pub(crate) fn read_at(&self, file_offset: u64, buffer: &mut [u8]) -> Result<(), TreeError> {
         match &self.content {
@@ -86,7 +92,7 @@ pub enum SourceEntry {
 /// Entries by path. Paths resolve as they do for a process whose root directory is the tree.
 #[derive(Clone, Debug, Default)]
 pub struct SourceTree {
-    pub(crate) entries: BTreeMap<PathBuf, SourceEntry>,
+    entries: BTreeMap<PathBuf, SourceEntry>,
 }
 
 impl SourceTree {
@@ -116,6 +122,14 @@ impl SourceTree {
     /// Returns the entries with their relative paths, each directory before its content.
     pub fn into_entries(self) -> impl Iterator<Item = (PathBuf, SourceEntry)> {
         self.entries.into_iter()
+    }
+
+    /// Returns the regular files with their relative paths.
+    pub fn list_files(&self) -> impl Iterator<Item = (&Path, &SourceFile)> {
+        self.entries.iter().filter_map(|(path, entry)| match entry {
+            SourceEntry::File(file) => Some((path.as_path(), file)),
+            SourceEntry::Directory | SourceEntry::Symlink(_) => None,
+        })
     }
 
     /// Adds `entry` at `path` and creates its parent directories.

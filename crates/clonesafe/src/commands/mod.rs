@@ -2,12 +2,18 @@
 
 mod audit;
 mod bench;
+mod deploy;
+mod init;
 mod invoke;
 
 use anyhow::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Write a new function
+    Init(init::Arguments),
+    /// Build, check and publish a function
+    Deploy(deploy::Arguments),
     /// Call a function and print its response
     Invoke(invoke::Arguments),
     /// Check every stored response and ledger entry
@@ -19,6 +25,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
+            Self::Init(arguments) => init::run(arguments),
+            Self::Deploy(arguments) => deploy::run(arguments).await,
             Self::Invoke(arguments) => invoke::run(arguments).await,
             Self::Audit(arguments) => audit::run(arguments).await,
             Self::Bench(arguments) => bench::run(arguments).await,

@@ -1,0 +1,50 @@
+//! Embeds the SDKs and the function templates, as tables of relative paths and contents.
+
+use std::error::Error;
+use std::fmt::Write;
+use std::path::Path;
+use std::{env, fs};
+
+/// The name of each table, its directory under `sdk/`, and the paths in it to embed.
+const TABLES: [(&str, &str, &[&str]); 4] = [
+    ("RUST_SDK", "rust", &["Cargo.toml", "src"]),
+    (
+        "RUST_TEMPLATE",
+        "rust/template",
+        &["Cargo.toml", "function.toml", "src"],
+    ),
+    ("PYTHON_SDK", "python/src", &["clonesafe"]),
+    (
+        "PYTHON_TEMPLATE",
+        "python/template",
+        &["app.py", "function.toml"],
+    ),
+];
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let sdk_directory = Path::new(&env::var("CARGO_MANIFEST_DIR")?).join("../../sdk");
+    let mut code = String::new();
+    for (table_name, directory, paths) in TABLES {
+        let directory = sdk_directory.join(directory);
+        writeln!(code, "pub const {table_name}: &[(&str, &str)] = &[")?;
+        for path in paths.iter().map(|path| directory.join(path)) {
+            println!("cargo::rerun-if-changed={}", path.display());
+            let walker = walkdir::WalkDir::new(path).sort_by_file_name().into_iter();
+            for entry in walker.filter_entry(|entry| entry.file_name() != "__pycache__") {
+                let path = entry?.into_path();
+                if path.is_file() {
+                    writeln!(
+                        code,
+                        "({:?}, include_str!({path:?})),",
+                        path.strip_prefix(&directory)?
+                    )?;
+                }
+            }
+        }
+        writeln!(code, "];")?;
+    }
+    Ok(fs::write(
+        Path::new(&env::var("OUT_DIR")?).join("embedded.rs"),
+        code,
+    )?)
+}

@@ -1,0 +1,84 @@
+//! The errors of packaging. Each message includes its cause.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+
+use clonesafe_image::TreeError;
+
+/// The failure to package a function or to write a template.
+#[derive(Debug, thiserror::Error)]
+pub enum PackageError {
+    #[error("cannot read {}: {error}", path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot write {}: {error}", path.display())]
+    Write { path: PathBuf, error: io::Error },
+    #[error("cannot assemble the root filesystem: {0}")]
+    Tree(#[from] TreeError),
+    #[error(
+        "cannot run `{program}` to {purpose}: {error}; check that it is installed and executable"
+    )]
+    ProcessIo {
+        program: String,
+        purpose: &'static str,
+        error: io::Error,
+    },
+    #[error("`{program}` failed to {purpose} ({status}); its output is above")]
+    ProcessFailed {
+        program: String,
+        purpose: &'static str,
+        status: ExitStatus,
+    },
+    #[error(
+        "the program `{0}` is neither a file nor on PATH; check `command` and `build` in function.toml"
+    )]
+    ProgramNotFound(String),
+    #[error("{} is not executable; run `chmod +x` on it", .0.display())]
+    NotExecutable(PathBuf),
+    #[error("{} is neither an x86-64 Linux executable nor a script that starts with `#!`", .0.display())]
+    UnsupportedProgram(PathBuf),
+    #[error("the interpreter of the script {} is itself a script; name an executable after `#!`", .0.display())]
+    NestedScript(PathBuf),
+    #[error("{} needs {library}, which is not on this machine; install it, or add its directory to LD_LIBRARY_PATH", path.display())]
+    LibraryNotFound { path: PathBuf, library: String },
+    #[error("`include` in function.toml: {pattern:?} is not a valid pattern: {error}")]
+    InvalidPattern {
+        pattern: String,
+        error: glob::PatternError,
+    },
+    #[error(
+        "`include` in function.toml: {0:?} matches no file; paths are relative to the function's directory"
+    )]
+    UnmatchedPattern(String),
+    #[error("cannot include {}: the sandbox mounts its own /dev, /proc and /tmp; put it, or a symlink to it, in the function's directory", .0.display())]
+    HiddenByMount(PathBuf),
+    #[error("{} is not a supported Python interpreter: {error}", path.display())]
+    UnsupportedPython {
+        path: PathBuf,
+        error: serde_json::Error,
+    },
+    #[error("{} has no pip to install requirements.txt with; install pip (Debian: python3-pip)", .0.display())]
+    PipNotFound(PathBuf),
+    #[error("`root_filesystem` {} is not a usable tar or tar.gz file: {error}", path.display())]
+    InvalidArchive { path: PathBuf, error: io::Error },
+    #[error("`root_filesystem` has no {0}, which the function needs in order to start")]
+    NotInPinnedRoot(String),
+    #[error("{} already exists; choose another directory", .0.display())]
+    AlreadyExists(PathBuf),
+}
+
+impl PackageError {
+    pub(crate) fn from_read(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Read {
+            path: path.to_owned(),
+            error,
+        }
+    }
+
+    pub(crate) fn from_write(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Write {
+            path: path.to_owned(),
+            error,
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! Turns a function's directory into a root filesystem and the settings to run it.
+//!
+//! `docs/manifest.md` describes the manifest and what the root filesystem holds.
+
+mod bundle;
+mod cache;
+mod elf_file;
+mod error;
+mod libraries;
+mod manifest;
+mod package;
+mod pinned;
+mod process;
+mod programs;
+mod python;
+mod script;
+mod system_files;
+mod task_files;
+mod template;
+
+mod embedded {
+    include!(concat!(env!("OUT_DIR"), "/embedded.rs"));
+}
+
+pub use error::PackageError;
+pub use manifest::{FunctionName, Manifest, ManifestError, VariableName, VariableValue};
+pub use package::{Package, PackageEvent, PackageOptions, build_package};
+pub use template::{Language, write_template};

@@ -1,0 +1,230 @@
+//! `function.toml`.
+
+mod fields;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig};
+use serde::Deserialize;
+
+use self::fields::{CommandLine, Handler, JsonPointer, Runtime, Timeout};
+pub use self::fields::{FunctionName, VariableName, VariableValue};
+
+pub(crate) const MANIFEST_FILE_NAME: &str = "function.toml";
+const MAX_MANIFEST_BYTES: u64 = 1024 * 1024;
+
+/// Why a manifest was refused. No message repeats a probe or the value of a variable.
+#[derive(Debug, thiserror::Error)]
+pub enum ManifestError {
+    #[error("cannot read {}: {error}; `clonesafe init` writes an example", path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("function.toml exceeds the limit of {MAX_MANIFEST_BYTES} bytes")]
+    TooLarge,
+    #[error("function.toml is not UTF-8 text; save it with that encoding")]
+    NotUtf8,
+    #[error("function.toml, line {line_number}: {message}")]
+    InvalidLine { line_number: usize, message: String },
+    #[error(
+        "function.toml needs either `command = [\"./program\"]`, or both `runtime = \"python\"` and \
+         `handler = \"app.handler\"`"
+    )]
+    AmbiguousEntryPoint,
+    #[error(
+        "function.toml has no probes, so the clone check cannot test the function. Add a sample \
+         request at the end of the file:\n\n[[probes]]\npayload = '{{\"amount_minor\": 100}}'\n\n\
+         or turn the check off with `enabled = false` under [clone_check]"
+    )]
+    NoProbes,
+}
+
+/// A validated `function.toml`. Command-line options override its public fields.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub name: FunctionName,
+    pub(crate) build: Option<CommandLine>,
+    command: Option<CommandLine>,
+    runtime: Option<Runtime>,
+    handler: Option<Handler>,
+    pub(crate) include: Option<Vec<String>>,
+    pub(crate) root_filesystem: Option<PathBuf>,
+    #[serde(default, rename = "env")]
+    pub environment: BTreeMap<VariableName, VariableValue>,
+    #[serde(default)]
+    unique_fields: Vec<JsonPointer>,
+    #[serde(default)]
+    probes: Vec<Probe>,
+    #[serde(default)]
+    clone_check: CloneCheck,
+    memory_mib: Option<NonZeroU32>,
+    init_memory_mib: Option<NonZeroU32>,
+    tmp_mib: Option<NonZeroU32>,
+    max_threads: Option<NonZeroU32>,
+    cpu_millicores: Option<NonZeroU32>,
+    init_timeout: Option<Timeout>,
+    hook_timeout: Option<Timeout>,
+    handler_timeout: Option<Timeout>,
+    idle_timeout: Option<Timeout>,
+    pub max_invocations_per_worker: Option<NonZeroU32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[probes]] table with a `payload`")]
+struct Probe {
+    payload: String,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "a [clone_check] table")]
+struct CloneCheck {
+    enabled: bool,
+    intended_repeats: Vec<JsonPointer>,
+}
+
+impl Default for CloneCheck {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            intended_repeats: Vec::new(),
+        }
+    }
+}
+
+impl Manifest {
+    /// Reads the manifest of the function in `directory`.
+    pub fn load(directory: &Path) -> Result<Self, ManifestError> {
+        let path = directory.join(MANIFEST_FILE_NAME);
+        let mut content = Vec::new();
+        File::open(&path)
+            .and_then(|file| file.take(MAX_MANIFEST_BYTES + 1).read_to_end(&mut content))
+            .map_err(|error| ManifestError::Read { path, error })?;
+        if content.len() as u64 > MAX_MANIFEST_BYTES {
+            return Err(ManifestError::TooLarge);
+        }
+        Self::parse(str::from_utf8(&content).map_err(|_| ManifestError::NotUtf8)?)
+    }
+
+    fn parse(text: &str) -> Result<Self, ManifestError> {
+        let deserializer =
+            toml::Deserializer::parse(text).map_err(|error| locate_error(text, &error, "."))?;
+        let manifest: Self = serde_path_to_error::deserialize(deserializer)
+            .map_err(|error| locate_error(text, error.inner(), &error.path().to_string()))?;
+        match (&manifest.command, &manifest.runtime, &manifest.handler) {
+            (Some(_), None, None) | (None, Some(Runtime::Python), Some(_)) => {}
+            _ => return Err(ManifestError::AmbiguousEntryPoint),
+        }
+        if manifest.clone_check.enabled && manifest.probes.is_empty() {
+            return Err(ManifestError::NoProbes);
+        }
+        Ok(manifest)
+    }
+
+    pub(crate) fn uses_python_runtime(&self) -> bool {
+        self.runtime.is_some()
+    }
+
+    /// Returns the command as the user would type it in the function's directory. It is not empty.
+    pub(crate) fn get_command(&self) -> Vec<String> {
+        let python_command = self
+            .handler
+            .iter()
+            .flat_map(|handler| ["python3", "-m", "clonesafe.bootstrap", &handler.0]);
+        match &self.command {
+            Some(command) => command.0.clone(),
+            None => python_command.map(String::from).collect(),
+        }
+    }
+
+    /// Returns the settings that apply while the function serves requests.
+    pub fn create_function_config(&self) -> FunctionConfig {
+        FunctionConfig {
+            memory_mib: self.memory_mib.map_or(256, u32::from),
+            tmp_mib: self.tmp_mib.map_or(64, u32::from),
+            max_threads: self.max_threads.map_or(256, u32::from),
+            cpu_millicores: self.cpu_millicores.map_or(2000, u32::from),
+            hook_timeout_ms: self
+                .hook_timeout
+                .map_or(2_000, |timeout| timeout.milliseconds),
+            handler_timeout_ms: self
+                .handler_timeout
+                .map_or(5_000, |timeout| timeout.milliseconds),
+            idle_timeout_ms: self
+                .idle_timeout
+                .map_or(60_000, |timeout| timeout.milliseconds),
+            max_invocations_per_worker: self.max_invocations_per_worker.map_or(0, u32::from),
+            unique_fields: copy_pointers(&self.unique_fields),
+        }
+    }
+
+    /// Returns the settings of the image's build. `[env]` overrides `default_environment`.
+    pub(crate) fn create_build_config(
+        &self,
+        command: Vec<String>,
+        default_environment: &[(&str, &str)],
+    ) -> BuildConfig {
+        let variables = self
+            .environment
+            .iter()
+            .map(|(name, value)| (name.0.as_str(), value.0.as_str()));
+        let variables = default_environment.iter().copied().chain(variables);
+        BuildConfig {
+            command,
+            environment: variables
+                .map(|(name, value)| (name.into(), value.into()))
+                .collect(),
+            init_timeout_ms: self
+                .init_timeout
+                .map_or(120_000, |timeout| timeout.milliseconds),
+            init_memory_mib: self.init_memory_mib.map_or(16_384, u32::from),
+            probes: self
+                .probes
+                .iter()
+                .map(|probe| probe.payload.clone())
+                .collect(),
+            skip_clone_check: !self.clone_check.enabled,
+            intended_repeats: copy_pointers(&self.clone_check.intended_repeats),
+        }
+    }
+}
+
+fn copy_pointers(pointers: &[JsonPointer]) -> Vec<String> {
+    pointers.iter().map(|pointer| pointer.0.clone()).collect()
+}
+
+/// Names the line and the field of `error` without quoting the file. `field_path` is "." at the top.
+fn locate_error(text: &str, error: &toml::de::Error, field_path: &str) -> ManifestError {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_number = 1 + text
+        .bytes()
+        .take(offset)
+        .filter(|&byte| byte == b'\n')
+        .count();
+    let mut message = match error.message().rsplit_once(", expected ") {
+        Some((found, expected)) if found.starts_with("invalid ") => {
+            format!(
+                "expected {}",
+                expected
+                    .replace("a nonzero u32", "a positive integer")
+                    .replace("a sequence", "an array")
+            )
+        }
+        _ => error.message().to_owned(),
+    };
+    if field_path != "." {
+        message = format!("`{field_path}`: {message}");
+    }
+    if field_path.contains('.') && message.contains("unknown field") {
+        message += "; top-level fields must come before the first table";
+    }
+    ManifestError::InvalidLine {
+        line_number,
+        message,
+    }
+}
+
+#[cfg(test)]
+mod tests;

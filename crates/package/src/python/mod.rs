@@ -1,0 +1,167 @@
+//! Bundles a Python interpreter, the function's requirements and the SDK.
+//!
+//! The interpreter moves to `/var/lang`. It finds its standard library relative to its executable,
+//! so it works there without `PYTHONHOME`.
+
+mod bytecode;
+mod requirements;
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde::Deserialize;
+use walkdir::DirEntry;
+
+pub(crate) use self::requirements::REQUIREMENTS_FILE_NAME;
+use crate::bundle::Bundle;
+use crate::process::capture_output;
+use crate::{PackageError, embedded};
+
+pub(crate) const EXECUTABLE_PATH: &str = "/var/lang/bin/python3";
+pub(crate) const SDK_DIRECTORY: &str = "/var/runtime";
+pub(crate) const TIME_ZONE_DIRECTORY: &str = "/usr/share/zoneinfo";
+const PREFIX_DIRECTORY: &str = "/var/lang";
+const PACKAGE_DIRECTORY: &str = "/opt/python";
+
+/// Tests, graphical tools, installers, and whatever is installed on the deploying machine.
+const EXCLUDED_STANDARD_NAMES: [&str; 10] = [
+    "__pycache__",
+    "dist-packages",
+    "ensurepip",
+    "idlelib",
+    "lib2to3",
+    "site-packages",
+    "test",
+    "tests",
+    "tkinter",
+    "turtledemo",
+];
+const EXCLUDED_STANDARD_PREFIXES: [&str; 4] = ["_ctypes_test.", "_test", "_tkinter.", "config-"];
+
+/// Returns whether the file name of `program` is `python`, with or without a version.
+pub(crate) fn is_interpreter_name(program: &str) -> bool {
+    let version = program
+        .rsplit('/')
+        .next()
+        .and_then(|name| name.strip_prefix("python"));
+    version.is_some_and(|version| {
+        version
+            .bytes()
+            .all(|byte| byte.is_ascii_digit() || byte == b'.')
+    })
+}
+
+pub(crate) fn add_sdk(bundle: &mut Bundle) -> Result<(), PackageError> {
+    embedded::PYTHON_SDK.iter().try_for_each(|(path, text)| {
+        bundle.add_text_file(Path::new(SDK_DIRECTORY).join(path), *text)
+    })
+}
+
+/// An interpreter on the deploying machine, as `describe_interpreter.py` reports it.
+#[derive(Deserialize)]
+pub(crate) struct Interpreter {
+    /// The ELF executable behind any shim or virtual environment.
+    pub executable: PathBuf,
+    /// The program that was inspected.
+    #[serde(skip)]
+    launcher: PathBuf,
+    version: String,
+    cache_tag: String,
+    standard_library: PathBuf,
+    /// The standard library's path relative to the installation prefix.
+    standard_library_suffix: PathBuf,
+    extension_modules: PathBuf,
+    virtual_environment_packages: Option<PathBuf>,
+    time_zone_search_path: String,
+    has_pip: bool,
+}
+
+impl Interpreter {
+    /// Runs `launcher`. The packages of its virtual environment count only if `is_named_by_path`,
+    /// so that an environment that happens to be active is not bundled.
+    pub fn inspect(
+        bundle: &Bundle,
+        launcher: &Path,
+        is_named_by_path: bool,
+    ) -> Result<Self, PackageError> {
+        let mut command = Command::new(launcher);
+        // A version manager selects the interpreter by the working directory. The first statement
+        // keeps modules in that directory from replacing standard ones.
+        let code = concat!(
+            "import sys; sys.path = [p for p in sys.path if p]\n",
+            include_str!("describe_interpreter.py")
+        );
+        command
+            .current_dir(&bundle.function_directory)
+            .args(["-B", "-c", code]);
+        let output = capture_output(&mut command, "report its installation paths")?;
+        let last_line = output
+            .trim_ascii_end()
+            .rsplit(|&byte| byte == b'\n')
+            .next()
+            .unwrap_or_default();
+        let mut interpreter: Self =
+            serde_json::from_slice(last_line).map_err(|error| PackageError::UnsupportedPython {
+                path: launcher.to_owned(),
+                error,
+            })?;
+        interpreter.launcher = launcher.to_owned();
+        interpreter
+            .virtual_environment_packages
+            .take_if(|_| !is_named_by_path);
+        Ok(interpreter)
+    }
+
+    /// Adds everything but the executable. The function's own files must already be in `bundle`.
+    pub fn add_libraries(&self, bundle: &mut Bundle) -> Result<(), PackageError> {
+        let library_directory = Path::new(PREFIX_DIRECTORY).join(&self.standard_library_suffix);
+        bundle.add_recursively(
+            &library_directory,
+            &self.standard_library,
+            is_excluded_from_standard_library,
+        )?;
+        if self.extension_modules.is_dir() {
+            bundle.add_recursively(
+                library_directory.join("lib-dynload"),
+                &self.extension_modules,
+                is_excluded_from_standard_library,
+            )?;
+        }
+        // Unlike `PYTHONPATH`, this processes `.pth` files and leaves the variable to the user.
+        let customization = format!(
+            "import site\nsite.addsitedir({SDK_DIRECTORY:?})\nsite.addsitedir({PACKAGE_DIRECTORY:?})\n"
+        );
+        bundle.add_text_file(library_directory.join("sitecustomize.py"), customization)?;
+        add_sdk(bundle)?;
+
+        let installed_packages = requirements::install_requirements(bundle, self)?;
+        if let Some(disk_path) = installed_packages
+            .as_ref()
+            .or(self.virtual_environment_packages.as_ref())
+        {
+            bundle.add_recursively(PACKAGE_DIRECTORY, disk_path, |entry| {
+                entry.file_name() == "__pycache__"
+            })?;
+        }
+        let mut time_zone_directories =
+            env::split_paths(&self.time_zone_search_path).chain([TIME_ZONE_DIRECTORY.into()]);
+        if let Some(disk_path) = time_zone_directories.find(|directory| directory.is_dir()) {
+            bundle.add_recursively(TIME_ZONE_DIRECTORY, &disk_path, |entry| {
+                matches!(
+                    entry.file_name().to_str(),
+                    Some("localtime" | "posix" | "right")
+                )
+            })?;
+        }
+        bytecode::add_bytecode(bundle, self)
+    }
+}
+
+fn is_excluded_from_standard_library(entry: &DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy();
+    EXCLUDED_STANDARD_NAMES.contains(&name.as_ref())
+        || EXCLUDED_STANDARD_PREFIXES
+            .iter()
+            .any(|prefix| name.starts_with(prefix))
+}

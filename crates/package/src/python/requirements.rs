@@ -1,0 +1,121 @@
+//! Installs `requirements.txt` with pip.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use super::Interpreter;
+use crate::PackageError;
+use crate::bundle::Bundle;
+use crate::cache::Cache;
+use crate::process::run_command;
+
+pub(crate) const REQUIREMENTS_FILE_NAME: &str = "requirements.txt";
+
+/// Returns the disk path of the installed packages, or `None` if the function has no requirements.
+pub(super) fn install_requirements(
+    bundle: &Bundle,
+    interpreter: &Interpreter,
+) -> Result<Option<PathBuf>, PackageError> {
+    let path = bundle.function_directory.join(REQUIREMENTS_FILE_NAME);
+    let content = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(PackageError::from_read(&path))?,
+    };
+    let text = String::from_utf8_lossy(&content);
+    let requirements = list_requirements(&text);
+    if requirements.is_empty() {
+        return Ok(None);
+    }
+    let install = |target_directory: &Path| {
+        if !interpreter.has_pip {
+            return Err(PackageError::PipNotFound(interpreter.launcher.clone()));
+        }
+        bundle.report_step("Installing requirements.txt");
+        let mut command = Command::new(&interpreter.launcher);
+        command
+            .current_dir(&bundle.function_directory)
+            .env("PIP_ROOT_USER_ACTION", "ignore")
+            .env("PIP_REQUIRE_VIRTUALENV", "false")
+            .env("PYTHONSAFEPATH", "1")
+            .args([
+                "-m",
+                "pip",
+                "install",
+                "--quiet",
+                "--disable-pip-version-check",
+                "--no-compile",
+                "--no-input",
+            ])
+            .args([
+                "--no-user",
+                "--no-warn-conflicts",
+                "--requirement",
+                REQUIREMENTS_FILE_NAME,
+                "--target",
+            ])
+            .arg(target_directory);
+        run_command(&mut command, "install requirements.txt with pip")
+    };
+    if requirements
+        .iter()
+        .all(|requirement| is_self_contained(requirement))
+    {
+        let inputs = [
+            interpreter.executable.as_os_str().as_bytes(),
+            interpreter.version.as_bytes(),
+            &content,
+        ];
+        Cache::open(&bundle.options.cache_directory, "requirements")?
+            .get_or_create_directory(&inputs, install)
+            .map(Some)
+    } else {
+        let target_directory = bundle.scratch_directory.join("requirements");
+        install(&target_directory).map(|()| Some(target_directory))
+    }
+}
+
+/// Returns the lines of `text` without comments.
+fn list_requirements(text: &str) -> Vec<&str> {
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    lines
+        .filter_map(|line| line.split('#').next().map(str::trim))
+        .filter(|line| !line.is_empty())
+        .collect()
+}
+
+/// Returns whether `requirement` refers to no file or URL, whose content the cache key would miss.
+fn is_self_contained(requirement: &str) -> bool {
+    if requirement.starts_with('-') {
+        let options = [
+            "--extra-index-url",
+            "--hash",
+            "--index-url",
+            "--no-binary",
+            "--only-binary",
+            "-i ",
+        ];
+        return options.iter().any(|option| requirement.starts_with(option));
+    }
+    !requirement.starts_with('.')
+        && !["/", "@", "$", ".whl", ".tar", ".zip"]
+            .iter()
+            .any(|part| requirement.contains(part))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_requirements_from_an_index_are_cached() {
+        let text = "\u{feff}# comment\r\n\r\nsix==1.16.0 \\\n --hash=sha256:00 # a/b\n-r base.txt\n.\nvendor/a\na.whl\nb @ git+ssh:c";
+        let results: Vec<_> = list_requirements(text)
+            .into_iter()
+            .map(is_self_contained)
+            .collect();
+        assert_eq!(results, [true, true, false, false, false, false, false]);
+    }
+}

@@ -1,0 +1,43 @@
+//! The files under `/etc` that libraries expect.
+
+use std::path::Path;
+
+use crate::PackageError;
+use crate::bundle::Bundle;
+
+pub(crate) const CERTIFICATE_PATH: &str = "/etc/ssl/certs/ca-certificates.crt";
+
+/// Where distributions keep their CA certificates.
+const CERTIFICATE_DISK_PATHS: [&str; 4] = [
+    CERTIFICATE_PATH,
+    "/etc/pki/tls/certs/ca-bundle.crt",
+    "/etc/ssl/ca-bundle.pem",
+    "/etc/ssl/cert.pem",
+];
+
+const GENERATED_FILES: [(&str, &str); 4] = [
+    (
+        "/etc/passwd",
+        "root:x:0:0:root:/:/sbin/nologin\nfunction:x:1000:1000:function:/tmp:/sbin/nologin\n",
+    ),
+    ("/etc/group", "root:x:0:\nfunction:x:1000:\n"),
+    ("/etc/hosts", "127.0.0.1 localhost\n::1 localhost\n"),
+    (
+        "/etc/nsswitch.conf",
+        "passwd: files\ngroup: files\nhosts: files dns\n",
+    ),
+];
+
+pub(crate) fn add_system_files(bundle: &mut Bundle) -> Result<(), PackageError> {
+    for (path, text) in GENERATED_FILES {
+        bundle.add_text_file(path, text)?;
+    }
+    match CERTIFICATE_DISK_PATHS
+        .iter()
+        .map(Path::new)
+        .find(|path| path.is_file())
+    {
+        Some(disk_path) => bundle.add_file(CERTIFICATE_PATH, disk_path),
+        None => Ok(()),
+    }
+}

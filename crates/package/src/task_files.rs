@@ -1,0 +1,146 @@
+//! Selects the function's own files.
+
+use std::cell::RefCell;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use clonesafe_image::SourceEntry;
+use glob::{MatchOptions, Pattern};
+use walkdir::DirEntry;
+
+use crate::bundle::{Bundle, TASK_DIRECTORY, is_under_mount_point};
+use crate::manifest::MANIFEST_FILE_NAME;
+use crate::{Manifest, PackageError};
+
+const EXCLUDED_NAMES: [&str; 13] = [
+    ".cache",
+    ".git",
+    ".hg",
+    ".jj",
+    ".mypy_cache",
+    ".nox",
+    ".pytest_cache",
+    ".ruff_cache",
+    ".svn",
+    ".tox",
+    ".venv",
+    "__pycache__",
+    MANIFEST_FILE_NAME,
+];
+
+/// Each marks its directory as a cache or a virtual environment.
+const EXCLUSION_MARKERS: [&str; 3] = ["CACHEDIR.TAG", "conda-meta", "pyvenv.cfg"];
+
+/// Adds what `include` names, or else the function's directory without its development files.
+///
+/// With `include`, the `.py` files are still added if `needs_python_sources` is set.
+pub(crate) fn add_task_files(
+    bundle: &mut Bundle,
+    manifest: &Manifest,
+    needs_python_sources: bool,
+) -> Result<(), PackageError> {
+    let directory = bundle.function_directory.clone();
+    let pinned_root = manifest
+        .root_filesystem
+        .as_ref()
+        .map(|path| directory.join(path));
+    let secret_paths = RefCell::new(Vec::new());
+    let is_excluded = |entry: &DirEntry| {
+        let is_secret = is_secret(entry);
+        secret_paths
+            .borrow_mut()
+            .extend(is_secret.then(|| entry.path().to_owned()));
+        is_secret || is_development_file(entry) || pinned_root.as_deref() == Some(entry.path())
+    };
+
+    bundle.add_entry(TASK_DIRECTORY, SourceEntry::Directory)?;
+    if manifest.include.is_none() {
+        bundle.add_recursively(TASK_DIRECTORY, &directory, is_excluded)?;
+    } else if needs_python_sources {
+        bundle.add_recursively(TASK_DIRECTORY, &directory, |entry| {
+            let is_python_source = entry
+                .path()
+                .extension()
+                .is_some_and(|extension| extension == "py");
+            !(entry.file_type().is_dir() || is_python_source) || is_excluded(entry)
+        })?;
+    }
+    for pattern in manifest.include.iter().flatten() {
+        for matched_path in expand_pattern(&directory, pattern.trim())? {
+            let path = bundle
+                .tree
+                .resolve_path(&Path::new(TASK_DIRECTORY).join(&matched_path))?;
+            if is_under_mount_point(&path) {
+                return Err(PackageError::HiddenByMount(matched_path));
+            }
+            bundle.add_recursively(path, &directory.join(matched_path), is_excluded)?;
+        }
+    }
+    for path in secret_paths.into_inner() {
+        let path = path.strip_prefix(&directory).unwrap_or(&path);
+        if !bundle.contains(Path::new(TASK_DIRECTORY).join(path)) {
+            bundle.report_notice(format!(
+                "{} may hold secrets and is not bundled; `include` overrides this",
+                path.display()
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the matching paths, relative to `directory` unless `pattern` is absolute.
+fn expand_pattern(directory: &Path, pattern: &str) -> Result<Vec<PathBuf>, PackageError> {
+    if directory.join(pattern).exists() {
+        return Ok(vec![pattern.into()]);
+    }
+    let absolute_pattern = Path::new(&Pattern::escape(&directory.to_string_lossy())).join(pattern);
+    let options = MatchOptions {
+        require_literal_leading_dot: true,
+        ..MatchOptions::new()
+    };
+    let matches =
+        glob::glob_with(&absolute_pattern.to_string_lossy(), options).map_err(|error| {
+            PackageError::InvalidPattern {
+                pattern: pattern.to_owned(),
+                error,
+            }
+        })?;
+    let mut paths = Vec::new();
+    for path in matches {
+        let path = path.map_err(|error| PackageError::Read {
+            path: error.path().to_owned(),
+            error: error.into(),
+        })?;
+        let relative_path = path
+            .strip_prefix(directory)
+            .ok()
+            .filter(|_| !pattern.starts_with('/'));
+        paths.push(relative_path.unwrap_or(&path).to_owned());
+    }
+    if paths.is_empty() {
+        return Err(PackageError::UnmatchedPattern(pattern.to_owned()));
+    }
+    Ok(paths)
+}
+
+fn is_development_file(entry: &DirEntry) -> bool {
+    let is_cargo_output =
+        || entry.file_name() == "target" && entry.path().with_file_name("Cargo.toml").exists();
+    let has_marker = || {
+        EXCLUSION_MARKERS
+            .iter()
+            .any(|marker| entry.path().join(marker).exists())
+    };
+    EXCLUDED_NAMES.iter().any(|name| entry.file_name() == *name)
+        || entry.file_type().is_dir() && (is_cargo_output() || has_marker())
+}
+
+/// Returns whether `entry` is a dotenv file or the data directory of a local cluster.
+fn is_secret(entry: &DirEntry) -> bool {
+    if entry.file_type().is_dir() {
+        let cluster_file = entry.path().join("cluster.json").metadata();
+        return cluster_file.is_ok_and(|metadata| metadata.mode() & 0o777 == 0o600);
+    }
+    let name = entry.file_name().to_string_lossy();
+    name == ".envrc" || name.starts_with(".env.") || name.ends_with(".env")
+}
