@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::ledger_client::LedgerClient;
 use clonesafe_protocol::rpc::{self, LookupRequest, RequestKey};
 use clonesafe_transport::{BatchLimits, Batcher, ReplicaSet};
@@ -37,8 +38,8 @@ impl LedgerLookup {
 async fn send_batch(ledger: ReplicaSet, keys: Vec<RequestKey>) -> Vec<LookupResult> {
     let response = ledger.call(CALL_TIMEOUT, |channel| {
         let request = LookupRequest { keys: keys.clone() };
-        // The batch size and the response size limit bound the message.
-        let mut client = LedgerClient::new(channel).max_decoding_message_size(usize::MAX);
+        let mut client =
+            LedgerClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
         async move { client.lookup(request).await }
     });
     match response.await {
@@ -56,6 +57,7 @@ async fn send_batch(ledger: ReplicaSet, keys: Vec<RequestKey>) -> Vec<LookupResu
 fn convert_result(result: rpc::LookupResult) -> LookupResult {
     match result.stored_response {
         _ if result.is_conflict => LookupResult::Conflict,
+        _ if result.is_deferred => LookupResult::Failed,
         Some(response) => LookupResult::Committed(response),
         None => LookupResult::NotCommitted,
     }

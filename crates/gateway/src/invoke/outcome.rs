@@ -64,5 +64,6 @@ pub enum LookupResult {
     Committed(StoredResponse),
     Conflict,
     NotCommitted,
+    /// The lookup has to be repeated.
     Failed,
 }

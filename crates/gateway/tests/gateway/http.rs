@@ -1,6 +1,7 @@
 //! The Invoke API while every dependency works.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::SeqCst;
 
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::{RequestKey, StoredResponse};
@@ -19,6 +20,7 @@ async fn acknowledgement_is_replayed_without_a_dispatch() -> TestResult {
     assert!(get_header(&first, "server-timing").starts_with("resume;dur=1.050, total;dur="));
 
     let request_id = get_header(&first, "clonesafe-request-id");
+    cluster.ledger.defers_once.store(true, SeqCst);
     let retry = cluster.gateway.invoke(request_id, "1").await;
     assert_eq!(get_header(&retry, "clonesafe-replayed"), "true");
     for name in [

@@ -75,6 +75,7 @@ impl Drop for Node {
 pub struct TestLedger {
     committed: Mutex<HashMap<(String, String), (RequestKey, StoredResponse)>>,
     pub is_unavailable: AtomicBool,
+    pub defers_once: AtomicBool,
     pub scanned_requests: Mutex<Vec<CommittedRequest>>,
 }
 
@@ -114,9 +115,13 @@ impl ledger_server::Ledger for TestLedger {
         let look_up = |key: RequestKey| {
             let stored = committed.get(&(key.function_name.clone(), key.request_id.clone()));
             let matching = stored.filter(|(stored_key, _)| *stored_key == key);
+            let is_deferred = matching.is_some() && self.defers_once.swap(false, SeqCst);
             LookupResult {
+                is_deferred,
                 is_conflict: stored.is_some() && matching.is_none(),
-                stored_response: matching.map(|(_, response)| response.clone()),
+                stored_response: matching
+                    .filter(|_| !is_deferred)
+                    .map(|(_, response)| response.clone()),
             }
         };
         let results = request.into_inner().keys.into_iter().map(look_up).collect();
