@@ -114,7 +114,7 @@ impl Manifest {
         let manifest: Self = serde_path_to_error::deserialize(deserializer)
             .map_err(|error| locate_error(text, error.inner(), &error.path().to_string()))?;
         match (&manifest.command, &manifest.runtime, &manifest.handler) {
-            (Some(_), None, None) | (None, Some(Runtime::Python), Some(_)) => {}
+            (Some(_), _, None) | (None, Some(Runtime::Python), Some(_)) => {}
             _ => return Err(ManifestError::AmbiguousEntryPoint),
         }
         if manifest.clone_check.enabled && manifest.probes.is_empty() {

@@ -104,7 +104,7 @@ fn errors_name_the_line_the_field_and_the_remedy() {
             "line 2: `command`: expected an array",
         ),
         ("PATH", "LAMBDA_TASK_ROOT", "LAMBDA_TASK_ROOT is reserved"),
-        ("memory_mib = 512", "runtime = 'python'", "either `command"),
+        ("memory_mib = 512", "handler = 'app.handler'", "either `command"),
         (
             "[[probes]]",
             "[[probes]]\ntmp_mib = 1",
