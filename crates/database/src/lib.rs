@@ -7,6 +7,7 @@
 mod catalog;
 mod connection;
 mod error;
+mod expiry;
 mod history;
 mod members;
 mod migrations;

@@ -5,14 +5,12 @@
 //! therefore refresh its workers' credentials without a call, but cannot make one for a grant
 //! that it did not receive or for a time after its last renewal.
 
-use std::time::Duration;
-
 use subtle::ConstantTimeEq;
 
 use crate::keys::{Key, KeyRing, VERSION_BYTES};
 use crate::rpc::CredentialKey;
 
-pub const MAX_CREDENTIAL_LIFETIME: Duration = Duration::from_secs(15);
+pub const MAX_CREDENTIAL_LIFETIME_MS: u64 = 15_000;
 
 const FORMAT_PREFIX: &str = "cs1";
 
@@ -31,8 +29,6 @@ pub enum CredentialError {
     Malformed,
     #[error("the credential was not issued by this cluster")]
     Forged,
-    #[error("the credential has expired")]
-    Expired,
 }
 
 /// The fields of a credential. They prove nothing until [`verify_credential`] has accepted it.
@@ -111,11 +107,10 @@ pub fn parse_credential(credential: &str) -> Result<ParsedCredential, Credential
     parse_fields().ok_or(CredentialError::Malformed)
 }
 
-/// Checks both MACs and the expiry. The caller compares the claims with what the bearer asks for.
+/// Checks both MACs. The caller checks the claims, and the database checks the expiry.
 pub fn verify_credential(
     keys: &KeyRing,
     credential: &ParsedCredential,
-    now_unix_ms: u64,
 ) -> Result<(), CredentialError> {
     let get_key = |version| {
         let key = keys.credential.get_key(version);
@@ -132,9 +127,6 @@ pub fn verify_credential(
     );
     if !bool::from(Key(secret).compute_mac(&[&proof]).ct_eq(&credential.mac)) {
         return Err(CredentialError::Forged);
-    }
-    if now_unix_ms >= credential.expires_at_unix_ms {
-        return Err(CredentialError::Expired);
     }
     Ok(())
 }
@@ -168,9 +160,9 @@ mod tests {
 
     const EXPIRY_MS: u64 = 1_000;
 
-    fn verify_text(keys: &KeyRing, text: &str, now_ms: u64) -> Result<Claims, CredentialError> {
+    fn verify_text(keys: &KeyRing, text: &str) -> Result<Claims, CredentialError> {
         let credential = parse_credential(text)?;
-        verify_credential(keys, &credential, now_ms).map(|()| credential.claims)
+        verify_credential(keys, &credential).map(|()| credential.claims)
     }
 
     fn issue_credential(keys: &KeyRing, granted: &Claims, claimed: &Claims) -> String {
@@ -190,12 +182,11 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn credential_is_valid_in_its_cluster_until_expiry(claims in generate_claims()) {
+        fn credential_is_valid_only_in_its_cluster(claims in generate_claims()) {
             let keys = KeyRing::generate();
             let text = issue_credential(&keys, &claims, &claims);
-            assert_eq!(verify_text(&keys, &text, EXPIRY_MS - 1), Ok(claims));
-            assert_eq!(verify_text(&keys, &text, EXPIRY_MS), Err(CredentialError::Expired));
-            assert_eq!(verify_text(&KeyRing::generate(), &text, 0), Err(CredentialError::Forged));
+            assert_eq!(verify_text(&keys, &text), Ok(claims));
+            assert_eq!(verify_text(&KeyRing::generate(), &text), Err(CredentialError::Forged));
         }
 
         #[test]
@@ -213,13 +204,13 @@ mod tests {
             key.expires_at_unix_ms += 1;
             texts.push(derive_credential(&granted, &mint_proof(&keys, &granted), &key));
             for text in texts {
-                assert_eq!(verify_text(&keys, &text, 0), Err(CredentialError::Forged));
+                assert_eq!(verify_text(&keys, &text), Err(CredentialError::Forged));
             }
         }
 
         #[test]
         fn arbitrary_text_is_rejected(text in r"(cs1\.)?([0-9]{0,3}\.){0,8}\PC{0,70}") {
-            assert!(verify_text(&KeyRing::generate(), &text, 0).is_err());
+            assert!(verify_text(&KeyRing::generate(), &text).is_err());
         }
     }
 }

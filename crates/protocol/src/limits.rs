@@ -11,3 +11,6 @@ pub const MAX_ENTRIES_BYTES: usize = 1024 * 1024;
 
 /// The largest gRPC message between nodes.
 pub const MAX_RPC_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
+
+/// The most slots, commits or lookups in one call to the lease or ledger service.
+pub const MAX_CALL_ITEM_COUNT: usize = 4096;

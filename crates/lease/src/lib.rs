@@ -1,0 +1,73 @@
+//! The lease service: host leases, and the generations that fence workers. It keeps no state of
+//! its own, so any number of replicas can run.
+
+mod expiry;
+mod grants;
+mod hosts;
+mod service;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::rpc::lease_server::LeaseServer;
+use clonesafe_transport::{NodeIdentity, TransportError, accept_connections, build_server};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+pub const DEFAULT_LEASE_TTL: Duration = Duration::from_secs(10);
+
+/// Long enough for a call to outlast a database failover.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Each kind of call has its own limit, so a burst of grants cannot delay a renewal. The last
+/// connection is for expiry.
+const CONNECTION_COUNT: usize = grants::BATCH_LIMITS.max_in_flight
+    + hosts::RENEWAL_LIMITS.max_in_flight
+    + hosts::MAX_UNBATCHED_CALLS
+    + 1;
+
+pub struct LeaseConfig {
+    pub identity: NodeIdentity,
+    pub listener: TcpListener,
+    pub database_url: String,
+    pub key_ring: KeyRing,
+    /// Normally [`DEFAULT_LEASE_TTL`].
+    pub lease_ttl: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LeaseError {
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the lease server failed")]
+    Server(#[from] tonic::transport::Error),
+}
+
+/// Waits for the database, then serves hosts until `shutdown`.
+pub async fn run(config: LeaseConfig, shutdown: CancellationToken) -> Result<(), LeaseError> {
+    let serve = async {
+        let database = Database::connect_pool(&config.database_url, CONNECTION_COUNT).await?;
+        let keys = Arc::new(config.key_ring);
+        let service = service::LeaseService {
+            grants: grants::Grants::start(database.clone(), Arc::clone(&keys)).await?,
+            hosts: hosts::Hosts::start(database.clone(), keys, config.lease_ttl),
+        };
+        let server = build_server(&config.identity)?
+            .add_service(LeaseServer::new(service))
+            .serve_with_incoming_shutdown(
+                accept_connections(config.listener),
+                shutdown.cancelled(),
+            );
+        tracing::info!("lease service is ready");
+        tokio::select! {
+            result = server => Ok(result?),
+            never = expiry::expire_hosts(&database) => match never {},
+        }
+    };
+    // Callers resend to another replica, so calls in progress are not awaited.
+    shutdown.run_until_cancelled(serve).await.unwrap_or(Ok(()))
+}

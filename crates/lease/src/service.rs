@@ -1,0 +1,61 @@
+//! The gRPC methods. The host ID comes from the certificate, so a host acts only for itself.
+
+use clonesafe_protocol::rpc::lease_server::Lease;
+use clonesafe_protocol::rpc::{
+    GrantSlotsRequest, GrantSlotsResponse, HostLease, RegisterHostRequest, RenewHostRequest,
+    RevokeSlotRequest, RevokeSlotResponse,
+};
+use clonesafe_transport::{Role, authorize_peer};
+use tonic::{Request, Response, Status};
+
+use crate::grants::Grants;
+use crate::hosts::Hosts;
+
+pub(crate) struct LeaseService {
+    pub(crate) hosts: Hosts,
+    pub(crate) grants: Grants,
+}
+
+#[tonic::async_trait]
+impl Lease for LeaseService {
+    async fn register_host(
+        &self,
+        request: Request<RegisterHostRequest>,
+    ) -> Result<Response<HostLease>, Status> {
+        let host_id = authorize_peer(&request, Role::Host)?;
+        let lease = self.hosts.register_host(host_id, request.into_inner());
+        lease.await.map(Response::new)
+    }
+
+    async fn renew_host(
+        &self,
+        request: Request<RenewHostRequest>,
+    ) -> Result<Response<HostLease>, Status> {
+        let host_id = authorize_peer(&request, Role::Host)?;
+        let lease = self.hosts.renew_host(host_id, request.into_inner());
+        lease.await.map(Response::new)
+    }
+
+    async fn grant_slots(
+        &self,
+        request: Request<GrantSlotsRequest>,
+    ) -> Result<Response<GrantSlotsResponse>, Status> {
+        let host_id = authorize_peer(&request, Role::Host)?;
+        let grants = self
+            .grants
+            .grant_slots(host_id, request.into_inner())
+            .await?;
+        Ok(Response::new(GrantSlotsResponse { grants }))
+    }
+
+    async fn revoke_slot(
+        &self,
+        request: Request<RevokeSlotRequest>,
+    ) -> Result<Response<RevokeSlotResponse>, Status> {
+        let host_id = authorize_peer(&request, Role::Host)?;
+        self.hosts
+            .revoke_slot(host_id, request.into_inner())
+            .await?;
+        Ok(Response::new(RevokeSlotResponse {}))
+    }
+}

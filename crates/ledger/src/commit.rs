@@ -1,0 +1,163 @@
+//! Turns the outcome of one send into a result that holds for every copy of the item.
+//!
+//! An item can reach the database more than once: the pool resends a batch after a failover, and a
+//! host resends to another replica. So a rejection is reported only after a lookup has shown that
+//! no earlier copy committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_database::Database;
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus};
+use clonesafe_transport::GroupBatcher;
+use tonic::Status;
+
+use crate::CALL_TIMEOUT;
+use crate::commit_batch::{CommitRow, Outcome};
+use crate::lookup::{Lookups, Record};
+use crate::validation::{ValidCommit, build_result, validate_item};
+
+/// An item that is undecided after this many sends has an unknown outcome.
+const MAX_ROUND_COUNT: usize = 4;
+
+/// With the `crash_after_commit` fault, the first commit of such a request ID ends the process.
+const CRASH_PREFIX: &str = "crash-after-commit";
+
+/// With the `acknowledge_before_commit` fault, the time between the response and the write.
+const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(200);
+
+/// A commit and its index in the call.
+type Pending = (usize, Arc<ValidCommit>);
+
+pub(crate) struct Commits {
+    pub(crate) database: Database,
+    pub(crate) keys: Arc<KeyRing>,
+    pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
+    pub(crate) lookups: Arc<Lookups>,
+}
+
+impl Commits {
+    pub(crate) async fn commit_items(
+        self: &Arc<Self>,
+        host_id: &str,
+        items: Vec<CommitItem>,
+    ) -> Result<Vec<CommitResult>, Status> {
+        let mut results = vec![build_result(CommitStatus::Unspecified); items.len()];
+        let mut pending = Vec::with_capacity(items.len());
+        for (index, item) in items.into_iter().enumerate() {
+            match validate_item(&self.keys, host_id, item) {
+                Ok(commit) => pending.push((index, Arc::new(commit))),
+                Err(result) => results[index] = result,
+            }
+        }
+        if is_injected("acknowledge_before_commit") {
+            for (index, _) in &pending {
+                results[*index] = build_result(CommitStatus::Committed);
+            }
+            let (commits, mut unreported) = (Arc::clone(self), results.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(WRITE_BEHIND_DELAY).await;
+                commits.run_round(pending, &mut unreported).await.map(drop)
+            });
+            return Ok(results);
+        }
+        for _ in 0..MAX_ROUND_COUNT {
+            pending = self.run_round(pending, &mut results).await?;
+        }
+        Ok(results)
+    }
+
+    /// Sends `pending` once, fills in the results that this decides, and returns the other items.
+    async fn run_round(
+        &self,
+        pending: Vec<Pending>,
+        results: &mut [CommitResult],
+    ) -> Result<Vec<Pending>, Status> {
+        let build_row = |(_, commit): &Pending| CommitRow::build(&self.keys, Arc::clone(commit));
+        let rows: Vec<_> = pending.iter().map(build_row).collect();
+        let byte_count = rows.iter().map(CommitRow::count_bytes).sum();
+        let outcomes = self.batcher.submit(rows, byte_count, CALL_TIMEOUT).await?;
+
+        let mut rejected = Vec::new();
+        let mut expired_host_ids = BTreeSet::new();
+        for ((index, commit), outcome) in pending.into_iter().zip(outcomes) {
+            if outcome == Outcome::Committed {
+                if is_injected("crash_after_commit")
+                    && commit.key.request_id.starts_with(CRASH_PREFIX)
+                {
+                    std::process::exit(1);
+                }
+                results[index] = build_result(CommitStatus::Committed);
+                continue;
+            }
+            if outcome == Outcome::LeaseExpired {
+                expired_host_ids.insert(commit.host_id.clone());
+            }
+            rejected.push((index, commit, outcome));
+        }
+        // After this the lease is either revoked or renewed, and the next round is decisive.
+        for host_id in expired_host_ids {
+            self.database.expire_host(&host_id, CALL_TIMEOUT).await?;
+        }
+
+        let keys = rejected.iter().map(|(_, commit, _)| commit.key.clone());
+        let records = self.lookups.find_records(keys.collect()).await?;
+        let mut undecided = Vec::new();
+        for ((index, commit, outcome), record) in rejected.into_iter().zip(records) {
+            match decide_result(&commit, outcome, record) {
+                Some(result) => results[index] = result,
+                None => undecided.push((index, commit)),
+            }
+        }
+        Ok(undecided)
+    }
+}
+
+/// Returns `None` if the item must be sent again.
+fn decide_result(commit: &ValidCommit, outcome: Outcome, record: Record) -> Option<CommitResult> {
+    let status = match (outcome, record) {
+        (Outcome::InvalidEntry(message), _) => {
+            return Some(CommitResult {
+                message,
+                ..build_result(CommitStatus::InvalidEntry)
+            });
+        }
+        (
+            _,
+            Record::Stored {
+                response,
+                deadline_ms,
+            },
+        ) if response == commit.response && deadline_ms == commit.deadline_ms => {
+            CommitStatus::Committed
+        }
+        (Outcome::Committed, _) => CommitStatus::Committed,
+        (_, Record::Deferred)
+        | (Outcome::LeaseExpired, _)
+        | (Outcome::Duplicate, Record::Absent) => {
+            return None;
+        }
+        (Outcome::Duplicate, Record::Stored { response, .. }) => {
+            return Some(CommitResult {
+                stored_response: Some(response),
+                ..build_result(CommitStatus::Duplicate)
+            });
+        }
+        (Outcome::Duplicate, Record::Conflict) => CommitStatus::Conflict,
+        (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,
+        (Outcome::DeadlineExceeded, _) => CommitStatus::DeadlineExceeded,
+        (Outcome::Fenced, _) => {
+            tracing::info!(
+                host = %commit.host_id,
+                slot = commit.slot_index,
+                generation = commit.response.generation,
+                "the database fenced a commit"
+            );
+            CommitStatus::Fenced
+        }
+    };
+    Some(build_result(status))
+}

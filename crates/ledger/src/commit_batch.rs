@@ -1,0 +1,176 @@
+//! One call of the `commit_requests` procedure for each batch.
+
+use std::sync::Arc;
+
+use clonesafe_database::{Database, DatabaseError, Mutation, Parameters, parameters};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_transport::{BatchLimits, GroupBatcher};
+use tonic::Status;
+
+use crate::CALL_TIMEOUT;
+use crate::validation::ValidCommit;
+
+pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
+    max_items: 256,
+    // About 256 typical commits, which take 8 ms. Larger batches add latency and no throughput.
+    max_bytes: 256 * 1024,
+    max_in_flight: 4,
+    queue_capacity: 16_384,
+};
+
+/// Approximates the bytes of a request's or an entry's row besides its content.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
+const MUTATIONS: [Mutation; 7] = [
+    Mutation {
+        fault_name: "skip_fence",
+        original: "AND generation = generations[index]",
+        replacement: "",
+    },
+    Mutation {
+        fault_name: "skip_fence",
+        original: "expires_at <= clock_timestamp()",
+        replacement: "false",
+    },
+    Mutation {
+        fault_name: "skip_row_lock",
+        original: "FOR SHARE",
+        replacement: "",
+    },
+    Mutation {
+        fault_name: "skip_deduplication",
+        original: "CONTINUE WHEN rejection IS NULL;",
+        replacement: "IF rejection IS NULL AND outcomes[index] = 'duplicate' THEN
+            outcomes[index] := 'committed'; END IF; CONTINUE WHEN rejection IS NULL;",
+    },
+    Mutation {
+        fault_name: "skip_deadline_check",
+        original: "deadlines_ms[index] <= now_ms",
+        replacement: "false",
+    },
+    Mutation {
+        fault_name: "skip_credential_check",
+        original: "credential_expiries_ms[index] <= now_ms",
+        replacement: "false",
+    },
+    Mutation {
+        fault_name: "commit_after_sync_message",
+        original: "CALL clonesafe.commit_with_marker(marker);",
+        replacement: "marker := NULL;",
+    },
+];
+
+/// What the procedure did with one item.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Committed,
+    /// The request key was taken, possibly by an item of the same batch that was then rejected.
+    Duplicate,
+    Fenced,
+    /// The slot still holds the generation. A renewal may be about to commit.
+    LeaseExpired,
+    CredentialExpired,
+    DeadlineExceeded,
+    InvalidEntry(String),
+}
+
+/// A commit with the values that are stored for it.
+pub(crate) struct CommitRow {
+    commit: Arc<ValidCommit>,
+    fingerprint: Vec<u8>,
+    encrypted_response: Vec<u8>,
+}
+
+impl CommitRow {
+    pub(crate) fn build(keys: &KeyRing, commit: Arc<ValidCommit>) -> Self {
+        let (key, body) = (&commit.key, &commit.response.body);
+        Self {
+            fingerprint: keys.compute_fingerprint(key),
+            encrypted_response: keys.encrypt_response(&key.function_name, &key.request_id, body),
+            commit,
+        }
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        let entry_lengths = self.commit.entries.iter().map(String::len);
+        let row_lengths = entry_lengths.chain([self.encrypted_response.len()]);
+        row_lengths.map(|length| length + ROW_OVERHEAD_BYTES).sum()
+    }
+}
+
+pub(crate) async fn start_batcher(
+    database: Database,
+) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
+    let procedure = database
+        .resolve_procedure("commit_requests", &MUTATIONS)
+        .await?;
+    Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
+        commit_batch(database.clone(), procedure.clone(), rows)
+    }))
+}
+
+async fn commit_batch(
+    database: Database,
+    procedure: String,
+    rows: Vec<CommitRow>,
+) -> Result<Vec<Outcome>, Status> {
+    let row = database
+        .call(&procedure, build_parameters(rows), CALL_TIMEOUT)
+        .await?;
+    let outcomes: Vec<&str> = row.get("outcomes");
+    let errors: Vec<Option<String>> = row.get("errors");
+    let parse_outcome = |(outcome, error): (&str, Option<String>)| match outcome {
+        "committed" => Ok(Outcome::Committed),
+        "duplicate" => Ok(Outcome::Duplicate),
+        "fenced" => Ok(Outcome::Fenced),
+        "lease_expired" => Ok(Outcome::LeaseExpired),
+        "credential_expired" => Ok(Outcome::CredentialExpired),
+        "deadline_exceeded" => Ok(Outcome::DeadlineExceeded),
+        "invalid_entry" => Ok(Outcome::InvalidEntry(error.unwrap_or_default())),
+        _ => Err(Status::unavailable(format!(
+            "unknown commit outcome {outcome}"
+        ))),
+    };
+    outcomes
+        .into_iter()
+        .zip(errors)
+        .map(parse_outcome)
+        .collect()
+}
+
+fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
+    let (commits, fingerprints, encrypted_responses): (Vec<_>, Vec<_>, Vec<_>) = rows
+        .into_iter()
+        .map(|row| (row.commit, row.fingerprint, row.encrypted_response))
+        .collect();
+    let (mut entry_items, mut entry_indexes, mut entry_texts) = (vec![], vec![], vec![]);
+    let mut entry_counts = Vec::with_capacity(commits.len());
+    for (item_number, commit) in (1_i32..).zip(&commits) {
+        let mut entry_count = 0_i32;
+        for entry in &commit.entries {
+            entry_items.push(item_number);
+            entry_indexes.push(entry_count);
+            entry_texts.push(entry.clone());
+            entry_count += 1;
+        }
+        entry_counts.push(entry_count);
+    }
+    let commits = || commits.iter();
+    parameters![
+        Vec::from_iter(commits().map(|commit| commit.host_id.clone())),
+        Vec::from_iter(commits().map(|commit| commit.slot_index.cast_signed())),
+        Vec::from_iter(commits().map(|commit| commit.response.generation.cast_signed())),
+        Vec::from_iter(commits().map(|commit| commit.credential_expiry_ms)),
+        Vec::from_iter(commits().map(|commit| commit.deadline_ms)),
+        Vec::from_iter(commits().map(|commit| commit.key.function_name.clone())),
+        Vec::from_iter(commits().map(|commit| commit.key.request_id.clone())),
+        Vec::from_iter(commits().map(|commit| commit.response.version_id.cast_signed())),
+        Vec::from_iter(commits().map(|commit| commit.response.is_cold_start)),
+        entry_counts,
+        fingerprints,
+        encrypted_responses,
+        entry_items,
+        entry_indexes,
+        entry_texts,
+    ]
+}

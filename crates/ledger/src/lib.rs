@@ -1,0 +1,77 @@
+//! The ledger service: verifies credentials, then fences, deduplicates and commits in batches. It
+//! keeps no state of its own, so any number of replicas can run.
+
+mod commit;
+mod commit_batch;
+mod lookup;
+mod scan;
+mod service;
+mod validation;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::ledger_server::LedgerServer;
+use clonesafe_transport::{NodeIdentity, TransportError, accept_connections, build_server};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+/// Long enough for a call to outlast a database failover.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Commits and lookups have separate limits, so neither can starve the other. The last connection
+/// is for scans and expiry.
+const CONNECTION_COUNT: usize =
+    commit_batch::BATCH_LIMITS.max_in_flight + lookup::BATCH_LIMITS.max_in_flight + 1;
+
+pub struct LedgerConfig {
+    pub identity: NodeIdentity,
+    pub listener: TcpListener,
+    pub database_url: String,
+    pub key_ring: KeyRing,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the ledger server failed")]
+    Server(#[from] tonic::transport::Error),
+}
+
+/// Waits for the database, then serves hosts and gateways until `shutdown`.
+pub async fn run(config: LedgerConfig, shutdown: CancellationToken) -> Result<(), LedgerError> {
+    let serve = async {
+        let database = Database::connect_pool(&config.database_url, CONNECTION_COUNT).await?;
+        let keys = Arc::new(config.key_ring);
+        let lookups = Arc::new(lookup::Lookups::start(database.clone(), Arc::clone(&keys)).await?);
+        let commits = commit::Commits {
+            batcher: commit_batch::start_batcher(database.clone()).await?,
+            database: database.clone(),
+            keys: Arc::clone(&keys),
+            lookups: Arc::clone(&lookups),
+        };
+        let service = service::LedgerService {
+            commits: Arc::new(commits),
+            lookups,
+            database,
+            keys,
+        };
+        let service = LedgerServer::new(service).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
+        let server = build_server(&config.identity)?
+            .add_service(service)
+            .serve_with_incoming_shutdown(
+                accept_connections(config.listener),
+                shutdown.cancelled(),
+            );
+        tracing::info!("ledger service is ready");
+        Ok(server.await?)
+    };
+    // Callers resend to another replica, so calls in progress are not awaited.
+    shutdown.run_until_cancelled(serve).await.unwrap_or(Ok(()))
+}

@@ -1,0 +1,129 @@
+//! Finds committed requests, in batches. A record is returned only once it is replicated.
+
+use std::sync::Arc;
+
+use clonesafe_database::{Database, DatabaseError, Mutation, parameters};
+use clonesafe_protocol::keys::{KeyError, KeyRing};
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::{RequestKey, StoredResponse};
+use clonesafe_transport::{BatchLimits, GroupBatcher};
+use tonic::Status;
+
+use crate::CALL_TIMEOUT;
+use crate::validation::is_valid_key;
+
+pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
+    max_items: 512,
+    max_bytes: 512 * size_of::<RequestKey>(),
+    max_in_flight: 3,
+    queue_capacity: 16_384,
+};
+
+/// A batch returns responses until it has this many bytes, so its answer fits into one message.
+const MAX_RESPONSE_BYTES: i64 = (MAX_RPC_MESSAGE_BYTES / 2).cast_signed() as i64;
+
+const MUTATIONS: [Mutation; 1] = [Mutation {
+    fault_name: "skip_replication_barrier",
+    original: "IF items IS NULL THEN",
+    replacement: "IF true THEN",
+}];
+
+/// What the database holds for a request key.
+#[derive(Clone)]
+pub(crate) enum Record {
+    Absent,
+    Stored {
+        response: StoredResponse,
+        deadline_ms: i64,
+    },
+    /// Committed with another payload.
+    Conflict,
+    /// Committed, but the response did not fit into the batch or cannot be decrypted.
+    Deferred,
+}
+
+pub(crate) struct Lookups(GroupBatcher<RequestKey, Record>);
+
+impl Lookups {
+    pub(crate) async fn start(
+        database: Database,
+        keys: Arc<KeyRing>,
+    ) -> Result<Self, DatabaseError> {
+        let procedure = database
+            .resolve_procedure("lookup_requests", &MUTATIONS)
+            .await?;
+        Ok(Self(GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
+            look_up_batch(
+                database.clone(),
+                Arc::clone(&keys),
+                procedure.clone(),
+                requests,
+            )
+        })))
+    }
+
+    pub(crate) async fn find_records(
+        &self,
+        mut requests: Vec<RequestKey>,
+    ) -> Result<Vec<Record>, Status> {
+        // A malformed key could fail the statement. Like the empty key, it is never committed.
+        for request in requests.iter_mut().filter(|request| !is_valid_key(request)) {
+            *request = RequestKey::default();
+        }
+        let byte_count = size_of_val(requests.as_slice());
+        self.0.submit(requests, byte_count, CALL_TIMEOUT).await
+    }
+}
+
+async fn look_up_batch(
+    database: Database,
+    keys: Arc<KeyRing>,
+    procedure: String,
+    requests: Vec<RequestKey>,
+) -> Result<Vec<Record>, Status> {
+    let parameters = parameters![
+        Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
+        Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
+        MAX_RESPONSE_BYTES,
+    ];
+    let row = database.call(&procedure, parameters, CALL_TIMEOUT).await?;
+    let mut records = vec![Record::Absent; requests.len()];
+    let Some(item_numbers) = row.get::<_, Option<Vec<i32>>>("items") else {
+        return Ok(records);
+    };
+    let generations: Vec<i64> = row.get("generations");
+    let version_ids: Vec<i64> = row.get("version_ids");
+    let deadlines_ms: Vec<i64> = row.get("deadlines_ms");
+    let cold_starts: Vec<bool> = row.get("cold_starts");
+    let fingerprints: Vec<&[u8]> = row.get("fingerprints");
+    let encrypted_responses: Vec<Option<&[u8]>> = row.get("encrypted_responses");
+
+    let decode_record = |request: &RequestKey, index: usize| -> Result<Record, KeyError> {
+        let Some(encrypted) = encrypted_responses[index] else {
+            return Ok(Record::Deferred);
+        };
+        // Decryption comes first: with a wrong key ring, the fingerprint would report a conflict.
+        let body = keys.decrypt_response(&request.function_name, &request.request_id, encrypted)?;
+        if !keys.matches_fingerprint(request, fingerprints[index])? {
+            return Ok(Record::Conflict);
+        }
+        Ok(Record::Stored {
+            response: StoredResponse {
+                generation: generations[index].cast_unsigned(),
+                version_id: version_ids[index].cast_unsigned(),
+                is_cold_start: cold_starts[index],
+                body: body.into(),
+            },
+            deadline_ms: deadlines_ms[index],
+        })
+    };
+    for (index, item_number) in item_numbers.into_iter().enumerate() {
+        let request_index = item_number.cast_unsigned() as usize - 1;
+        let request = &requests[request_index];
+        records[request_index] = decode_record(request, index).unwrap_or_else(|error| {
+            tracing::error!(request.function_name, %error, "cannot read a stored response");
+            Record::Deferred
+        });
+    }
+    Ok(records)
+}

@@ -1,0 +1,73 @@
+//! Pages through the committed requests for the audit. Each page is a short statement of its own,
+//! so a slow reader holds neither a connection nor a snapshot.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use clonesafe_database::{Database, Row, parameters};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::rpc::{
+    CommittedEntry, CommittedRequest, ScanRequestsResponse, StoredResponse,
+};
+use futures::stream::{self, BoxStream, StreamExt};
+use tonic::Status;
+
+const PAGE_ROW_COUNT: i32 = 2000;
+const PAGE_BYTES: i64 = 2 * 1024 * 1024;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) type Pages = BoxStream<'static, Result<ScanRequestsResponse, Status>>;
+
+/// Returns at least every request that was acknowledged before the call.
+pub(crate) async fn scan_requests(database: Database, keys: Arc<KeyRing>) -> Result<Pages, Status> {
+    let sql = "SELECT coalesce(max(committed_at), 'epoch') FROM clonesafe.requests";
+    let until: SystemTime = database.query(sql, parameters![], PAGE_TIMEOUT).await?[0].get(0);
+    let pages = stream::try_unfold(SystemTime::UNIX_EPOCH, move |after| {
+        let (database, keys) = (database.clone(), Arc::clone(&keys));
+        async move {
+            let sql = "SELECT * FROM clonesafe.scan_requests($1, $2, $3, $4)";
+            let parameters = parameters![after, until, PAGE_ROW_COUNT, PAGE_BYTES];
+            let rows = database.query(sql, parameters, PAGE_TIMEOUT).await?;
+            let Some(last_row) = rows.last() else {
+                return Ok(None);
+            };
+            let requests = rows.iter().map(|row| decode_request(&keys, row));
+            let page = ScanRequestsResponse {
+                requests: requests.collect::<Result<_, _>>()?,
+            };
+            Ok(Some((page, last_row.get("committed_at"))))
+        }
+    });
+    Ok(pages.boxed())
+}
+
+fn decode_request(keys: &KeyRing, row: &Row) -> Result<CommittedRequest, Status> {
+    let (function_name, request_id) = (row.get("function_name"), row.get("request_id"));
+    let body = keys
+        .decrypt_response(function_name, request_id, row.get("encrypted_response"))
+        .map_err(|error| {
+            Status::data_loss(format!("request {request_id} of {function_name}: {error}"))
+        })?;
+    let entry_indexes: Vec<i32> = row.get("entry_indexes");
+    let entry_generations: Vec<i64> = row.get("entry_generations");
+    let build_entry = |(index, generation): (i32, i64)| CommittedEntry {
+        entry_index: index.cast_unsigned(),
+        generation: generation.cast_unsigned(),
+    };
+    Ok(CommittedRequest {
+        function_name: function_name.to_owned(),
+        request_id: request_id.to_owned(),
+        response: Some(StoredResponse {
+            generation: row.get::<_, i64>("generation").cast_unsigned(),
+            version_id: row.get::<_, i64>("version_id").cast_unsigned(),
+            is_cold_start: row.get("is_cold_start"),
+            body: body.into(),
+        }),
+        entry_count: row.get::<_, i32>("entry_count").cast_unsigned(),
+        entries: entry_indexes
+            .into_iter()
+            .zip(entry_generations)
+            .map(build_entry)
+            .collect(),
+    })
+}

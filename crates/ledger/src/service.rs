@@ -1,0 +1,75 @@
+//! The gRPC methods and their authorization.
+
+use std::sync::Arc;
+
+use clonesafe_database::Database;
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::limits::MAX_CALL_ITEM_COUNT;
+use clonesafe_protocol::rpc::ledger_server::Ledger;
+use clonesafe_protocol::rpc::{
+    CommitRequest, CommitResponse, LookupRequest, LookupResponse, LookupResult, ScanRequestsRequest,
+};
+use clonesafe_transport::{Role, authorize_peer};
+use tonic::{Request, Response, Status};
+
+use crate::commit::Commits;
+use crate::lookup::{Lookups, Record};
+use crate::scan::{Pages, scan_requests};
+
+pub(crate) struct LedgerService {
+    pub(crate) commits: Arc<Commits>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) database: Database,
+    pub(crate) keys: Arc<KeyRing>,
+}
+
+#[tonic::async_trait]
+impl Ledger for LedgerService {
+    type ScanRequestsStream = Pages;
+
+    async fn commit(
+        &self,
+        request: Request<CommitRequest>,
+    ) -> Result<Response<CommitResponse>, Status> {
+        let host_id = authorize_peer(&request, Role::Host)?;
+        let items = check_item_count(request.into_inner().items)?;
+        let results = self.commits.commit_items(&host_id, items).await?;
+        Ok(Response::new(CommitResponse { results }))
+    }
+
+    async fn lookup(
+        &self,
+        request: Request<LookupRequest>,
+    ) -> Result<Response<LookupResponse>, Status> {
+        authorize_peer(&request, Role::Gateway)?;
+        let keys = check_item_count(request.into_inner().keys)?;
+        let build_result = |record| LookupResult {
+            is_conflict: matches!(record, Record::Conflict),
+            is_deferred: matches!(record, Record::Deferred),
+            stored_response: match record {
+                Record::Stored { response, .. } => Some(response),
+                _ => None,
+            },
+        };
+        let records = self.lookups.find_records(keys).await?;
+        let results = records.into_iter().map(build_result).collect();
+        Ok(Response::new(LookupResponse { results }))
+    }
+
+    async fn scan_requests(
+        &self,
+        request: Request<ScanRequestsRequest>,
+    ) -> Result<Response<Pages>, Status> {
+        authorize_peer(&request, Role::Gateway)?;
+        let pages = scan_requests(self.database.clone(), Arc::clone(&self.keys));
+        pages.await.map(Response::new)
+    }
+}
+
+fn check_item_count<Item>(items: Vec<Item>) -> Result<Vec<Item>, Status> {
+    if items.len() > MAX_CALL_ITEM_COUNT {
+        let message = format!("the call has more than {MAX_CALL_ITEM_COUNT} items");
+        return Err(Status::invalid_argument(message));
+    }
+    Ok(items)
+}

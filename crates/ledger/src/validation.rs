@@ -1,0 +1,106 @@
+//! The checks that need no database. None depends on the time, so every replica gives the same
+//! answer to every copy of an item.
+
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::credential::{ParsedCredential, parse_credential, verify_credential};
+use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_PAYLOAD_BYTES};
+use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
+
+/// A commit that is authentic and that cannot fail the statement of its batch.
+pub(crate) struct ValidCommit {
+    pub(crate) host_id: String,
+    pub(crate) slot_index: u32,
+    pub(crate) credential_expiry_ms: i64,
+    pub(crate) deadline_ms: i64,
+    pub(crate) key: RequestKey,
+    pub(crate) response: StoredResponse,
+    pub(crate) entries: Vec<String>,
+}
+
+pub(crate) fn is_valid_key(key: &RequestKey) -> bool {
+    is_valid_function_name(&key.function_name) && is_valid_request_id(&key.request_id)
+}
+
+/// Returns the item's result if it is rejected.
+pub(crate) fn validate_item(
+    keys: &KeyRing,
+    host_id: &str,
+    item: CommitItem,
+) -> Result<ValidCommit, CommitResult> {
+    let (key, response) = (
+        item.key.unwrap_or_default(),
+        item.response.unwrap_or_default(),
+    );
+    let generation = response.generation;
+    let credential =
+        check_credential(keys, &item.credential, host_id, generation).map_err(|cause| {
+            tracing::info!(host = %host_id, generation, cause, "rejected a commit's credential");
+            build_result(CommitStatus::InvalidCredential)
+        })?;
+    check_content(&key, &response, &item.entries).map_err(|message| CommitResult {
+        message,
+        ..build_result(CommitStatus::InvalidEntry)
+    })?;
+    Ok(ValidCommit {
+        host_id: credential.claims.host_id,
+        slot_index: credential.claims.slot_index,
+        credential_expiry_ms: credential.expires_at_unix_ms.cast_signed(),
+        deadline_ms: i64::try_from(item.deadline_unix_ms).unwrap_or(i64::MAX),
+        key,
+        response,
+        entries: item.entries,
+    })
+}
+
+pub(crate) fn build_result(status: CommitStatus) -> CommitResult {
+    CommitResult {
+        status: status.into(),
+        ..CommitResult::default()
+    }
+}
+
+fn check_credential(
+    keys: &KeyRing,
+    text: &str,
+    host_id: &str,
+    generation: u64,
+) -> Result<ParsedCredential, String> {
+    let credential = parse_credential(text).map_err(|error| error.to_string())?;
+    if is_injected("skip_credential_check") {
+        return Ok(credential);
+    }
+    verify_credential(keys, &credential).map_err(|error| error.to_string())?;
+    if credential.claims.host_id != host_id {
+        return Err("the credential belongs to another host".into());
+    }
+    if credential.claims.generation != generation {
+        return Err("the credential belongs to another generation".into());
+    }
+    Ok(credential)
+}
+
+fn check_content(
+    key: &RequestKey,
+    response: &StoredResponse,
+    entries: &[String],
+) -> Result<(), String> {
+    if !is_valid_key(key) {
+        return Err("the function name or the request ID is malformed".into());
+    }
+    if response.body.len() > MAX_PAYLOAD_BYTES {
+        return Err(format!("the response exceeds {MAX_PAYLOAD_BYTES} bytes"));
+    }
+    let entry_byte_count: usize = entries.iter().map(String::len).sum();
+    if entries.len() > MAX_ENTRY_COUNT || entry_byte_count > MAX_ENTRIES_BYTES {
+        return Err(format!(
+            "the ledger entries exceed {MAX_ENTRY_COUNT} items or {MAX_ENTRIES_BYTES} bytes"
+        ));
+    }
+    // PostgreSQL rejects this byte while it reads the parameters, before the procedure runs.
+    match entries.iter().position(|entry| entry.contains('\0')) {
+        Some(index) => Err(format!("ledger entry {index} contains a NUL byte")),
+        None => Ok(()),
+    }
+}

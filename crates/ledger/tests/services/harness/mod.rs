@@ -1,0 +1,302 @@
+//! Runs both services in this process, and calls them as hosts and gateways do.
+
+mod sql;
+
+use std::time::Duration;
+
+use clonesafe_lease::{DEFAULT_LEASE_TTL, LeaseConfig};
+use clonesafe_ledger::LedgerConfig;
+use clonesafe_postgres::TemporaryServer;
+use clonesafe_protocol::credential::{Claims, derive_credential};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::lease_client::LeaseClient;
+use clonesafe_protocol::rpc::ledger_client::LedgerClient;
+use clonesafe_protocol::rpc::*;
+use clonesafe_protocol::time::get_unix_time_ms;
+use clonesafe_transport::{CertificateAuthority, Role, connect_lazily};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+use tonic::transport::Channel;
+
+pub use sql::Sql;
+
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let result = tokio::time::timeout(TIMEOUT, poll).await;
+    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"));
+}
+
+/// One lease node and two ledger nodes. They stop with the test's runtime.
+pub struct Services {
+    pub keys: KeyRing,
+    authority: CertificateAuthority,
+    lease_address: String,
+    ledger_addresses: Vec<String>,
+}
+
+/// Starts a database server and the services, with the default lease TTL.
+pub async fn start_all() -> (TemporaryServer, Services, Sql) {
+    start_all_with_ttl(DEFAULT_LEASE_TTL).await
+}
+
+pub async fn start_all_with_ttl(lease_ttl: Duration) -> (TemporaryServer, Services, Sql) {
+    let server = TemporaryServer::start().await.unwrap();
+    let services = Services::start(server.url(), lease_ttl).await;
+    let sql = Sql::connect(server.url()).await;
+    (server, services, sql)
+}
+
+async fn bind_listener() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+impl Services {
+    pub async fn start(database_url: &str, lease_ttl: Duration) -> Self {
+        let (listener, lease_address) = bind_listener().await;
+        let mut services = Self {
+            keys: KeyRing::generate(),
+            authority: CertificateAuthority::generate().unwrap(),
+            lease_address,
+            ledger_addresses: Vec::new(),
+        };
+        let config = LeaseConfig {
+            identity: services.authority.issue(Role::Lease, "lease").unwrap(),
+            listener,
+            database_url: database_url.into(),
+            key_ring: services.keys.clone(),
+            lease_ttl,
+        };
+        tokio::spawn(async {
+            clonesafe_lease::run(config, CancellationToken::new())
+                .await
+                .unwrap()
+        });
+        for _ in 0..2 {
+            services.add_ledger(database_url).await;
+        }
+        services
+    }
+
+    /// Starts a ledger node, waits until it serves, and returns its index.
+    pub async fn add_ledger(&mut self, database_url: &str) -> usize {
+        let (listener, address) = bind_listener().await;
+        let config = LedgerConfig {
+            identity: self.authority.issue(Role::Ledger, "ledger").unwrap(),
+            listener,
+            database_url: database_url.into(),
+            key_ring: self.keys.clone(),
+        };
+        tokio::spawn(async {
+            clonesafe_ledger::run(config, CancellationToken::new())
+                .await
+                .unwrap()
+        });
+        self.ledger_addresses.push(address);
+        let index = self.ledger_addresses.len() - 1;
+        let mut client = self.connect_ledger(Role::Gateway, "gateway", index);
+        let is_ready = async || client.lookup(LookupRequest::default()).await.is_ok();
+        wait_until("the ledger node serves", is_ready).await;
+        index
+    }
+
+    pub fn connect_lease(&self, role: Role, name: &str) -> LeaseClient<Channel> {
+        let identity = self.authority.issue(role, name).unwrap();
+        LeaseClient::new(connect_lazily(&identity, Role::Lease, &self.lease_address).unwrap())
+    }
+
+    pub fn connect_ledger(&self, role: Role, name: &str, index: usize) -> LedgerClient<Channel> {
+        let identity = self.authority.issue(role, name).unwrap();
+        let channel = connect_lazily(&identity, Role::Ledger, &self.ledger_addresses[index]);
+        LedgerClient::new(channel.unwrap()).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES)
+    }
+
+    /// Registers a new process under `host_id`.
+    pub async fn start_host(&self, host_id: &str) -> Host {
+        let connect_ledger = |index| self.connect_ledger(Role::Host, host_id, index);
+        let mut host = Host {
+            host_id: host_id.into(),
+            instance_id: fastrand::u64(..).to_string(),
+            lease: HostLease::default(),
+            lease_client: self.connect_lease(Role::Host, host_id),
+            ledger_clients: (0..self.ledger_addresses.len())
+                .map(connect_ledger)
+                .collect(),
+        };
+        host.lease = host.register(0).await.unwrap();
+        host
+    }
+
+    pub async fn look_up(&self, items: &[CommitItem]) -> Result<Vec<LookupResult>, Status> {
+        let keys = items.iter().map(|item| item.key.clone().unwrap()).collect();
+        let mut client = self.connect_ledger(Role::Gateway, "gateway", 0);
+        Ok(client
+            .lookup(LookupRequest { keys })
+            .await?
+            .into_inner()
+            .results)
+    }
+}
+
+#[derive(Clone)]
+pub struct Host {
+    pub host_id: String,
+    pub lease: HostLease,
+    pub lease_client: LeaseClient<Channel>,
+    instance_id: String,
+    ledger_clients: Vec<LedgerClient<Channel>>,
+}
+
+#[derive(Clone)]
+pub struct Worker {
+    pub claims: Claims,
+    pub proof: Vec<u8>,
+}
+
+impl Host {
+    pub async fn register(&self, previous_epoch: u64) -> Result<HostLease, Status> {
+        let request = RegisterHostRequest {
+            instance_id: self.instance_id.clone(),
+            previous_epoch,
+            address: "127.0.0.1:1".into(),
+        };
+        Ok(self
+            .lease_client
+            .clone()
+            .register_host(request)
+            .await?
+            .into_inner())
+    }
+
+    pub async fn renew(&self, ready_version_ids: &[u64]) -> Result<HostLease, Status> {
+        let request = RenewHostRequest {
+            epoch: self.lease.epoch,
+            ready_version_ids: ready_version_ids.to_vec(),
+        };
+        Ok(self
+            .lease_client
+            .clone()
+            .renew_host(request)
+            .await?
+            .into_inner())
+    }
+
+    /// Each element of `slots` is a slot index and a sequence.
+    pub async fn grant_slots(
+        &self,
+        slots: &[(u32, u64)],
+        highest_seen_generation: u64,
+    ) -> Result<Vec<Worker>, Status> {
+        let build_slot = |&(slot_index, sequence)| SlotRequest {
+            slot_index,
+            sequence,
+        };
+        let request = GrantSlotsRequest {
+            epoch: self.lease.epoch,
+            highest_seen_generation,
+            slots: slots.iter().map(build_slot).collect(),
+        };
+        let response = self.lease_client.clone().grant_slots(request).await?;
+        let build_worker = |(grant, (slot_index, _)): (Grant, &(u32, u64))| Worker {
+            claims: Claims {
+                host_id: self.host_id.clone(),
+                epoch: self.lease.epoch,
+                slot_index: *slot_index,
+                generation: grant.generation,
+            },
+            proof: grant.proof.into(),
+        };
+        Ok(response
+            .into_inner()
+            .grants
+            .into_iter()
+            .zip(slots)
+            .map(build_worker)
+            .collect())
+    }
+
+    pub async fn start_worker(&self, slot_index: u32, sequence: u64) -> Worker {
+        self.grant_slots(&[(slot_index, sequence)], 0)
+            .await
+            .unwrap()
+            .remove(0)
+    }
+
+    pub async fn revoke(&self, worker: &Worker) {
+        let request = RevokeSlotRequest {
+            slot_index: worker.claims.slot_index,
+            generation: worker.claims.generation,
+        };
+        self.lease_client
+            .clone()
+            .revoke_slot(request)
+            .await
+            .unwrap();
+    }
+
+    /// Returns the commit of a new execution, with two entries and a body of its own.
+    pub fn build_item(&self, worker: &Worker, request_id: &str) -> CommitItem {
+        let credential_key = self.lease.credential_key.as_ref().unwrap();
+        let build_entry = |amount| {
+            let payment_id = fastrand::u128(..);
+            format!(
+                r#"{{"payment_id": "{payment_id:x}", "account": "a", "amount_minor": {amount}}}"#
+            )
+        };
+        CommitItem {
+            key: Some(RequestKey {
+                function_name: "tokenize".into(),
+                request_id: request_id.into(),
+                payload_digest: vec![7; 32].into(),
+            }),
+            response: Some(StoredResponse {
+                generation: worker.claims.generation,
+                version_id: 1,
+                is_cold_start: true,
+                body: format!("plaintext body {}", fastrand::u64(..)).into(),
+            }),
+            credential: derive_credential(&worker.claims, &worker.proof, credential_key),
+            entries: vec![build_entry(-5), build_entry(5)],
+            deadline_unix_ms: get_unix_time_ms() + 60_000,
+        }
+    }
+
+    pub async fn commit_batch(
+        &self,
+        ledger_index: usize,
+        items: Vec<CommitItem>,
+    ) -> Result<Vec<CommitResult>, Status> {
+        let mut client = self.ledger_clients[ledger_index].clone();
+        Ok(client
+            .commit(CommitRequest { items })
+            .await?
+            .into_inner()
+            .results)
+    }
+
+    pub async fn commit(&self, item: &CommitItem) -> CommitStatus {
+        self.spawn_commit(0, item).await.unwrap()
+    }
+
+    /// An error status becomes `Unspecified`, the unknown outcome.
+    pub fn spawn_commit(
+        &self,
+        ledger_index: usize,
+        item: &CommitItem,
+    ) -> tokio::task::JoinHandle<CommitStatus> {
+        let (host, items) = (self.clone(), vec![item.clone()]);
+        tokio::spawn(async move {
+            let results = host.commit_batch(ledger_index, items).await;
+            results.map_or(CommitStatus::Unspecified, |results| results[0].status())
+        })
+    }
+}

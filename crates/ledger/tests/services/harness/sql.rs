@@ -1,0 +1,54 @@
+//! A superuser session that observes the database and holds locks in it.
+
+use tokio_postgres::{Client, NoTls};
+
+pub struct Sql {
+    client: Client,
+    url: String,
+}
+
+impl Sql {
+    pub async fn connect(url: &str) -> Self {
+        let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        Self {
+            client,
+            url: url.into(),
+        }
+    }
+
+    pub async fn execute(&self, script: &str) {
+        self.client.batch_execute(script).await.unwrap();
+    }
+
+    /// Returns `count(*)` over `source`, the text after `FROM`.
+    pub async fn count_rows(&self, source: &str) -> i64 {
+        let sql = format!("SELECT count(*) FROM {source}");
+        self.client.query_one(&sql, &[]).await.unwrap().get(0)
+    }
+
+    pub async fn count_entries(&self) -> i64 {
+        self.count_rows("clonesafe.ledger_entries").await
+    }
+
+    pub async fn count_lock_waiters(&self) -> i64 {
+        self.count_rows("pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0")
+            .await
+    }
+
+    /// Runs `statement` in a transaction of a new session, which rolls back when it is dropped.
+    pub async fn hold_transaction(&self, statement: &str) -> Self {
+        let session = Self::connect(&self.url).await;
+        session.execute(&format!("BEGIN; {statement}")).await;
+        session
+    }
+
+    /// Blocks a commit of `request_id` after its fence check, with an uncommitted duplicate.
+    pub async fn hold_request_id(&self, request_id: &str) -> Self {
+        self.hold_transaction(&format!(
+            "INSERT INTO clonesafe.requests
+            VALUES (now(), 0, 0, 0, 0, 0, false, 'tokenize', '{request_id}', '', '')"
+        ))
+        .await
+    }
+}
