@@ -52,29 +52,28 @@ impl Answer {
         self.status == StatusCode::OK && !self.is_function_error
     }
 
-    /// Returns the values that must not repeat, or the first defect, which quotes no output.
-    pub(crate) fn check<'a>(&self, payload: &'a Payload) -> Result<Vec<UniqueValue<'a>>, String> {
+    /// Appends the values that must not repeat. Returns the first defect, which quotes no output.
+    pub(crate) fn check<'a>(&self, payload: &'a Payload, unique_values: &mut Vec<UniqueValue<'a>>) -> Result<(), String> {
         if let Some(card_number) = &self.card_number
             && String::from_utf8_lossy(&self.body).contains(card_number)
         {
             return Err("the response contains the card number".into());
         }
         self.check_acknowledgement()?;
-        let body = serde_json::from_slice(&self.body).unwrap_or(Value::Null);
-        let mut unique_values = match payload {
-            Payload::Payments => self.check_receipt(&body)?,
-            Payload::Fixed { unique_fields, .. } => (unique_fields.iter())
-                .map(|pointer| match body.pointer(pointer) {
-                    Some(value) => Ok((&**pointer, hash_value(value.to_string()))),
-                    None => Err(format!("the response has no {pointer}")),
-                })
-                .collect::<Result<_, _>>()?,
-        };
         if self.is_cold == Some(true) {
             unique_values.push(("generation", hash_value(&self.generation)));
             unique_values.push(("worker_id", hash_value(&self.worker_id)));
         }
-        Ok(unique_values)
+        let body = serde_json::from_slice(&self.body).unwrap_or(Value::Null);
+        let Payload::Fixed { unique_fields, .. } = payload else {
+            return self.check_receipt(&body, unique_values);
+        };
+        for pointer in unique_fields {
+            let value = body.pointer(pointer);
+            let value = value.ok_or_else(|| format!("the response has no {pointer}"))?;
+            unique_values.push((pointer, hash_value(value.to_string())));
+        }
+        Ok(())
     }
 
     fn check_acknowledgement(&self) -> Result<(), String> {
@@ -101,7 +100,7 @@ impl Answer {
         }
     }
 
-    fn check_receipt(&self, receipt: &Value) -> Result<Vec<UniqueValue<'static>>, String> {
+    fn check_receipt(&self, receipt: &Value, unique_values: &mut Vec<UniqueValue<'_>>) -> Result<(), String> {
         let describe_field = |name| format!("{name} is missing or malformed");
         let get_text = |name| {
             (receipt[name].as_str().filter(|text| !text.is_empty()))
@@ -112,10 +111,18 @@ impl Answer {
                 .filter(|bytes| lengths.contains(&bytes.len()))
                 .ok_or_else(|| describe_field(name))
         };
-        for (name, header) in [
-            ("generation", &self.generation),
-            ("worker_id", &self.worker_id),
-        ] {
+        let token = get_text("token")?;
+        let signature = decode_hex("signature", 64..=64)?;
+        let library_random = decode_hex("library_random", 16..=16)?;
+        unique_values.extend([
+            ("payment_id", hash_value(get_text("payment_id")?)),
+            ("token", hash_value(token)),
+            ("nonce", hash_value(decode_hex("nonce", 12..=12)?)),
+            ("random", hash_value(decode_hex("random", 16..=usize::MAX)?)),
+            ("library_random", hash_value(library_random)),
+            ("signature r", hash_value(&signature[..32])),
+        ]);
+        for (name, header) in [("generation", &self.generation), ("worker_id", &self.worker_id)] {
             if get_text(name)? != header {
                 return Err(format!("{name} differs from its header"));
             }
@@ -123,22 +130,9 @@ impl Answer {
         if !receipt["fraud_score"].is_number() {
             return Err(describe_field("fraud_score"));
         }
-        let token = get_text("token")?;
-        let signature = decode_hex("signature", 64..=64)?;
         UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, decode_hex("public_key", 65..=65)?)
             .verify(token.as_bytes(), &signature)
-            .map_err(|_| "signature does not match token and public_key")?;
-        Ok(vec![
-            ("payment_id", hash_value(get_text("payment_id")?)),
-            ("token", hash_value(token)),
-            ("nonce", hash_value(decode_hex("nonce", 12..=12)?)),
-            ("random", hash_value(decode_hex("random", 16..=usize::MAX)?)),
-            (
-                "library_random",
-                hash_value(decode_hex("library_random", 16..=16)?),
-            ),
-            ("signature r", hash_value(&signature[..32])),
-        ])
+            .map_err(|_| "signature does not match token and public_key".into())
     }
 }
 

@@ -66,11 +66,13 @@ fn process_batch<'a>(
         // Without the lower priority the results are the same, only the timings are noisier.
         let _ =
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
-        let results = chunk.iter().filter_map(|completion| {
+        let mut unique_values = Vec::new();
+        let causes = chunk.iter().filter_map(|completion| {
             let payload = &workloads[completion.workload_index].payload;
-            Some(completion.answer.as_ref()?.check(payload))
+            let answer = completion.answer.as_ref()?;
+            answer.check(payload, &mut unique_values).err()
         });
-        results.collect::<Vec<_>>()
+        (causes.collect(), unique_values)
     };
     thread::scope(|scope| {
         let chunks = batch.chunks(batch.len().div_ceil(CHECK_THREAD_COUNT).max(1));
@@ -78,9 +80,8 @@ fn process_batch<'a>(
             .map(|chunk| scope.spawn(|| check_chunk(chunk)))
             .collect();
         for thread in threads {
-            for result in thread.join().expect("a check does not panic") {
-                checker.record_result(result);
-            }
+            let (causes, unique_values) = thread.join().expect("a check does not panic");
+            checker.record_results(causes, unique_values);
         }
     });
     for completion in batch.drain(..) {
@@ -95,20 +96,16 @@ struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    fn record_result(&mut self, result: Result<Vec<UniqueValue<'a>>, String>) {
-        match result {
-            Ok(unique_values) => {
-                for (name, hash) in unique_values {
-                    self.value_hashes.entry(name).or_default().push(hash);
-                }
+    fn record_results(&mut self, causes: Vec<String>, unique_values: Vec<UniqueValue<'a>>) {
+        for (name, hash) in unique_values {
+            self.value_hashes.entry(name).or_default().push(hash);
+        }
+        let counts = &mut self.wrong_answers;
+        for mut cause in causes {
+            if counts.len() >= MAX_CAUSE_COUNT && !counts.contains_key(&cause) {
+                cause = "other causes".into();
             }
-            Err(mut cause) => {
-                let causes = &mut self.wrong_answers;
-                if causes.len() >= MAX_CAUSE_COUNT && !causes.contains_key(&cause) {
-                    cause = "other causes".into();
-                }
-                *causes.entry(cause).or_default() += 1;
-            }
+            *counts.entry(cause).or_default() += 1;
         }
     }
 

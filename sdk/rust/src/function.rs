@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
 use crate::credential::accept_credential;
-use crate::identity::{Epoch, attach_to_host};
+use crate::identity::{Epoch, attach_to_host, claim_generation};
 use crate::invocation::{catch_failure, install_panic_hook, serve_invocations};
 use crate::random::generate_bytes;
 use crate::{Context, Error, SdkError, faults, libc_state, pool};
@@ -141,8 +141,7 @@ fn wait_for_restore() -> Result<(), SdkError> {
         &Request::get("/2018-06-01/runtime/restore/next")
             .with_header("Clonesafe-Reseed-Thread", &thread_id),
     )?;
-    // This claims the new generation before another thread can fork.
-    Epoch::observe();
+    claim_generation();
     if !faults::is_injected("keep_libc_generators") {
         libc_state::reseed_generators();
     }

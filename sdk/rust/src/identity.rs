@@ -2,15 +2,14 @@
 //! or a thread that `fork` left behind would never release it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
+use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use crate::SdkError;
 use crate::generation_page::GenerationPage;
 
 static PAGE: OnceLock<&GenerationPage> = OnceLock::new();
-/// The process that owns the counters of `OWNED_GENERATION`.
+/// The process that may use the current generation: the initializer, and then each worker.
 static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
-static OWNED_GENERATION: AtomicU64 = AtomicU64::new(0);
 
 /// The identity of a worker, or of the initializing process before the checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,17 +40,11 @@ pub(crate) struct Epoch {
 }
 
 impl Epoch {
-    /// Returns the current epoch. The first process to see a new generation becomes its owner.
     pub(crate) fn observe() -> Self {
-        let epoch = Self {
+        Self {
             generation: read_generation(),
             process_id: std::process::id(),
-        };
-        if OWNED_GENERATION.load(Ordering::Acquire) != epoch.generation {
-            OWNER_PROCESS_ID.store(epoch.process_id, Ordering::Relaxed);
-            OWNED_GENERATION.store(epoch.generation, Ordering::Release);
         }
-        epoch
     }
 
     /// Returns the page, unless this is a child process, which shares its parent's generation.
@@ -67,8 +60,13 @@ impl Epoch {
 pub(crate) fn attach_to_host() -> Result<(), SdkError> {
     let page = GenerationPage::map().map_err(SdkError::GenerationPage)?;
     PAGE.get_or_init(|| page);
-    Epoch::observe();
+    claim_generation();
     Ok(())
+}
+
+/// Makes this process the owner. After a restore, call this before any other thread runs.
+pub(crate) fn claim_generation() {
+    OWNER_PROCESS_ID.store(std::process::id(), Ordering::Relaxed);
 }
 
 /// Runs `operation`, and runs it again if the checkpoint interrupted it: every clone would

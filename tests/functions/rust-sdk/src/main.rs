@@ -1,0 +1,141 @@
+//! Runs the operation that each request names. `FAILING_PHASE` makes one phase fail.
+
+use std::io::{Read, Write};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
+
+use clonesafe_sdk::rand_core::Rng;
+use clonesafe_sdk::{Context, Error, Function, Ledger, WorkerRng};
+use clonesafe_sdk::{generate_id, generate_nonce, get_credential, get_identity};
+use serde_json::{Value, json};
+
+#[derive(serde::Deserialize)]
+enum Operation {
+    GetEvents,
+    UseStoredHandles,
+    Fork,
+    StageFromThreads { thread_count: usize },
+    StageAndFail,
+    StageAndPanic { secret: String },
+}
+
+struct State {
+    events: Vec<&'static str>,
+    generator: WorkerRng,
+    ledger: Ledger,
+    image_credential: String,
+    hook_generation: u64,
+    /// A thread of the image, which answers each message with an SDK random value.
+    image_thread: (Sender<()>, Receiver<u64>),
+}
+
+fn main() -> Result<(), Error> {
+    Function::init(initialize_state)?
+        .before_checkpoint(|state| record_event(state, "before_checkpoint_1"))
+        .before_checkpoint(|state| record_event(state, "before_checkpoint_2"))
+        .after_restore(|state| record_event(state, "after_restore_1"))
+        .after_restore(|state| {
+            state.hook_generation = get_identity()?.generation;
+            record_event(state, "after_restore_2")
+        })
+        .run_async(run_operation)
+}
+
+fn initialize_state() -> Result<State, Error> {
+    let (request_sender, requests) = mpsc::channel();
+    let (value_sender, values) = mpsc::channel();
+    thread::spawn(move || {
+        (requests.iter()).try_for_each(|()| value_sender.send(WorkerRng.next_u64()))
+    });
+    request_sender.send(())?;
+    values.recv()?;
+    let mut state = State {
+        events: Vec::new(),
+        generator: WorkerRng,
+        ledger: Ledger::connect(4)?,
+        image_credential: get_credential()?.expose_secret().to_owned(),
+        hook_generation: 0,
+        image_thread: (request_sender, values),
+    };
+    state.generator.next_u64();
+    record_event(&mut state, "init")?;
+    Ok(state)
+}
+
+fn record_event(state: &mut State, event: &'static str) -> Result<(), Error> {
+    if std::env::var("FAILING_PHASE").as_deref() == Ok(event) {
+        return Err(format!("{event} failed on purpose").into());
+    }
+    state.events.push(event);
+    Ok(())
+}
+
+async fn run_operation(
+    state: &mut State,
+    operation: Operation,
+    context: &Context,
+) -> Result<Value, Error> {
+    let ledger = &state.ledger;
+    match operation {
+        Operation::GetEvents => {
+            tokio::spawn(tokio::time::sleep(Duration::from_millis(1))).await?;
+            Ok(json!(state.events))
+        }
+        Operation::UseStoredHandles => {
+            state.image_thread.0.send(())?;
+            Ok(json!({
+                "random_values": [state.generator.next_u64(), state.image_thread.1.recv()?],
+                "has_new_credential": get_credential()?.expose_secret() != state.image_credential,
+                "hook_generation": state.hook_generation,
+                "request_id": context.request_id,
+            }))
+        }
+        Operation::Fork => Ok(json!([
+            sample_in_child()?,
+            sample_in_child()?,
+            sample_sdk()
+        ])),
+        Operation::StageFromThreads { thread_count } => thread::scope(|scope| {
+            let threads: Vec<_> = (0..thread_count)
+                .map(|index| scope.spawn(move || ledger.stage_entries(context, &[index])))
+                .collect();
+            for thread in threads {
+                thread.join().expect("staging does not panic")?;
+            }
+            Ok(json!({}))
+        }),
+        Operation::StageAndFail => {
+            ledger.stage_entries(context, &[0])?;
+            Err("failed on purpose".into())
+        }
+        Operation::StageAndPanic { secret } => {
+            state.events.push("half_done");
+            ledger.stage_entries(context, &[0])?;
+            panic!("cannot process {secret}")
+        }
+    }
+}
+
+fn sample_sdk() -> Value {
+    json!({
+        "random": WorkerRng.next_u64(),
+        "has_id": generate_id().is_ok(),
+        "has_nonce": generate_nonce().is_ok(),
+    })
+}
+
+fn sample_in_child() -> Result<Value, Error> {
+    let (mut reader, mut writer) = std::io::pipe()?;
+    // SAFETY: The child takes no lock but the allocator's, which glibc releases in `fork`.
+    let child_id = unsafe { libc::fork() };
+    if child_id == 0 {
+        let result = write!(writer, "{}", sample_sdk());
+        // SAFETY: `_exit` runs no destructor of the parent's state.
+        unsafe { libc::_exit(i32::from(result.is_err())) }
+    }
+    drop(writer);
+    let mut output = String::new();
+    reader.read_to_string(&mut output)?;
+    Ok(serde_json::from_str(&output)?)
+}

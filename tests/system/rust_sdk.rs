@@ -1,0 +1,83 @@
+//! The life cycle and the failure paths of the Rust SDK.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Response};
+
+const DIRECTORY: &str = "tests/functions/rust-sdk";
+const ENTRY_COUNT_QUERY: &str = "SELECT count(*) FROM clonesafe.ledger_entries";
+
+async fn run_operation(cluster: &Cluster, request_id: &str, operation: Value) -> Response {
+    let client = cluster.client();
+    (client.invoke_until_acknowledged("rust-sdk", request_id, operation)).await
+}
+
+#[tokio::test]
+async fn handles_from_the_image_and_forked_children_never_repeat_output() {
+    let cluster = Cluster::start().await;
+    (cluster.deploy(DIRECTORY, &["--max-invocations-per-worker=1"])).await;
+
+    let mut random_values = HashSet::new();
+    for index in 0..20 {
+        let request_id = format!("handles-{index}");
+        let response = run_operation(&cluster, &request_id, json!("UseStoredHandles")).await;
+        let body = response.parse_json();
+        assert_eq!(body["has_new_credential"], true);
+        assert_eq!(body["hook_generation"], response.get_generation());
+        assert_eq!(body["request_id"], request_id);
+        random_values.extend(body["random_values"].as_array().unwrap().clone());
+    }
+    assert_eq!(random_values.len(), 40);
+
+    let samples = run_operation(&cluster, "fork", json!("Fork")).await.parse_json();
+    for (index, is_parent) in [false, false, true].into_iter().enumerate() {
+        assert!(random_values.insert(samples[index]["random"].clone()));
+        assert_eq!(samples[index]["has_id"], is_parent);
+        assert_eq!(samples[index]["has_nonce"], is_parent);
+    }
+}
+
+#[tokio::test]
+async fn hooks_run_in_order_and_only_a_successful_handler_commits() {
+    let cluster = Cluster::start().await;
+    cluster.deploy(DIRECTORY, &[]).await;
+    let client = cluster.client();
+
+    let response = client.invoke("rust-sdk", "error", json!("StageAndFail")).await;
+    assert!(response.is_function_error(), "{response:?}");
+    assert_eq!(response.parse_json()["errorMessage"], "failed on purpose");
+
+    let operation = json!({"StageAndPanic": {"secret": "4111111111111111"}});
+    let response = client.invoke("rust-sdk", "panic", operation).await;
+    assert!(response.is_function_error(), "{response:?}");
+    assert!(response.body.contains("panicked at src/main.rs"), "{response:?}");
+    assert_eq!(cluster.query_count(ENTRY_COUNT_QUERY).await, 0);
+
+    // The worker that panicked, with its `half_done` event, is gone.
+    let events = run_operation(&cluster, "events", json!("GetEvents")).await;
+    let expected = json!([
+        "init",
+        "before_checkpoint_2",
+        "before_checkpoint_1",
+        "after_restore_1",
+        "after_restore_2"
+    ]);
+    assert_eq!(events.parse_json(), expected);
+
+    let operation = json!({"StageFromThreads": {"thread_count": 8}});
+    run_operation(&cluster, "threads", operation).await;
+    assert_eq!(cluster.query_count(ENTRY_COUNT_QUERY).await, 8);
+    assert!(!(response.body + &cluster.read_all_logs()).contains("4111111111111111"));
+}
+
+#[tokio::test]
+async fn error_of_the_initializer_or_of_a_hook_fails_the_deployment() {
+    let cluster = Cluster::start().await;
+    for phase in ["init", "before_checkpoint_1", "after_restore_2"] {
+        let options = ["--env", &format!("FAILING_PHASE={phase}")];
+        let output = cluster.try_deploy(DIRECTORY, &options).await;
+        output.assert_failure(&format!("{phase} failed on purpose"));
+    }
+}
