@@ -3,3 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 pub mod harness;
+mod rust_libraries;
+mod rust_sdk;
+mod tokenize;

@@ -29,7 +29,10 @@ async fn find_repeats(cluster: &Cluster, name: &str, clone_count: usize) -> BTre
     let responses = stream::iter(0..clone_count)
         .map(|index| async move {
             let request_id = format!("clone-{index}");
-            (cluster.client().invoke_until_acknowledged(name, &request_id, "{}")).await
+            (cluster
+                .client()
+                .invoke_until_acknowledged(name, &request_id, "{}"))
+            .await
         })
         .buffer_unordered(8);
     let mut values = BTreeMap::<String, BTreeSet<String>>::new();
@@ -87,14 +90,23 @@ async fn libraries_repeat_without_their_sdk_mechanism() {
     let libc_samples = ["libc_random", "libc_rand", "libc_drand48"];
     assert_repeats(&cluster, "keep_libc_generators", &[&libc_samples]).await;
     // IDs and nonces stay distinct, because they contain the generation.
-    let expected = [&THREAD_LOCAL_SAMPLES[..], &libc_samples, &["fastrand", "sdk_random"]];
+    let expected = [
+        &THREAD_LOCAL_SAMPLES[..],
+        &libc_samples,
+        &["fastrand", "sdk_random"],
+    ];
     assert_repeats(&cluster, "skip_reseed", &expected).await;
 }
 
 #[tokio::test]
 async fn openssl_repeats_without_a_new_pid() {
     let cluster = Cluster::builder().faults(&["keep_pid"]).start().await;
-    assert_repeats(&cluster, "keep_thread", &[&THREAD_LOCAL_SAMPLES, &["openssl"]]).await;
+    assert_repeats(
+        &cluster,
+        "keep_thread",
+        &[&THREAD_LOCAL_SAMPLES, &["openssl"]],
+    )
+    .await;
 }
 
 #[tokio::test]

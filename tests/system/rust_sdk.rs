@@ -31,7 +31,9 @@ async fn handles_from_the_image_and_forked_children_never_repeat_output() {
     }
     assert_eq!(random_values.len(), 40);
 
-    let samples = run_operation(&cluster, "fork", json!("Fork")).await.parse_json();
+    let samples = run_operation(&cluster, "fork", json!("Fork"))
+        .await
+        .parse_json();
     for (index, is_parent) in [false, false, true].into_iter().enumerate() {
         assert!(random_values.insert(samples[index]["random"].clone()));
         assert_eq!(samples[index]["has_id"], is_parent);
@@ -45,14 +47,19 @@ async fn hooks_run_in_order_and_only_a_successful_handler_commits() {
     cluster.deploy(DIRECTORY, &[]).await;
     let client = cluster.client();
 
-    let response = client.invoke("rust-sdk", "error", json!("StageAndFail")).await;
+    let response = client
+        .invoke("rust-sdk", "error", json!("StageAndFail"))
+        .await;
     assert!(response.is_function_error(), "{response:?}");
     assert_eq!(response.parse_json()["errorMessage"], "failed on purpose");
 
     let operation = json!({"StageAndPanic": {"secret": "4111111111111111"}});
     let response = client.invoke("rust-sdk", "panic", operation).await;
     assert!(response.is_function_error(), "{response:?}");
-    assert!(response.body.contains("panicked at src/main.rs"), "{response:?}");
+    assert!(
+        response.body.contains("panicked at src/main.rs"),
+        "{response:?}"
+    );
     assert_eq!(cluster.query_count(ENTRY_COUNT_QUERY).await, 0);
 
     // The worker that panicked, with its `half_done` event, is gone.

@@ -34,11 +34,16 @@ async fn assert_scores_equal_a_new_process(cluster: &Cluster, model_mib: &str) {
     let payments = [(); 20].map(|()| json!(Payment::generate(&mut random)).to_string());
     let input_path = cluster.path().join("payments.jsonl");
     fs::write(&input_path, payments.join("\n")).unwrap();
-    let mut command = Command::new(find_repository_path("examples/tokenize/target/release/tokenize"));
+    let mut command = Command::new(find_repository_path(
+        "examples/tokenize/target/release/tokenize",
+    ));
     command.arg("score").env("MODEL_MIB", model_mib);
     command.stdin(fs::File::open(input_path).unwrap());
     let output = run_command(command).await.assert_success();
-    assert_eq!(output.stdout.lines().collect::<HashSet<_>>().len(), payments.len());
+    assert_eq!(
+        output.stdout.lines().collect::<HashSet<_>>().len(),
+        payments.len()
+    );
 
     for (index, (payment, line)) in payments.iter().zip(output.stdout.lines()).enumerate() {
         let request_id = format!("score-{index}");
@@ -62,9 +67,19 @@ async fn receipts_scores_and_ledger_entries_follow_the_contract() {
     let receipt = response.parse_json();
     let query = "SELECT entry::text, generation FROM clonesafe.ledger_entries
                  WHERE function_name = 'tokenize' AND request_id = 'first' ORDER BY entry_index";
-    let rows = cluster.connect_database().await.query(query, &[]).await.unwrap();
+    let rows = cluster
+        .connect_database()
+        .await
+        .query(query, &[])
+        .await
+        .unwrap();
     let entries: Vec<(Value, u64)> = (rows.iter())
-        .map(|row| (row.get::<_, &str>(0).parse().unwrap(), row.get::<_, i64>(1).cast_unsigned()))
+        .map(|row| {
+            (
+                row.get::<_, &str>(0).parse().unwrap(),
+                row.get::<_, i64>(1).cast_unsigned(),
+            )
+        })
         .collect();
     let card_account = format!("card:{}", receipt["token"].as_str().unwrap());
     let expected = [(&*card_account, -1250), ("merchant:m_1", 1250)].map(|(account, amount)| {
@@ -82,7 +97,10 @@ async fn receipts_scores_and_ledger_entries_follow_the_contract() {
     let report: Value = output.stdout.parse().unwrap();
     assert_eq!(report["workloads"][0]["acknowledged_count"], 50);
     let arguments = ["bench", "tokenize", "--sequential=1", "--payload={}"];
-    cluster.run_client(&arguments).await.assert_failure("wrong answer");
+    cluster
+        .run_client(&arguments)
+        .await
+        .assert_failure("wrong answer");
 }
 
 #[tokio::test]
@@ -109,7 +127,10 @@ async fn invalid_input_names_the_field_and_never_the_card_number() {
         payment[field] = value;
         (payment.as_object_mut().unwrap()).retain(|_, value| !value.is_null());
         let request_id = format!("invalid-{index}");
-        let response = cluster.client().invoke("tokenize", &request_id, payment).await;
+        let response = cluster
+            .client()
+            .invoke("tokenize", &request_id, payment)
+            .await;
         assert!(response.is_function_error(), "{response:?}");
         assert!(response.body.contains(field), "{field}: {response:?}");
         assert!(!response.body.contains(&card_number[..12]), "{response:?}");
@@ -154,7 +175,10 @@ async fn no_output_repeats_under_load_unless_reseeding_is_removed() {
     for field in ["payment_id", "token", "nonce", "random"] {
         assert!(report.repeats.contains_key(field), "{field}: {report}");
     }
-    cluster.run_client(&["audit"]).await.assert_failure("violations");
+    cluster
+        .run_client(&["audit"])
+        .await
+        .assert_failure("violations");
 }
 
 #[tokio::test]
@@ -163,7 +187,8 @@ async fn burst_of_resumes_opens_no_database_connection_under_load() {
     cluster.deploy_example(&[COLD_OPTION]).await;
     let database = cluster.connect_database().await;
     let list_connections = async || {
-        let query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' ORDER BY pid";
+        let query =
+            "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' ORDER BY pid";
         let rows = database.query(query, &[]).await.unwrap();
         rows.iter().map(|row| row.get(0)).collect::<Vec<i32>>()
     };
@@ -183,7 +208,10 @@ async fn burst_of_resumes_opens_no_database_connection_under_load() {
         never = watch_connections => never,
     };
     assert!(report.is_success(), "{report}");
-    assert_eq!(report.workloads[0].cold_count, burst_size as u64, "{report}");
+    assert_eq!(
+        report.workloads[0].cold_count, burst_size as u64,
+        "{report}"
+    );
     assert_eq!(list_connections().await, connections_before);
     let entry_count = cluster.query_count(ENTRY_COUNT_QUERY).await;
     assert_eq!(entry_count.cast_unsigned(), 2 * burst_size as u64);

@@ -53,7 +53,11 @@ impl Answer {
     }
 
     /// Appends the values that must not repeat. Returns the first defect, which quotes no output.
-    pub(crate) fn check<'a>(&self, payload: &'a Payload, unique_values: &mut Vec<UniqueValue<'a>>) -> Result<(), String> {
+    pub(crate) fn check<'a>(
+        &self,
+        payload: &'a Payload,
+        unique_values: &mut Vec<UniqueValue<'a>>,
+    ) -> Result<(), String> {
         if let Some(card_number) = &self.card_number
             && String::from_utf8_lossy(&self.body).contains(card_number)
         {
@@ -100,7 +104,11 @@ impl Answer {
         }
     }
 
-    fn check_receipt(&self, receipt: &Value, unique_values: &mut Vec<UniqueValue<'_>>) -> Result<(), String> {
+    fn check_receipt(
+        &self,
+        receipt: &Value,
+        unique_values: &mut Vec<UniqueValue<'_>>,
+    ) -> Result<(), String> {
         let describe_field = |name| format!("{name} is missing or malformed");
         let get_text = |name| {
             (receipt[name].as_str().filter(|text| !text.is_empty()))
@@ -122,7 +130,10 @@ impl Answer {
             ("library_random", hash_value(library_random)),
             ("signature r", hash_value(&signature[..32])),
         ]);
-        for (name, header) in [("generation", &self.generation), ("worker_id", &self.worker_id)] {
+        for (name, header) in [
+            ("generation", &self.generation),
+            ("worker_id", &self.worker_id),
+        ] {
             if get_text(name)? != header {
                 return Err(format!("{name} differs from its header"));
             }

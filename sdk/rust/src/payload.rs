@@ -4,11 +4,13 @@ use serde::de::DeserializeOwned;
 use serde_json::error::Category;
 use serde_path_to_error::Segment;
 
-/// Parses `payload`, or describes the first error by its field and the expected type.
+/// Parses `payload`, or describes the first error by its field and the expected type. An empty
+/// payload is `{}`.
 pub(crate) fn parse_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, String> {
     let payload = payload
         .strip_prefix("\u{feff}".as_bytes())
         .unwrap_or(payload);
+    let payload = if payload.is_empty() { b"{}" } else { payload };
     serde_json::from_slice(payload).map_err(|error| match error.classify() {
         Category::Data => format!("{}: {}", find_error_path::<T>(payload), describe(&error)),
         // A syntax error has a fixed message and a position.
@@ -102,6 +104,7 @@ mod tests {
     fn error_names_the_field_and_the_cause_but_no_value() {
         for (payload, expected) in [
             ("{}", "payload: missing field `amount`"),
+            ("", "payload: missing field `amount`"),
             (
                 r##"{"amount": "#"}"##,
                 "payload.amount: invalid type, expected u32",
