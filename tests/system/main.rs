@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod client_commands;
+mod cluster;
 pub mod harness;
 mod rust_libraries;
 mod rust_sdk;

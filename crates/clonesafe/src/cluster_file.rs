@@ -1,10 +1,13 @@
 //! `cluster.json`, through which clients find a local cluster.
 
+use std::io::Write;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.json";
 
@@ -24,6 +27,8 @@ pub struct NodeRecord {
     pub name: String,
     pub role: String,
     pub pid: u32,
+    /// Where other nodes reach this one. For a gateway, that is its image store.
+    pub address: Option<SocketAddr>,
 }
 
 impl ClusterFile {
@@ -37,6 +42,18 @@ impl ClusterFile {
         })?;
         serde_json::from_str(text.trim_start_matches('\u{feff}'))
             .with_context(|| format!("{} is not a valid cluster file", path.display()))
+    }
+
+    /// Replaces `path` atomically, with mode 0600. It describes running processes, so it need not
+    /// survive a crash, and a sync would delay the announcement of a restarted node.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let write_file = || -> Result<()> {
+            let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+            writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+            file.persist(path)?;
+            Ok(())
+        };
+        write_file().with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -3,10 +3,14 @@
 mod client;
 mod cluster_file;
 mod commands;
+mod local;
+mod node;
 mod secrets;
 
 use std::io::IsTerminal;
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
+use std::thread::available_parallelism;
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -14,6 +18,9 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
+
+/// A node shares its machine with workers, and its idle threads only add wakeups.
+const MAX_THREAD_COUNT: usize = 8;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,9 +46,10 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command) -> Result<()> {
+    node::bind_lifetime_to_supervisor()?;
     raise_descriptor_limit()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(command.choose_thread_count())
+        .worker_threads(choose_thread_count())
         .enable_all()
         .build()
         .context("cannot start the asynchronous runtime")?;
@@ -49,6 +57,14 @@ fn run_command(command: Command) -> Result<()> {
     // Dropping the runtime would wait for every blocking task.
     runtime.shutdown_background();
     result
+}
+
+fn choose_thread_count() -> usize {
+    let configured_count = std::env::var("TOKIO_WORKER_THREADS").ok();
+    match configured_count.and_then(|text| text.parse::<NonZeroUsize>().ok()) {
+        Some(thread_count) => thread_count.get(),
+        None => available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT)),
+    }
 }
 
 fn initialize_logging() {

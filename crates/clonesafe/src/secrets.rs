@@ -1,9 +1,66 @@
-//! Secrets come from a file or the environment, because any user can read a command line.
+//! Creates and reads secrets. None is ever an argument, because any user can read a command line.
 
 use std::path::Path;
 use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clonesafe_protocol::keys::KeyRing;
+use clonesafe_transport::{CertificateAuthority, NodeIdentity, Role, write_private_file};
+
+pub const API_TOKEN_FILE: &str = "api-token";
+pub const KEY_RING_FILE: &str = "keys.json";
+pub const DATABASE_URL_VARIABLE: &str = "CLONESAFE_DATABASE_URL";
+
+/// All secrets of a cluster. Each node receives only those that its role needs.
+pub struct ClusterSecrets {
+    authority: CertificateAuthority,
+    key_ring: KeyRing,
+    pub api_token: String,
+}
+
+impl ClusterSecrets {
+    /// Loads the secrets in `directory`, and generates them first if it has none.
+    ///
+    /// The authority is saved last. Once it exists, a missing key ring is an error, because a new
+    /// one could not decrypt the stored responses.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let token_path = directory.join(API_TOKEN_FILE);
+        let key_ring_path = directory.join(KEY_RING_FILE);
+        if !CertificateAuthority::is_saved(directory) {
+            if !token_path.exists() {
+                write_token(&token_path, &generate_token()?)?;
+            }
+            if !key_ring_path.exists() {
+                KeyRing::generate().save(&key_ring_path)?;
+            }
+            CertificateAuthority::generate()?.save(directory)?;
+        }
+        Ok(Self {
+            authority: CertificateAuthority::load(directory)?,
+            key_ring: KeyRing::load(key_ring_path)?,
+            api_token: read_api_token(Some(&token_path))?,
+        })
+    }
+
+    /// Writes the credentials directory of one node.
+    pub fn issue(&self, role: Role, name: &str, output_directory: &Path) -> Result<NodeIdentity> {
+        let identity = self.authority.issue(role, name)?;
+        identity.save(output_directory)?;
+        match role {
+            Role::Gateway => write_token(&output_directory.join(API_TOKEN_FILE), &self.api_token)?,
+            Role::Lease | Role::Ledger => {
+                self.key_ring.save(output_directory.join(KEY_RING_FILE))?;
+            }
+            Role::Host => {}
+        }
+        Ok(identity)
+    }
+}
+
+/// Returns the database URL from `path`, or else from `CLONESAFE_DATABASE_URL`.
+pub fn read_database_url(path: Option<&Path>) -> Result<String> {
+    read_secret(path, "--database-url-file", DATABASE_URL_VARIABLE)
+}
 
 /// Returns the API token from `path`, or else from `CLONESAFE_API_TOKEN`.
 pub fn read_api_token(path: Option<&Path>) -> Result<String> {
@@ -17,10 +74,16 @@ pub fn generate_token() -> Result<String> {
     Ok(hex::encode(bytes))
 }
 
+fn write_token(path: &Path, token: &str) -> Result<()> {
+    write_private_file(path, format!("{token}\n").as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
 fn read_secret(path: Option<&Path>, option_name: &str, variable_name: &str) -> Result<String> {
     let text = match path {
-        Some(path) => fs::read_to_string(path)
-            .with_context(|| format!("cannot read {option_name} {}", path.display()))?,
+        Some(path) => {
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?
+        }
         None => env::var(variable_name)
             .map_err(|_| anyhow!("pass {option_name} or set {variable_name}"))?,
     };

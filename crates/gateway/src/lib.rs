@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::http::Admission;
 use crate::invoke::Invoker;
+pub use crate::routing::MAX_SNAPSHOT_AGE;
 use crate::routing::RoutingTable;
 
 /// Enough for 5,000 requests a second to wait for their whole timeout.

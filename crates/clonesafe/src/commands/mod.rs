@@ -3,13 +3,23 @@
 mod audit;
 mod bench;
 mod deploy;
+mod gateway;
+mod host;
 mod init;
 mod invoke;
+mod issue;
+mod lease;
+mod ledger;
+mod up;
 
 use anyhow::Result;
 
+pub use self::host::WorkerOptions;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a local cluster in the foreground
+    Up(up::Arguments),
     /// Write a new function
     Init(init::Arguments),
     /// Build, check and publish a function
@@ -18,6 +28,14 @@ pub enum Command {
     Invoke(invoke::Arguments),
     /// Check every stored response and ledger entry
     Audit(audit::Arguments),
+    /// Create the credentials of a node that is started by hand
+    Issue(issue::Arguments),
+    /// Run one gateway
+    Gateway(gateway::Arguments),
+    /// Run one lease node
+    Lease(lease::Arguments),
+    /// Run one ledger node
+    Ledger(ledger::Arguments),
     /// Send load, check every answer and report latencies
     Bench(bench::Arguments),
 }
@@ -25,22 +43,16 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
+            Self::Up(arguments) => up::run(arguments).await,
             Self::Init(arguments) => init::run(arguments),
             Self::Deploy(arguments) => deploy::run(arguments).await,
             Self::Invoke(arguments) => invoke::run(arguments).await,
             Self::Audit(arguments) => audit::run(arguments).await,
+            Self::Issue(arguments) => issue::run(arguments),
+            Self::Gateway(arguments) => gateway::run(arguments).await,
+            Self::Lease(arguments) => lease::run(arguments).await,
+            Self::Ledger(arguments) => ledger::run(arguments).await,
             Self::Bench(arguments) => bench::run(arguments).await,
         }
-    }
-
-    /// Returns the number of Tokio worker threads. `TOKIO_WORKER_THREADS` overrides it.
-    pub fn choose_thread_count(&self) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let max_thread_count = 8;
-        std::env::var("TOKIO_WORKER_THREADS")
-            .ok()
-            .and_then(|text| text.parse().ok())
-            .filter(|thread_count| *thread_count > 0)
-            .unwrap_or(core_count.min(max_thread_count))
     }
 }

@@ -1,0 +1,30 @@
+//! `clonesafe ledger`
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use clonesafe_ledger::LedgerConfig;
+use clonesafe_transport::Role;
+
+use crate::node::{CredentialOptions, DatabaseOptions, bind_listener, listen_for_shutdown};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    credentials: CredentialOptions,
+    #[command(flatten)]
+    database: DatabaseOptions,
+    /// The address of the ledger service
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9030")]
+    listen: SocketAddr,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let config = LedgerConfig {
+        identity: arguments.credentials.load_identity(Role::Ledger)?,
+        key_ring: arguments.credentials.load_key_ring()?,
+        database_url: arguments.database.read_url()?,
+        listener: bind_listener(arguments.listen)?,
+    };
+    Ok(clonesafe_ledger::run(config, listen_for_shutdown()?).await?)
+}

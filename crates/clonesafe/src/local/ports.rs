@@ -1,0 +1,88 @@
+//! The ports of a local cluster, which are saved so that its URLs survive a restart.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clonesafe_transport::{ReservedPort, write_private_file};
+
+/// The nodes of a cluster that was just killed may still be exiting.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Ports by name. Those in use stay reserved while this value exists.
+pub struct PortTable {
+    path: PathBuf,
+    ports: BTreeMap<String, u16>,
+    reservations: Vec<ReservedPort>,
+}
+
+impl PortTable {
+    pub fn load(path: PathBuf) -> Result<Self> {
+        let ports = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
+            content => content.and_then(|content| Ok(serde_json::from_slice(&content)?)),
+        };
+        Ok(Self {
+            ports: ports.with_context(|| format!("cannot read {}", path.display()))?,
+            path,
+            reservations: Vec::new(),
+        })
+    }
+
+    pub fn save(&self) -> Result<()> {
+        write_private_file(&self.path, &serde_json::to_vec_pretty(&self.ports)?)
+            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.ports.contains_key(name)
+    }
+
+    pub fn assign(&mut self, name: &str, port: u16) {
+        self.ports.insert(name.to_owned(), port);
+    }
+
+    /// Reserves the port that `name` has, or a free one if it has none.
+    pub fn reserve(&mut self, name: &str) -> Result<SocketAddr> {
+        let start_time = Instant::now();
+        loop {
+            match self.try_reserve(name) {
+                Err(_) if start_time.elapsed() < RELEASE_TIMEOUT => {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Self::reserve`], but accepts that the saved port is in use: processes of the
+    /// previous database can outlive their supervisor, and the next start kills them.
+    pub fn reserve_for_database(&mut self, name: &str) -> Result<SocketAddr> {
+        self.try_reserve(name).or_else(|error| {
+            let port = self.ports.get(name).ok_or(error)?;
+            Ok((Ipv4Addr::LOCALHOST, *port).into())
+        })
+    }
+
+    fn try_reserve(&mut self, name: &str) -> Result<SocketAddr> {
+        let reservation = match self.ports.get(name) {
+            None => ReservedPort::pick().context("cannot find a free port")?,
+            Some(port) => ReservedPort::reserve(*port).with_context(|| {
+                let remedy = if self.path.exists() {
+                    format!("change it in {}", self.path.display())
+                } else {
+                    "pass another --port (0 picks a free one)".to_owned()
+                };
+                format!("cannot use port {port} for {name}; free the port, or {remedy}")
+            })?,
+        };
+        let address = reservation.address();
+        self.assign(name, address.port());
+        self.reservations.push(reservation);
+        Ok(address)
+    }
+}

@@ -1,0 +1,134 @@
+//! Decides when a local cluster can serve every stored function.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clonesafe_database::{Database, HostRoute};
+use clonesafe_gateway::MAX_SNAPSHOT_AGE;
+use clonesafe_protocol::rpc::host_client::HostClient;
+use clonesafe_protocol::rpc::ledger_client::LedgerClient;
+use clonesafe_protocol::rpc::{FunctionVersion, LookupRequest};
+use clonesafe_transport::{NodeIdentity, Role, connect_lazily};
+use futures::future::try_join_all;
+use reqwest::Method;
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+
+use super::services::{ServiceNode, Services};
+use crate::client::GatewayClient;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const NODE_TIMEOUT: Duration = Duration::from_secs(60);
+const IMAGE_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Deserialize)]
+struct GatewayHealth {
+    live_host_count: usize,
+}
+
+pub struct ReadinessCheck {
+    database: Database,
+    /// A host's lease from the previous run can still be live, so only a new epoch counts.
+    previous_epochs: HashMap<String, u64>,
+    versions: Vec<FunctionVersion>,
+}
+
+impl ReadinessCheck {
+    /// Must be called before the hosts start.
+    pub async fn prepare(database_url: &str) -> Result<Self> {
+        let database = Database::connect_pool(database_url, 1).await?;
+        let routing = database.load_routing().await?;
+        let hosts = routing.hosts.into_iter();
+        Ok(Self {
+            database,
+            previous_epochs: hosts.map(|host| (host.host_id, host.epoch)).collect(),
+            versions: routing.versions,
+        })
+    }
+
+    pub async fn wait_for_services(self, services: &Services, api_token: &str) -> Result<()> {
+        let gateway = services.list_nodes(Role::Gateway).next();
+        let identity = &gateway.context("the cluster has no gateway")?.identity;
+        let hosts = services.list_nodes(Role::Host);
+        let host_checks = try_join_all(hosts.map(|host| self.wait_for_host(identity, host)));
+        let host_count = host_checks.await?.len();
+        for ledger in services.list_nodes(Role::Ledger) {
+            wait_for_ledger(identity, ledger).await?;
+        }
+        for url in services.list_gateway_urls() {
+            wait_for_gateway(url, api_token, host_count).await?;
+        }
+        if !self.previous_epochs.is_empty() {
+            // The gateways may have counted the previous run's leases.
+            sleep(MAX_SNAPSHOT_AGE).await;
+        }
+        Ok(())
+    }
+
+    /// An image that does not load is reported, and does not keep other functions from serving.
+    async fn wait_for_host(&self, identity: &NodeIdentity, host: &ServiceNode) -> Result<()> {
+        let name = host.identity.name();
+        let previous_epoch = self.previous_epochs.get(name).copied();
+        self.wait_for_route(name, |route| Some(route.epoch) != previous_epoch)
+            .await?;
+        let channel = connect_lazily(identity, Role::Host, &host.address.to_string())?;
+        let mut client = HostClient::new(channel);
+        for version in &self.versions {
+            let function_name = &version.function_name;
+            tracing::info!("{name} is loading the image of {function_name}");
+            match timeout(IMAGE_TIMEOUT, client.load_image(version.clone())).await {
+                Ok(Ok(_)) => {
+                    let version_id = &version.version_id;
+                    self.wait_for_route(name, |route| route.ready_version_ids.contains(version_id))
+                        .await?;
+                }
+                Ok(Err(status)) => {
+                    tracing::warn!("{name} cannot load {function_name}: {}", status.message());
+                }
+                Err(_) => tracing::warn!("{name} is still loading {function_name}"),
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_for_route(&self, name: &str, accepts: impl Fn(&HostRoute) -> bool) -> Result<()> {
+        wait_until_ready(name, async || {
+            let routing = self.database.load_routing().await.ok()?;
+            let route = routing.hosts.iter().find(|route| route.host_id == name)?;
+            (route.is_live && accepts(route)).then_some(())
+        })
+        .await
+    }
+}
+
+async fn wait_for_ledger(identity: &NodeIdentity, ledger: &ServiceNode) -> Result<()> {
+    let channel = connect_lazily(identity, Role::Ledger, &ledger.address.to_string())?;
+    let mut client = LedgerClient::new(channel);
+    wait_until_ready(ledger.identity.name(), async || {
+        client.lookup(LookupRequest::default()).await.ok().map(drop)
+    })
+    .await
+}
+
+async fn wait_for_gateway(url: String, api_token: &str, host_count: usize) -> Result<()> {
+    let client = GatewayClient::new(&[url], api_token.to_owned())?;
+    let name = format!("the gateway at {}", client.gateway_url());
+    wait_until_ready(&name, async || {
+        let request = client.build_request(Method::GET, "/healthz");
+        let response = client.send_request(request).await.ok()?;
+        let health: GatewayHealth = response.json().await.ok()?;
+        (health.live_host_count >= host_count).then_some(())
+    })
+    .await
+}
+
+async fn wait_until_ready(name: &str, mut check: impl AsyncFnMut() -> Option<()>) -> Result<()> {
+    let polling = async {
+        while check().await.is_none() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let result = timeout(NODE_TIMEOUT, polling).await;
+    result.with_context(|| format!("{name} is not ready after {NODE_TIMEOUT:?}"))
+}

@@ -1,0 +1,158 @@
+//! Cluster discovery, `clonesafe invoke` and `clonesafe audit`.
+
+use std::fs;
+
+use clonesafe_transport::ReservedPort;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::{Cluster, build_payment, create_command, run_command};
+
+#[tokio::test]
+async fn cluster_is_found_by_option_then_variable_then_default_directory() {
+    let cluster = Cluster::start().await;
+    let home_directory = cluster.create_directory("home");
+    let run_audit = async |arguments: &[&str], variables: &[(&str, &str)]| {
+        let mut command = create_command();
+        command
+            .current_dir(cluster.path())
+            .env_remove("XDG_DATA_HOME");
+        command
+            .env("HOME", &home_directory)
+            .envs(variables.iter().copied());
+        command.arg("audit").args(arguments);
+        run_command(command).await
+    };
+    run_audit(&[], &[])
+        .await
+        .assert_failure("start one with `clonesafe up`");
+
+    let default_directory = cluster.create_directory("home/.local/share/clonesafe");
+    fs::copy(
+        cluster.find_cluster_file(),
+        default_directory.join("cluster.json"),
+    )
+    .unwrap();
+    let closed_port = ReservedPort::pick().unwrap();
+    let proxy_url = format!("http://{}", closed_port.address());
+    let proxy_variables = [
+        ("http_proxy", &*proxy_url),
+        ("no_proxy", ""),
+        ("NO_PROXY", ""),
+    ];
+    run_audit(&[], &proxy_variables).await.assert_success();
+
+    let missing_file = [("CLONESAFE_CLUSTER", "missing.json")];
+    run_audit(&[], &missing_file)
+        .await
+        .assert_failure("missing.json");
+    run_audit(&["--cluster=data/cluster.json"], &missing_file)
+        .await
+        .assert_success();
+
+    let client = cluster.client();
+    let url_option = ["--gateway-url", &client.gateway_url];
+    run_audit(&url_option, &[])
+        .await
+        .assert_failure("CLONESAFE_API_TOKEN");
+    run_audit(&url_option, &[("CLONESAFE_API_TOKEN", "wrong")])
+        .await
+        .assert_failure("401");
+    let token = [("CLONESAFE_API_TOKEN", &*client.api_token)];
+    run_audit(&url_option, &token).await.assert_success();
+    let output = run_audit(&["--gateway-url", &proxy_url], &token).await;
+    output.assert_failure("no response from the gateway");
+    let urls = format!("{proxy_url},{}/", client.gateway_url);
+    run_audit(&["--gateway-url", &urls], &token)
+        .await
+        .assert_success();
+}
+
+#[tokio::test]
+async fn invoke_prints_the_body_and_exits_with_the_outcome() {
+    let cluster = Cluster::start().await;
+    cluster.deploy_example(&[]).await;
+    let run_invoke = async |name, request_id, payload: &str| {
+        let arguments = [
+            "invoke",
+            name,
+            "--request-id",
+            request_id,
+            "--payload",
+            payload,
+        ];
+        cluster.run_client(&arguments).await
+    };
+    let payment = build_payment().to_string();
+    let output = run_invoke("tokenize", "a", &payment).await.assert_success();
+    let replay = cluster.client().invoke("tokenize", "a", &payment).await;
+    assert!(replay.is_replayed());
+    assert_eq!(output.stdout, format!("{}\n", replay.body));
+
+    let output = run_invoke("tokenize", "b", "{}")
+        .await
+        .assert_failure("nothing was committed");
+    assert!(output.stdout.contains("errorMessage"), "{output:?}");
+    run_invoke("tokenize", "a", "{}")
+        .await
+        .assert_failure("422");
+    run_invoke("missing", "a", "{}").await.assert_failure("404");
+    run_invoke("../v1", "a", "{}")
+        .await
+        .assert_failure("function name");
+    run_invoke("tokenize", "a b", "{}")
+        .await
+        .assert_failure("--request-id");
+    let output = run_invoke("tokenize", "c", "{\"pan\": 4111111111111111").await;
+    assert!(
+        !output
+            .assert_failure("not valid JSON")
+            .stderr
+            .contains("4111")
+    );
+}
+
+#[tokio::test]
+async fn invoke_retries_a_lost_response_with_the_same_request_id() {
+    let cluster = Cluster::start().await;
+    cluster.deploy_example(&[]).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_file = cluster.path().join("proxy.json");
+    let content = json!({
+        "gateway_urls": [format!("http://{}", proxy.local_addr().unwrap())],
+        "api_token": cluster.client().api_token,
+    });
+    fs::write(&proxy_file, content.to_string()).unwrap();
+    let gateway_address = cluster.client().gateway_url.replace("http://", "");
+    tokio::spawn(async move {
+        for loses_response in [true, false] {
+            let (mut client, _) = proxy.accept().await.unwrap();
+            let mut gateway = TcpStream::connect(&gateway_address).await.unwrap();
+            if loses_response {
+                let (mut gateway_reader, mut gateway_writer) = gateway.split();
+                tokio::select! {
+                    _ = tokio::io::copy(&mut client, &mut gateway_writer) => {}
+                    _ = gateway_reader.read_u8() => {}
+                }
+                client.shutdown().await.unwrap();
+            } else {
+                let _ = tokio::io::copy_bidirectional(&mut client, &mut gateway).await;
+            }
+        }
+    });
+
+    let mut command = create_command();
+    command.args(["invoke", "tokenize", "--verbose", "--payload"]);
+    command
+        .arg(build_payment().to_string())
+        .arg("--cluster")
+        .arg(proxy_file);
+    let output = run_command(command).await.assert_success();
+    assert!(
+        output.stderr.contains("clonesafe-replayed: true"),
+        "{output:?}"
+    );
+    let query = "SELECT count(*) FROM clonesafe.ledger_entries";
+    assert_eq!(cluster.query_count(query).await, 2);
+}

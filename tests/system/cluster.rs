@@ -1,0 +1,312 @@
+//! The contract of `clonesafe up`, and nodes that are started by hand.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::Command;
+
+use clonesafe_postgres::TemporaryServer;
+use clonesafe_transport::ReservedPort;
+
+use crate::harness::{
+    Client, Cluster, Signal, build_payment, create_command, find_repository_path, is_running,
+    list_descendants, run_command, send_signal, wait_until,
+};
+
+const NODE_NAMES: [&str; 5] = ["database-0", "gateway-0", "host-0", "lease-0", "ledger-0"];
+const COUNT_ENTRIES: &str = "SELECT count(*) FROM clonesafe.ledger_entries";
+
+async fn start_cluster_with_worker() -> Cluster {
+    let cluster = Cluster::start().await;
+    cluster.deploy_example(&[]).await;
+    let response = cluster
+        .client()
+        .invoke("tokenize", "first", build_payment())
+        .await;
+    assert!(response.is_acknowledged(), "{response:?}");
+    assert_eq!(cluster.list_workers().len(), 1);
+    cluster
+}
+
+/// Stops every node with SIGSTOP, and returns all processes of the cluster.
+fn pause_all_nodes(cluster: &Cluster) -> Vec<u32> {
+    for name in NODE_NAMES {
+        cluster.signal_node(name, Signal::STOP);
+    }
+    list_descendants(cluster.get_supervisor_pid())
+}
+
+#[tokio::test]
+async fn cluster_file_is_private_and_describes_running_nodes() {
+    let cluster = Cluster::builder().host_count(2).start().await;
+    let metadata = fs::metadata(cluster.find_cluster_file()).unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    let file = cluster.read_cluster_file();
+    let roles: Vec<&str> = file.nodes.iter().map(|node| node.role.as_str()).collect();
+    assert_eq!(
+        roles,
+        ["database", "gateway", "host", "host", "lease", "ledger"]
+    );
+
+    let password = file.database_url.split([':', '@']).nth(2).unwrap();
+    let logs = cluster.read_all_logs();
+    assert!(!logs.contains(password) && !logs.contains(&file.api_token));
+    for node in &file.nodes {
+        let command_line = fs::read_to_string(format!("/proc/{}/cmdline", node.pid)).unwrap();
+        assert!(command_line.contains(&node.role.replace("database", "postgres")));
+        assert!(!command_line.contains(password) && !command_line.contains(&file.api_token));
+        assert!(node.address.as_ref().unwrap().starts_with("127.0.0.1:"));
+    }
+
+    let mut psql = Command::new("psql");
+    psql.args([
+        "--no-psqlrc",
+        "-At",
+        "-c",
+        COUNT_ENTRIES,
+        &file.database_url,
+    ]);
+    assert_eq!(run_command(psql).await.assert_success().stdout, "0\n");
+}
+
+#[tokio::test]
+async fn killed_nodes_are_restarted_and_a_stopped_node_is_left_alone() {
+    let cluster = start_cluster_with_worker().await;
+    for name in NODE_NAMES {
+        assert!(is_running(cluster.kill_node(name).await.pid));
+        let client = cluster.client();
+        client
+            .invoke_until_acknowledged("tokenize", name, build_payment())
+            .await;
+    }
+    assert_eq!(cluster.query_count(COUNT_ENTRIES).await, 12);
+
+    let ledger = cluster.get_node("ledger-0");
+    cluster.signal_node("ledger-0", Signal::STOP);
+    for _ in 0..4 {
+        cluster.kill_node("lease-0").await;
+    }
+    assert_eq!(cluster.get_node("ledger-0"), ledger);
+    let status = fs::read_to_string(format!("/proc/{}/status", ledger.pid)).unwrap();
+    assert!(status.contains("State:\tT"), "{status}");
+}
+
+#[tokio::test]
+async fn sigterm_ends_every_process_and_a_restart_keeps_urls_functions_and_data() {
+    let mut cluster = start_cluster_with_worker().await;
+    let (client, database_url) = (cluster.client().clone(), cluster.database_url.clone());
+    let first_response = client.invoke("tokenize", "first", build_payment()).await;
+    let pids = pause_all_nodes(&cluster);
+    assert!(cluster.stop());
+    assert!(!cluster.find_cluster_file().exists());
+    wait_until("all processes have exited", async || {
+        !pids.iter().any(|pid| is_running(*pid))
+    })
+    .await;
+
+    cluster.restart().await;
+    assert_eq!(cluster.database_url, database_url);
+    let client = Client::new(&client.gateway_url, &client.api_token);
+    let response = client.invoke("tokenize", "second", build_payment()).await;
+    assert!(
+        response.is_acknowledged() && response.is_cold_start(),
+        "{response:?}"
+    );
+    let replay = client.invoke("tokenize", "first", build_payment()).await;
+    assert!(replay.is_replayed());
+    assert_eq!(replay.body, first_response.body);
+}
+
+#[tokio::test]
+async fn sigint_stops_the_cluster() {
+    let mut cluster = Cluster::start().await;
+    let supervisor_pid = cluster.get_supervisor_pid();
+    let nodes = cluster.read_cluster_file().nodes;
+    send_signal(supervisor_pid, Signal::INT);
+    wait_until("`up` has exited", async || !is_running(supervisor_pid)).await;
+    assert!(cluster.stop());
+    assert!(!nodes.iter().any(|node| is_running(node.pid)));
+    assert!(!cluster.read_log("up").contains("killing"));
+}
+
+#[tokio::test]
+async fn sigkill_of_the_supervisor_leaves_no_process() {
+    let mut cluster = start_cluster_with_worker().await;
+    let pids = pause_all_nodes(&cluster);
+    send_signal(cluster.get_supervisor_pid(), Signal::KILL);
+    wait_until("all processes have exited", async || {
+        !pids.iter().any(|pid| is_running(*pid))
+    })
+    .await;
+
+    cluster.restart().await;
+    let response = cluster
+        .client()
+        .invoke("tokenize", "second", build_payment())
+        .await;
+    assert!(response.is_acknowledged(), "{response:?}");
+    assert_eq!(cluster.query_count(COUNT_ENTRIES).await, 4);
+}
+
+#[tokio::test]
+async fn locked_directory_and_occupied_port_are_refused() {
+    let cluster = Cluster::start().await;
+    let output = run_command(cluster.create_up_command()).await;
+    output.assert_failure("another `clonesafe up` is using");
+    assert!(cluster.find_cluster_file().exists());
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let mut command = create_command();
+    command.args(["up", "--port", &port.to_string(), "--data-dir"]);
+    command.arg(cluster.path().join("other"));
+    run_command(command)
+        .await
+        .assert_failure(&format!("cannot use port {port}"));
+}
+
+#[tokio::test]
+async fn lost_key_ring_is_not_replaced() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop();
+    fs::remove_file(cluster.data_directory().join("secrets/keys.json")).unwrap();
+    run_command(cluster.create_up_command())
+        .await
+        .assert_failure("keys.json");
+}
+
+#[tokio::test]
+async fn database_that_cannot_start_is_reported_with_its_log() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop();
+    fs::remove_file(
+        cluster
+            .data_directory()
+            .join("postgres/data/global/pg_control"),
+    )
+    .unwrap();
+    let output = run_command(cluster.create_up_command()).await;
+    output
+        .assert_failure("database-0 cannot start")
+        .assert_failure("pg_control");
+}
+
+#[tokio::test]
+async fn ordinary_user_runs_a_cluster() {
+    let cluster = Cluster::builder().unprivileged().start().await;
+    for node in cluster.read_cluster_file().nodes {
+        let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+        assert!(!status.contains("Uid:\t0\t"), "{} runs as root", node.name);
+    }
+    assert_ne!(fs::metadata(cluster.find_cluster_file()).unwrap().uid(), 0);
+    cluster.deploy_example(&[]).await;
+    let response = cluster
+        .client()
+        .invoke("tokenize", "first", build_payment())
+        .await;
+    assert!(response.is_acknowledged(), "{response:?}");
+}
+
+/// Follows the procedure for separate machines in docs/operations.md, with dependents first.
+#[tokio::test]
+async fn roles_start_alone_against_an_existing_database() {
+    let database = TemporaryServer::start().await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(
+        directory.path().join("database-url"),
+        format!("{}\r\n", database.url()),
+    )
+    .unwrap();
+    let ports = [(); 4].map(|()| ReservedPort::pick().unwrap());
+    let [http, store, lease, ledger] = ports.each_ref().map(ReservedPort::address);
+    let create_local_command = |arguments: &str| {
+        let mut command = create_command();
+        command
+            .current_dir(&directory)
+            .args(arguments.split_whitespace());
+        command
+    };
+    let database_option = "--database-url-file database-url";
+    let mut nodes = Vec::new();
+    for (role, options) in [
+        (
+            "host",
+            format!(
+                "--listen 127.0.0.1:0 --lease {lease} --ledger {ledger} --store {store} --state-dir state"
+            ),
+        ),
+        (
+            "gateway",
+            format!(
+                "--listen {http} --store-listen {store} --ledger {ledger} --store-dir store {database_option}"
+            ),
+        ),
+        ("ledger", format!("--listen {ledger} {database_option}")),
+        ("lease", format!("--listen {lease} {database_option}")),
+    ] {
+        let issue =
+            format!("issue --secrets-dir secrets --role {role} --name a --output-dir {role}");
+        run_command(create_local_command(&issue))
+            .await
+            .assert_success();
+        let command = create_local_command(&format!("{role} --credentials-dir {role} {options}"));
+        nodes.push(
+            tokio::process::Command::from(command)
+                .kill_on_drop(true)
+                .spawn()
+                .unwrap(),
+        );
+    }
+    let host_files = fs::read_dir(directory.path().join("host")).unwrap();
+    let mut host_files: Vec<_> = host_files.map(|entry| entry.unwrap().file_name()).collect();
+    host_files.sort();
+    assert_eq!(host_files, ["authority.crt", "node.crt", "node.key"]);
+    let wrong_role =
+        create_local_command(&format!("lease --credentials-dir host {database_option}"));
+    run_command(wrong_role)
+        .await
+        .assert_failure("has the host role");
+
+    let client = Client::new(&format!("http://{http}"), "");
+    wait_until("the host is registered", async || {
+        let request = client.build_request(reqwest::Method::GET, "/healthz");
+        let response = crate::harness::Response::receive(request).await;
+        response.is_ok_and(|response| response.parse_json()["live_host_count"] == 1)
+    })
+    .await;
+    let cluster_options = format!("--gateway-url http://{http} --api-token-file secrets/api-token");
+    let mut deploy = create_local_command(&format!("deploy --env MODEL_MIB=8 {cluster_options}"));
+    deploy.arg(find_repository_path("examples/tokenize"));
+    run_command(deploy).await.assert_success();
+    let invoke = format!(
+        "invoke tokenize --payload {} {cluster_options}",
+        build_payment()
+    );
+    let output = run_command(create_local_command(&invoke))
+        .await
+        .assert_success();
+    assert!(output.stdout.contains("payment_id"), "{output:?}");
+
+    for mut node in nodes {
+        send_signal(node.id().unwrap(), Signal::TERM);
+        assert!(node.wait().await.unwrap().success());
+    }
+}
+
+#[tokio::test]
+async fn host_started_by_hand_joins_a_local_cluster() {
+    let cluster = Cluster::start().await;
+    cluster.deploy_example(&[]).await;
+    let extra_host = cluster.start_extra_node("host", "host-extra", |_| {}).await;
+    cluster.signal_node("host-0", Signal::STOP);
+    let client = cluster.client();
+    let response = client
+        .invoke_until_acknowledged("tokenize", "first", build_payment())
+        .await;
+    let workers = extra_host.list_workers();
+    assert!(
+        workers
+            .iter()
+            .any(|worker| worker.generation == response.get_generation())
+    );
+}
