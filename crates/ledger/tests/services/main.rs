@@ -1,7 +1,12 @@
 //! The lease and ledger services together, over mutual TLS and on real PostgreSQL servers.
 
+#![cfg(test)]
+
 mod credentials;
 mod exactly_once;
+mod failover;
 mod fence;
 mod harness;
 mod leases;
+mod lost_history;
+mod negative_controls;

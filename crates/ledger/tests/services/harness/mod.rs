@@ -1,5 +1,7 @@
 //! Runs both services in this process, and calls them as hosts and gateways do.
 
+mod members;
+mod proxy;
 mod sql;
 
 use std::time::Duration;
@@ -20,6 +22,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::transport::Channel;
 
+pub use members::{Member, Members};
+pub use proxy::{Mode, Proxy};
 pub use sql::Sql;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);

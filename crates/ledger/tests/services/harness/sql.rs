@@ -36,6 +36,11 @@ impl Sql {
             .await
     }
 
+    pub async fn count_replication_waiters(&self) -> i64 {
+        self.count_rows("pg_stat_activity WHERE wait_event = 'SyncRep'")
+            .await
+    }
+
     /// Runs `statement` in a transaction of a new session, which rolls back when it is dropped.
     pub async fn hold_transaction(&self, statement: &str) -> Self {
         let session = Self::connect(&self.url).await;

@@ -1,0 +1,89 @@
+//! A primary that lacks an acknowledged commit is refused until an operator accepts the loss.
+
+use std::time::Duration;
+
+use clonesafe_database::Database;
+use clonesafe_protocol::rpc::{CommitItem, CommitStatus};
+use tonic::Code;
+
+use crate::failover::LONG_TTL;
+use crate::harness::{Host, Member, Members, Services, Sql, wait_until};
+
+/// Resends `item`, which `sql`'s server lacks, and checks that it does not commit a second time.
+async fn assert_refused(host: &Host, item: &CommitItem, sql: &Sql) {
+    let commit = host.spawn_commit(0, item);
+    wait_until("the loss is recorded or the commit ends", async || {
+        commit.is_finished() || sql.count_rows("clonesafe.history WHERE is_lost").await == 1
+    })
+    .await;
+    assert_eq!(
+        sql.count_entries().await,
+        0,
+        "primary with lost history used"
+    );
+    assert!(!commit.is_finished());
+}
+
+#[tokio::test]
+async fn promoted_standby_that_lacks_one_commit_is_refused() {
+    let (mut members, _) = Members::start("").await;
+    let services = Services::start(&members.get_url(), LONG_TTL).await;
+    let host = services.start_host("host").await;
+    let item = host.build_item(&host.start_worker(0, 1).await, "r");
+    members.second_standby.kill();
+    members.standby.kill();
+    let old_disk = Member::prepare(Some(&members.standby));
+    members.standby.start().await;
+    assert_eq!(host.commit(&item).await, CommitStatus::Committed);
+
+    members.standby.kill();
+    members.standby.replace_disk(&old_disk);
+    let sql = members.fail_over_to_stopped_standby().await;
+    members.second_standby.start().await;
+    assert_refused(&host, &item, &sql).await;
+}
+
+#[tokio::test]
+async fn primary_with_an_old_disk_is_refused_until_the_restore_is_accepted() {
+    let mut server = Member::prepare(None);
+    server.start().await;
+    let services = Services::start(server.get_url(), LONG_TTL).await;
+    let catalog = Database::connect(server.get_url()).await.unwrap();
+    let mut host = services.start_host("host").await;
+    let old_worker = host.start_worker(0, 1).await;
+    server.kill();
+    let backup = Member::prepare(Some(&server));
+    server.start().await;
+    let item = host.build_item(&old_worker, "r");
+    assert_eq!(host.commit(&item).await, CommitStatus::Committed);
+    let lost_worker = host.start_worker(0, 2).await;
+    let lost_version_id = catalog.reserve_version_id().await.unwrap();
+
+    server.kill();
+    server.replace_disk(&backup);
+    let sql = server.start().await;
+    assert_refused(&host, &item, &sql).await;
+    // A process that starts now remembers nothing, and must refuse the database too.
+    let connection = Database::connect(server.get_url());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(1), connection)
+            .await
+            .is_err()
+    );
+
+    sql.execute("CALL clonesafe.accept_restore()").await;
+    // In the backup, the slot still holds the generation that was replaced later.
+    assert_eq!(host.commit(&item).await, CommitStatus::Fenced);
+    assert_eq!(
+        host.renew(&[]).await.unwrap_err().code(),
+        Code::FailedPrecondition
+    );
+    host.lease = host.register(host.lease.epoch).await.unwrap();
+    let worker = host.start_worker(0, 1).await;
+    assert!(worker.claims.generation > lost_worker.claims.generation);
+    assert_eq!(
+        host.commit(&host.build_item(&worker, "r")).await,
+        CommitStatus::Committed
+    );
+    assert!(catalog.reserve_version_id().await.unwrap() > lost_version_id);
+}

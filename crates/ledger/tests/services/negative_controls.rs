@@ -1,0 +1,74 @@
+//! Runs a test again with one protection removed, and requires it to fail for that reason.
+
+use std::process::Command;
+
+/// Faults are read once for each process, so the test runs in a child.
+fn assert_test_fails(test_name: &str, fault_name: &str, expected_message: &str) {
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", test_name, "--nocapture"])
+        .env("CLONESAFE_FAULTS", fault_name)
+        .env("RUST_BACKTRACE", "0")
+        .output()
+        .unwrap();
+    let error_output = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && error_output.contains(expected_message),
+        "{test_name} did not report '{expected_message}' under {fault_name}:\n{error_output}"
+    );
+}
+
+macro_rules! define_controls {
+    ($($fault:ident, $message:literal: [$($module:ident::$test:ident),+ $(,)?];)+) => {$(
+        mod $fault {$(
+            #[test]
+            fn $test() {
+                let test_name = concat!(stringify!($module), "::", stringify!($test));
+                super::assert_test_fails(test_name, stringify!($fault), $message);
+            }
+        )+}
+    )+};
+}
+
+define_controls! {
+    skip_fence, "stale write accepted": [
+        fence::stale_generation_is_fenced_under_a_live_lease,
+        fence::revoked_generation_of_an_image_is_fenced,
+        fence::replaced_host_process_is_fenced,
+        fence::expired_lease_is_fenced_before_the_lease_service_notices,
+    ];
+    skip_row_lock, "stale write accepted": [
+        fence::takeover_waits_for_a_write_that_passed_the_fence,
+        fence::write_waits_for_an_uncommitted_takeover,
+    ];
+    skip_deadline_check, "late write accepted": [
+        fence::deadline_that_passes_inside_the_database_rejects_the_write,
+    ];
+    skip_credential_check, "invalid credential accepted": [
+        credentials::invalid_credentials_are_rejected,
+    ];
+    skip_deduplication, "entry count differs from one commit": [
+        exactly_once::concurrent_duplicates_commit_once_with_one_body,
+    ];
+    acknowledge_before_commit, "acknowledged before the commit": [
+        exactly_once::blocked_commit_is_not_acknowledged,
+    ];
+    reuse_generation, "generation repeated": [
+        leases::burst_of_grants_gives_distinct_generations_over_the_same_connections,
+    ];
+    skip_sequence_check, "delayed grant applied": [
+        leases::delayed_grant_does_not_fence_a_live_worker,
+    ];
+    ignore_warnings, "unreplicated commit acknowledged": [
+        failover::cancelled_replication_wait_is_not_acknowledged,
+    ];
+    skip_replication_barrier, "unreplicated commit acknowledged": [
+        failover::replay_after_a_crash_waits_for_replication,
+    ];
+    commit_after_sync_message, "paused node blocks a takeover": [
+        failover::ledger_node_paused_between_protocol_messages_holds_no_lock,
+    ];
+    skip_history_check, "primary with lost history used": [
+        lost_history::promoted_standby_that_lacks_one_commit_is_refused,
+        lost_history::primary_with_an_old_disk_is_refused_until_the_restore_is_accepted,
+    ];
+}
