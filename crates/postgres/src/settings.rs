@@ -9,13 +9,15 @@ pub(crate) const INITDB_ARGUMENTS: [&str; 3] =
 /// The superuser's name.
 pub(crate) const USER_NAME: &str = "clonesafe";
 
-const FIXED_SETTINGS: [(&str, &str); 21] = [
+const FIXED_SETTINGS: [(&str, &str); 22] = [
     ("fsync", "on"),
     ("full_page_writes", "on"),
     ("synchronous_commit", "on"),
     ("password_encryption", "scram-sha-256"),
     ("unix_socket_directories", ""),
     ("max_connections", "200"),
+    // A shutdown waits this long for a client that is paused before its startup message.
+    ("authentication_timeout", "5s"),
     ("timezone", "UTC"),
     // Compilation takes longer than any statement of the request path.
     ("jit", "off"),
