@@ -58,8 +58,14 @@ CREATE PROCEDURE clonesafe.check_history(
 BEGIN
     IF EXISTS (
         SELECT FROM generate_subscripts(writer_ids, 1) AS index
-        WHERE sequences[index] > coalesce((
-            SELECT max(sequence) FROM clonesafe.commit_markers WHERE writer_id = writer_ids[index]), 0)
+        WHERE sequences[index] > 0 AND coalesce(
+            -- Reads one row, unless prune_markers has left only a later marker.
+            (SELECT true FROM clonesafe.commit_markers
+            WHERE writer_id = writer_ids[index] AND ring_index = sequences[index] % 256
+                AND sequence >= sequences[index]),
+            (SELECT max(sequence) >= sequences[index] FROM clonesafe.commit_markers
+            WHERE writer_id = writer_ids[index])
+        ) IS NOT TRUE
     ) THEN
         -- A deposed primary has no standby to wait for.
         SET LOCAL synchronous_commit = local;

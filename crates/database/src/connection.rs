@@ -16,7 +16,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A cancelled replication wait reports success, and only a warning tells it apart. So warnings
 /// must be delivered, and no timeout may cancel a statement. `synchronous_commit` keeps its checked
 /// value across configuration reloads. Plans are made once and use indexes, although the tables may
-/// be empty at that time.
+/// be empty at that time. Keepalives free the backends of a node that was cut off.
 const SESSION_SETTINGS: &str = "
     SET client_min_messages = warning;
     SET statement_timeout = 0;
@@ -27,7 +27,10 @@ const SESSION_SETTINGS: &str = "
     SET plan_cache_mode = force_generic_plan;
     SET enable_seqscan = off;
     SET enable_bitmapscan = off;
-    SET jit = off";
+    SET jit = off;
+    SET tcp_keepalives_idle = 10;
+    SET tcp_keepalives_interval = 2;
+    SET tcp_user_timeout = '40s'";
 
 type Messages = BoxStream<'static, Result<AsyncMessage, Error>>;
 

@@ -35,11 +35,18 @@ impl DatabaseError {
         match self {
             Self::Connection(_) | Self::Warning(_) => true,
             // Connection exception, read-only transaction, rollback, operator intervention.
-            Self::Statement { code, .. } => ["08", "25006", "40", "57"]
-                .iter()
-                .any(|prefix| code.starts_with(prefix)),
-            _ => false,
+            _ => self.has_code(&["08", "25006", "40", "57"]),
         }
+    }
+
+    /// Returns whether the URL names a wrong login or database, or a role without privileges.
+    pub(crate) fn is_access_denied(&self) -> bool {
+        self.has_code(&["28", "3D", "42501"])
+    }
+
+    fn has_code(&self, prefixes: &[&str]) -> bool {
+        matches!(self, Self::Statement { code, .. }
+            if prefixes.iter().any(|prefix| code.starts_with(prefix)))
     }
 }
 

@@ -25,8 +25,11 @@ pub(crate) struct Member {
 
 pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
     // The parser's detail can quote part of a password.
-    let parsed: Config = (url.trim().parse())
-        .map_err(|_| DatabaseError::InvalidUrl("bad syntax or an unsupported option".into()))?;
+    let parsed: Config = (url.trim().parse()).map_err(|_| {
+        DatabaseError::InvalidUrl(
+            "bad syntax or an unsupported option (for TLS, use sslmode=require)".into(),
+        )
+    })?;
     let (hosts, ports) = (parsed.get_hosts(), parsed.get_ports());
     if hosts.is_empty() || (ports.len() > 1 && ports.len() != hosts.len()) {
         let cause = format!("it has {} hosts and {} ports", hosts.len(), ports.len());

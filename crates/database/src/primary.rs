@@ -65,10 +65,11 @@ impl PrimaryTracker {
         fatal_errors: mpsc::Sender<DatabaseError>,
     ) {
         loop {
-            let Err(error) = self.poll_until_failure(member_index, &fatal_errors).await;
-            // One of several members can reject a login only because it is behind.
-            let is_rejection = matches!(error, DatabaseError::Statement { .. });
-            if is_rejection && !error.is_transient() && self.members.len() == 1 {
+            let Err(error) = self.poll_until_failure(member_index).await;
+            // One of several members can deny access only because it is behind.
+            if matches!(error, DatabaseError::UnsafeSetting { .. })
+                || (error.is_access_denied() && self.members.len() == 1)
+            {
                 let _ = fatal_errors.try_send(error.clone());
             }
             self.record_report(member_index, Err(error));
@@ -86,20 +87,11 @@ impl PrimaryTracker {
         Ok(connection)
     }
 
-    async fn poll_until_failure(
-        &self,
-        member_index: usize,
-        fatal_errors: &mpsc::Sender<DatabaseError>,
-    ) -> Result<Infallible, DatabaseError> {
+    async fn poll_until_failure(&self, member_index: usize) -> Result<Infallible, DatabaseError> {
         let mut connection = Connection::open(&self.members[member_index]).await?;
         let mut is_migrated = false;
         loop {
-            let inspection = self.inspect(member_index, &mut connection);
-            let primary = limit_poll(inspection).await.inspect_err(|error| {
-                if matches!(error, DatabaseError::UnsafeSetting { .. }) {
-                    let _ = fatal_errors.try_send(error.clone());
-                }
-            })?;
+            let primary = limit_poll(self.inspect(member_index, &mut connection)).await?;
             let mut report = Ok(primary);
             if primary.is_some() {
                 if !is_migrated {
@@ -180,8 +172,12 @@ async fn limit_poll<T>(
     result.unwrap_or(Err(DatabaseError::Timeout))
 }
 
+/// Returns whether `error` says nothing about the member's fitness as the primary.
 fn is_unreachable(error: &DatabaseError) -> bool {
-    error.is_transient() || *error == DatabaseError::Timeout
+    !matches!(
+        error,
+        DatabaseError::UnsafeSetting { .. } | DatabaseError::LostHistory
+    )
 }
 
 /// A promotion starts a higher timeline, so the new primary wins without any wait for the old one

@@ -103,3 +103,51 @@ async fn wrong_password_fails_without_appearing_in_the_error() {
     );
     assert!(!message.contains("wrong-suffix"));
 }
+
+#[tokio::test]
+async fn owning_the_schema_is_the_only_privilege_needed() {
+    let server = TemporaryServer::start().await.unwrap();
+    let (client, connection) = tokio_postgres::connect(server.url(), tokio_postgres::NoTls)
+        .await
+        .unwrap();
+    tokio::spawn(connection);
+    client
+        .batch_execute("CREATE ROLE runner LOGIN PASSWORD 'test'")
+        .await
+        .unwrap();
+    let url = format!(
+        "postgresql://runner:test@{}",
+        server.url().split_once('@').unwrap().1
+    );
+    let message = Database::connect(&url).await.err().unwrap().to_string();
+    assert!(message.contains("permission denied"), "{message}");
+
+    client
+        .batch_execute("CREATE SCHEMA clonesafe AUTHORIZATION runner")
+        .await
+        .unwrap();
+    let database = Database::connect(&url).await.unwrap();
+    assert_eq!(database.reserve_version_id().await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn pruning_by_new_processes_is_not_mistaken_for_lost_history() {
+    let mut server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect_pool(server.url(), 1).await.unwrap();
+    database.reserve_version_id().await.unwrap();
+    // A later marker of the same writer, as a commit whose answer was lost leaves it.
+    let sql = "INSERT INTO clonesafe.commit_markers
+        SELECT writer_id, 100, 100 FROM clonesafe.commit_markers LIMIT 1";
+    database.query(sql, parameters![], TIMEOUT).await.unwrap();
+    drop(Database::connect(server.url()).await.unwrap());
+    server.restart().await.unwrap();
+    let sql = "SELECT FROM clonesafe.commit_markers";
+    assert_eq!(
+        database
+            .query(sql, parameters![], TIMEOUT)
+            .await
+            .unwrap()
+            .len(),
+        2
+    );
+}
