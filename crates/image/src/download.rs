@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use memmap2::{Advice, MmapOptions};
 use tokio_util::task::TaskTracker;
 
 use crate::layout::{Extent, map_extents};
@@ -136,10 +137,11 @@ impl TreeWriter {
                     file.write_all_at(extent_content, 0)?;
                     set_attributes(&file, attributes)
                 }
-                _ => File::options()
-                    .write(true)
-                    .open(&path)?
-                    .write_all_at(extent_content, extent.file_offset),
+                _ => {
+                    let file = File::options().read(true).write(true).open(&path)?;
+                    allocate_pages(&file, extent);
+                    file.write_all_at(extent_content, extent.file_offset)
+                }
             };
             write_extent().map_err(TreeError::from_write(&path))?;
         }
@@ -167,6 +169,18 @@ impl TreeWriter {
         }
         Ok(())
     }
+}
+
+/// Allocates the pages of `extent` in parallel with other threads.
+///
+/// `pwrite` allocates under the inode's lock, and in a virtual machine the first use of a page costs
+/// far more than the copy (`journal/image-store.md`). After a failure `pwrite` allocates or reports.
+fn allocate_pages(file: &File, extent: &Extent) {
+    let _ = MmapOptions::new()
+        .offset(extent.file_offset)
+        .len(extent.length)
+        .map_raw(file)
+        .and_then(|mapping| mapping.advise(Advice::PopulateWrite));
 }
 
 fn create_file(path: &Path) -> io::Result<File> {
