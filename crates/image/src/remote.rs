@@ -1,5 +1,7 @@
 //! Both ends of the `Store` gRPC service.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,17 +18,28 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Objects queue behind each other on a slow link or disk, where an early hedge only adds load.
 const HEDGE_DELAY: Duration = Duration::from_secs(3);
 
+/// One task encrypts all of a connection's traffic, which limits it to about 0.6 GB/s.
+const CONNECTION_COUNT: usize = 4;
+
 /// The store as a host reaches it.
 #[derive(Clone)]
 pub struct RemoteStore {
-    gateways: ReplicaSet,
+    connections: Arc<[ReplicaSet; CONNECTION_COUNT]>,
+    call_count: Arc<AtomicUsize>,
 }
 
 impl RemoteStore {
     pub fn new(gateways: ReplicaSet) -> Self {
+        let gateways = gateways.with_hedge_delay(HEDGE_DELAY);
+        let connections = std::array::from_fn(|_| gateways.clone_with_new_connections());
         Self {
-            gateways: gateways.with_hedge_delay(HEDGE_DELAY),
+            connections: Arc::new(connections),
+            call_count: Arc::default(),
         }
+    }
+
+    fn select_connection(&self) -> &ReplicaSet {
+        &self.connections[self.call_count.fetch_add(1, Ordering::Relaxed) % CONNECTION_COUNT]
     }
 }
 
@@ -39,7 +52,7 @@ impl ObjectSink for RemoteStore {
             };
             async move { StoreClient::new(channel).put_object(request).await }
         };
-        let result = self.gateways.call(CALL_TIMEOUT, send).await;
+        let result = self.select_connection().call(CALL_TIMEOUT, send).await;
         result
             .map(drop)
             .map_err(|status| convert_status(&status, Some(object_id)))
@@ -51,7 +64,7 @@ impl ObjectSink for RemoteStore {
                 .find_missing_objects(format_ids(object_ids))
                 .await
         };
-        let result = self.gateways.call(CALL_TIMEOUT, send).await;
+        let result = self.select_connection().call(CALL_TIMEOUT, send).await;
         let response = result.map_err(|status| convert_status(&status, None))?;
         parse_ids(response.get_ref()).map_err(|error| StoreError::Refused(error.to_string()))
     }
@@ -65,7 +78,7 @@ impl ObjectStore for RemoteStore {
             };
             StoreClient::new(channel).get_object(request).await
         };
-        let result = self.gateways.call(CALL_TIMEOUT, send).await;
+        let result = self.select_connection().call(CALL_TIMEOUT, send).await;
         let response = result.map_err(|status| convert_status(&status, Some(object_id)))?;
         object_id
             .verify_content(response.into_inner().content)

@@ -32,6 +32,14 @@ pub fn connect_lazily(
     peer_role: Role,
     address: &str,
 ) -> Result<Channel, TransportError> {
+    Ok(build_endpoint(identity, peer_role, address)?.connect_lazy())
+}
+
+pub(crate) fn build_endpoint(
+    identity: &NodeIdentity,
+    peer_role: Role,
+    address: &str,
+) -> Result<Endpoint, TransportError> {
     let endpoint = Endpoint::from_shared(format!("https://{address}"))
         .ok()
         .filter(|endpoint| endpoint.uri().port().is_some() && !address.contains('/'))
@@ -51,8 +59,7 @@ pub fn connect_lazily(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
-        .http2_max_concurrent_reset_streams(MAX_STREAM_COUNT.into())
-        .connect_lazy())
+        .http2_max_concurrent_reset_streams(MAX_STREAM_COUNT.into()))
 }
 
 /// Returns a server that accepts any node of the cluster. Handlers call [`authorize_peer`].

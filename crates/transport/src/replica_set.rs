@@ -8,10 +8,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use tonic::transport::Channel;
+use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Status};
 
-use crate::{NodeIdentity, Role, TransportError, connect_lazily};
+use crate::connection::build_endpoint;
+use crate::{NodeIdentity, Role, TransportError};
 
 const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// After this long, one call probes a replica that failed or lost to a hedge.
@@ -27,12 +28,21 @@ pub struct ReplicaSet {
 }
 
 struct Replica {
+    endpoint: Endpoint,
     channel: Channel,
     /// `None` while the replica is healthy.
     next_probe_time: Mutex<Option<Instant>>,
 }
 
 impl Replica {
+    fn new(endpoint: Endpoint) -> Self {
+        Self {
+            channel: endpoint.connect_lazy(),
+            endpoint,
+            next_probe_time: Mutex::new(None),
+        }
+    }
+
     /// Returns whether the replica is healthy, or the caller is the one that probes it.
     fn claim_turn(&self) -> bool {
         let mut next_probe_time = self.next_probe_time.lock();
@@ -60,10 +70,11 @@ impl ReplicaSet {
     ) -> Result<Self, TransportError> {
         let mut replicas = Vec::new();
         for address in addresses {
-            replicas.push(Replica {
-                channel: connect_lazily(identity, peer_role, address.as_ref())?,
-                next_probe_time: Mutex::new(None),
-            });
+            replicas.push(Replica::new(build_endpoint(
+                identity,
+                peer_role,
+                address.as_ref(),
+            )?));
         }
         if replicas.is_empty() {
             return Err(TransportError::NoAddresses(peer_role));
@@ -74,6 +85,18 @@ impl ReplicaSet {
             replicas: replicas.into(),
             hedge_delay: DEFAULT_HEDGE_DELAY,
         })
+    }
+
+    /// Returns the same replicas with connections and health of their own.
+    pub fn clone_with_new_connections(&self) -> Self {
+        let replicas = self
+            .replicas
+            .iter()
+            .map(|replica| Replica::new(replica.endpoint.clone()));
+        Self {
+            replicas: replicas.collect(),
+            ..*self
+        }
     }
 
     /// Sets how long a call waits for one replica before it also calls the next.
