@@ -91,3 +91,24 @@ fn acquire_permits(
         .try_acquire_many_owned(u32::try_from(count).unwrap_or(u32::MAX))
         .map_err(|_| ApiError::Refused(format!("the gateway is at its limit of {resource}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn full_gateway_refuses_until_a_request_ends() {
+        let admission = Admission::new(2, 10);
+        let read_body = |text| admission.read_body(Body::from(text), 100, UPLOAD_TIMEOUT);
+        let is_refused = |result, resource| match result {
+            Err(ApiError::Refused(cause)) => cause.ends_with(resource),
+            _ => false,
+        };
+        let first = read_body("123456").await.unwrap();
+        assert!(is_refused(read_body("12345").await, "bytes"));
+        let _second = read_body("1234").await.unwrap();
+        assert!(is_refused(read_body("").await, "requests"));
+        drop(first);
+        assert_eq!(read_body("123456").await.unwrap().0, "123456");
+    }
+}

@@ -1,21 +1,20 @@
 //! HTTP/1.1 connections.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{copy, sink};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-const MAX_CONNECTION_COUNT: usize = 100_000;
+const MAX_CONNECTION_COUNT: u64 = 100_000;
 /// Also closes idle connections, so it exceeds the 90 s for which common clients pool them.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(100);
 /// The largest request head, and the most that one connection buffers.
@@ -27,18 +26,18 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Serves `router` until `shutdown`, and then lets running requests finish for a short time.
 pub async fn serve_connections(listener: TcpListener, router: Router, shutdown: CancellationToken) {
     let connections = TaskTracker::new();
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    // The remaining descriptors are for hosts, the database and the image store.
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_connection_count = MAX_CONNECTION_COUNT.min(descriptor_limit - descriptor_limit / 8);
     let accept_connections = async {
-        while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+        loop {
             match listener.accept().await {
+                // Closing the connection refuses it sooner than leaving it in the backlog would.
+                Ok(_) if connections.len() as u64 >= max_connection_count => {}
                 Ok((stream, _)) => {
                     // A child token has its own lock, which each poll of the connection takes.
-                    let connection =
-                        serve_connection(stream, router.clone(), shutdown.child_token());
-                    connections.spawn(async move {
-                        connection.await;
-                        drop(permit);
-                    });
+                    let shutdown = shutdown.child_token();
+                    connections.spawn(serve_connection(stream, router.clone(), shutdown));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
