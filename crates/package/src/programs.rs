@@ -141,7 +141,9 @@ fn find_program(bundle: &Bundle, name: &str) -> Result<PathBuf, PackageError> {
             .find(|path| is_executable(path))
             .ok_or_else(not_found);
     }
-    let disk_path: PathBuf = bundle.function_directory.join(name).components().collect();
+    let path = Path::new(name);
+    let path = path.strip_prefix(TASK_DIRECTORY).unwrap_or(path);
+    let disk_path: PathBuf = bundle.function_directory.join(path).components().collect();
     if is_executable(&disk_path) {
         Ok(disk_path)
     } else if disk_path.is_file() {

@@ -155,6 +155,7 @@ fn a_program_runs_with_its_library_closure() {
     for program in [
         Path::new("./bootstrap"),
         Path::new("target/program"),
+        Path::new("/var/task/bootstrap"),
         &absolute_path,
     ] {
         assert_eq!(

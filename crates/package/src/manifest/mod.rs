@@ -109,6 +109,8 @@ impl Manifest {
     }
 
     fn parse(text: &str) -> Result<Self, ManifestError> {
+        // The parser would keep CRLF inside a multi-line string.
+        let text = &text.replace("\r\n", "\n");
         let deserializer =
             toml::Deserializer::parse(text).map_err(|error| locate_error(text, &error, "."))?;
         let manifest: Self = serde_path_to_error::deserialize(deserializer)

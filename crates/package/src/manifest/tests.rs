@@ -61,6 +61,11 @@ fn a_python_manifest_without_the_clone_check_needs_no_probes() {
 
 #[test]
 fn a_byte_order_mark_crlf_and_stray_spaces_change_nothing() {
+    let text = format!("{SAMPLE}[[probes]]\npayload = '''1\n'''");
+    assert_eq!(
+        parse_configs(&text.replace('\n', "\r\n")),
+        parse_configs(&text)
+    );
     let text = SAMPLE
         .replace('\n', " \t\r\n  ")
         .replace("\"tokenize\"", "\" tokenize \"");
@@ -104,7 +109,11 @@ fn errors_name_the_line_the_field_and_the_remedy() {
             "line 2: `command`: expected an array",
         ),
         ("PATH", "LAMBDA_TASK_ROOT", "LAMBDA_TASK_ROOT is reserved"),
-        ("memory_mib = 512", "handler = 'app.handler'", "either `command"),
+        (
+            "memory_mib = 512",
+            "handler = 'app.handler'",
+            "either `command",
+        ),
         (
             "[[probes]]",
             "[[probes]]\ntmp_mib = 1",
