@@ -37,6 +37,14 @@ impl Account {
         })
     }
 
+    /// Returns the account of this process, even if that is root.
+    pub(crate) fn get_current() -> Self {
+        Self {
+            ids: None,
+            required_directories: Vec::new(),
+        }
+    }
+
     /// Makes the account the owner of `path`.
     pub(crate) fn take_ownership(&self, path: &Path) -> Result<()> {
         let Some((user_id, group_id)) = self.ids else {

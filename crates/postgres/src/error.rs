@@ -7,8 +7,12 @@ use std::time::Duration;
 /// A failure to prepare, start or reach a server.
 #[derive(Debug, thiserror::Error)]
 pub enum PostgresError {
-    #[error("{program} was not found; run `make setup`, or install it and add it to PATH")]
-    ProgramNotFound { program: &'static str },
+    #[error("PostgreSQL 15 or later was not found; run `make setup`, or add its programs to PATH")]
+    ServerNotFound,
+    #[error(
+        "etcd and Patroni were not found in {directory}; run `make setup`, or set CLONESAFE_TOOLS_DIRECTORY"
+    )]
+    ToolsNotFound { directory: PathBuf },
     #[error("PostgreSQL refuses to run as root, and neither user `postgres` nor `nobody` exists")]
     AccountNotFound,
     #[error("cannot {operation} {path}: {cause}")]
@@ -25,6 +29,12 @@ pub enum PostgresError {
     OrphansRemain { pids: Vec<i32> },
     #[error("PostgreSQL accepted no connection within {timeout:?}: {reason}")]
     NotReady { timeout: Duration, reason: String },
+    #[error("invalid database configuration: {reason}")]
+    InvalidConfig { reason: String },
+    #[error("cannot generate a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    #[error("a request to etcd failed: {0}")]
+    Etcd(#[from] reqwest::Error),
 }
 
 pub(crate) type Result<T> = std::result::Result<T, PostgresError>;

@@ -5,6 +5,8 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 
@@ -71,10 +73,16 @@ pub(crate) fn remove_path(path: &Path) -> Result<()> {
     }
 }
 
-/// Renames `source` to `target` durably.
-pub(crate) fn rename_path(source: &Path, target: &Path) -> Result<()> {
-    fs::rename(source, target).with_path("rename", source)?;
-    sync_parent(target)
+/// Atomically and durably replaces the directory `target`, if there is one, with `source`.
+pub(crate) fn replace_directory(source: &Path, target: &Path) -> Result<()> {
+    let flags = if target.exists() {
+        RenameFlags::EXCHANGE
+    } else {
+        RenameFlags::empty()
+    };
+    renameat_with(CWD, source, CWD, target, flags).with_path("rename", source)?;
+    sync_parent(target)?;
+    remove_path(source)
 }
 
 /// Returns 256 random bits in hexadecimal, which needs no quoting in a URL or configuration file.
@@ -94,5 +102,8 @@ fn sync_parent(path: &Path) -> Result<()> {
 }
 
 fn get_parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(path)
+    let parent = path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty());
+    parent.unwrap_or(Path::new("."))
 }

@@ -1,8 +1,8 @@
 //! Finds installed programs.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, fs};
+use std::process::{Command, Output};
+use std::{env, fs, io};
 
 use crate::error::{IoContext, PostgresError, Result};
 
@@ -28,20 +28,41 @@ pub(crate) fn find_postgres_directory(data_directory: &Path) -> Result<PathBuf> 
         .filter(|(version, _)| *version >= MINIMUM_MAJOR_VERSION)
         .max_by_key(|(version, _)| (Some(*version) == data_version, *version))
         .map(|(_, directory)| directory)
-        .ok_or(PostgresError::ProgramNotFound {
-            program: "PostgreSQL 15 or later",
+        .ok_or(PostgresError::ServerNotFound)
+}
+
+/// Returns the directory that `scripts/install-ha-tools.sh` filled with etcd and Patroni.
+pub(crate) fn find_tools_directory() -> Result<PathBuf> {
+    let default_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools");
+    let directory = env::var_os("CLONESAFE_TOOLS_DIRECTORY").unwrap_or(default_directory.into());
+    Path::new(&directory)
+        .canonicalize()
+        .ok()
+        .filter(|path| path.join("etcd").exists() && path.join("patroni/bin/patroni").exists())
+        .ok_or(PostgresError::ToolsNotFound {
+            directory: directory.into(),
         })
 }
 
 /// Returns the canonical path of the first file named `program` in `PATH`.
-pub(crate) fn find_in_path(program: &str) -> Option<PathBuf> {
+fn find_in_path(program: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?)
         .find_map(|directory| directory.join(program).canonicalize().ok())
 }
 
 /// Runs `command` to completion and returns its standard output.
 pub(crate) fn run_program(program: &str, command: &mut Command) -> Result<String> {
-    let output = command.output().with_path("run", command.get_program())?;
+    check_output(program, command.output())
+}
+
+/// Like [`run_program`], but cancellable: dropping the future kills the program.
+pub(crate) async fn run_program_async(program: &str, command: Command) -> Result<String> {
+    let mut command = tokio::process::Command::from(command);
+    check_output(program, command.kill_on_drop(true).output().await)
+}
+
+fn check_output(program: &str, output: io::Result<Output>) -> Result<String> {
+    let output = output.with_path("run", program)?;
     if !output.status.success() {
         return Err(PostgresError::ProgramFailed {
             program: program.to_owned(),

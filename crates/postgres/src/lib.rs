@@ -1,18 +1,26 @@
 //! Runs PostgreSQL as child processes.
 //!
 //! [`PrivateServer`] is the single server of a local cluster, and [`TemporaryServer`] a disposable
-//! one for tests.
+//! one for tests. [`run_member`] runs one of the three members of a replicated database, which
+//! `docs/high-availability.md` describes.
 
 mod account;
+mod election;
 mod error;
 mod files;
 mod installation;
+mod member;
 mod orphans;
 mod server;
 mod settings;
 mod temporary;
 
+pub use election::{MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
+pub use member::{
+    MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, read_postmaster_pid,
+    run_member,
+};
 pub use server::PrivateServer;
 pub use settings::ServerSize;
-pub use temporary::{TemporaryServer, find_free_port};
+pub use temporary::TemporaryServer;

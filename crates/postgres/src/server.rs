@@ -12,7 +12,7 @@ use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{self, LockedDirectory};
 use crate::installation::{find_postgres_directory, run_program};
 use crate::orphans::kill_server_processes;
-use crate::settings::{INITDB_ARGUMENTS, ServerSize, USER_NAME, build_settings};
+use crate::settings::{ServerSize, USER_NAME, build_settings};
 
 const DATA_DIRECTORY: &str = "data";
 const PASSWORD_FILE: &str = "password";
@@ -121,13 +121,21 @@ fn initialize_data(directory: &Path, program_directory: &Path, account: &Account
     let password_path = directory.join(PASSWORD_FILE);
     files::write_private_file(&password_path, &files::generate_secret()?, account)?;
 
-    let mut command = account.create_command(program_directory.join("initdb"), "KILL");
-    command.args(INITDB_ARGUMENTS);
-    command.args(["--auth=scram-sha-256", "--username", USER_NAME]);
-    command
-        .arg("--pwfile")
-        .arg(password_path)
-        .arg(&staging_directory);
+    let mut command = create_initdb_command(account, program_directory, &password_path);
+    command.arg(&staging_directory);
     run_program("initdb", &mut command)?;
-    files::rename_path(&staging_directory, &directory.join(DATA_DIRECTORY))
+    files::replace_directory(&staging_directory, &directory.join(DATA_DIRECTORY))
+}
+
+/// Returns the `initdb` command without its last argument, the data directory.
+pub(crate) fn create_initdb_command(
+    account: &Account,
+    program_directory: &Path,
+    password_path: &Path,
+) -> Command {
+    let mut command = account.create_command(program_directory.join("initdb"), "KILL");
+    command.args(["--data-checksums", "--encoding=UTF8", "--locale=C"]);
+    command.args(["--auth=scram-sha-256", "--username", USER_NAME]);
+    command.arg("--pwfile").arg(password_path);
+    command
 }

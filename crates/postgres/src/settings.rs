@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 
-/// Arguments of `initdb` besides the directory and the superuser.
-pub(crate) const INITDB_ARGUMENTS: [&str; 3] =
-    ["--data-checksums", "--encoding=UTF8", "--locale=C"];
-
 /// The superuser's name.
 pub(crate) const USER_NAME: &str = "clonesafe";
+
+pub(crate) const MAX_CONNECTIONS: &str = "200";
 
 const FIXED_SETTINGS: [(&str, &str); 22] = [
     ("fsync", "on"),
@@ -15,7 +13,7 @@ const FIXED_SETTINGS: [(&str, &str); 22] = [
     ("synchronous_commit", "on"),
     ("password_encryption", "scram-sha-256"),
     ("unix_socket_directories", ""),
-    ("max_connections", "200"),
+    ("max_connections", MAX_CONNECTIONS),
     // A shutdown waits this long for a client that is paused before its startup message.
     ("authentication_timeout", "5s"),
     ("timezone", "UTC"),
@@ -40,7 +38,8 @@ const FIXED_SETTINGS: [(&str, &str); 22] = [
 ];
 
 /// How much memory and disk a server uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum ServerSize {
     /// For tests, where many servers share a machine.
     Small,

@@ -1,11 +1,11 @@
 //! A disposable server for tests.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::process::{Child, Command};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use clonesafe_transport::ReservedPort;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -19,19 +19,22 @@ pub struct TemporaryServer {
     postmaster: Option<Postmaster>,
     server: PrivateServer,
     directory: TempDir,
+    _port: ReservedPort,
 }
 
 impl TemporaryServer {
     /// Initializes and starts a server, and waits until it accepts connections.
     pub async fn start() -> Result<Self> {
         let directory = TempDir::new().with_path("create a directory in", std::env::temp_dir())?;
+        let port = ReservedPort::pick().with_path("reserve a port on", "127.0.0.1")?;
         let server_directory = directory.path().join("postgres");
         let server =
-            PrivateServer::prepare(&server_directory, find_free_port()?, ServerSize::Small)?;
+            PrivateServer::prepare(&server_directory, port.address().port(), ServerSize::Small)?;
         let mut temporary = Self {
             postmaster: None,
             server,
             directory,
+            _port: port,
         };
         temporary.restart().await?;
         Ok(temporary)
@@ -101,14 +104,4 @@ impl Drop for Postmaster {
         }
         let _ = self.child.wait();
     }
-}
-
-/// Returns a free loopback port below the ephemeral range, so that no outgoing connection takes it
-/// while its server is down.
-pub fn find_free_port() -> Result<u16> {
-    let mut ports = std::iter::repeat_with(|| fastrand::u16(10_000..32_768)).take(1000);
-    ports
-        .find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok())
-        .ok_or(std::io::ErrorKind::AddrInUse)
-        .with_path("find a free port on", "127.0.0.1")
 }

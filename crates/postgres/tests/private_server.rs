@@ -5,9 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Child;
 use std::time::Duration;
 
-use clonesafe_postgres::{
-    PostgresError, PrivateServer, ServerSize, TemporaryServer, find_free_port,
-};
+use clonesafe_postgres::{PostgresError, PrivateServer, ServerSize, TemporaryServer};
+use clonesafe_transport::ReservedPort;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls};
 
@@ -63,7 +62,8 @@ async fn server_below_a_private_directory_restarts_despite_a_stopped_backend() {
     let directory = parent.path().join("a \"quoted\" $name/postgres");
     // The remainder of an interrupted initialization.
     fs::create_dir_all(directory.join("data.incomplete/base")).unwrap();
-    let port = find_free_port().unwrap();
+    let reserved_port = ReservedPort::pick().unwrap();
+    let port = reserved_port.address().port();
     let server = PrivateServer::prepare(&directory, port, ServerSize::Small).unwrap();
     let second_server = PrivateServer::prepare(&directory, port, ServerSize::Small);
     assert!(matches!(
@@ -109,7 +109,8 @@ async fn server_below_a_private_directory_restarts_despite_a_stopped_backend() {
 #[test]
 fn postmaster_exits_with_its_supervisor() {
     let directory = tempfile::tempdir().unwrap();
-    let port = find_free_port().unwrap();
+    let reserved_port = ReservedPort::pick().unwrap();
+    let port = reserved_port.address().port();
     let server = PrivateServer::prepare(directory.path(), port, ServerSize::Small).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut postmaster = std::thread::scope(|scope| {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod database;
 mod deploy;
 mod gateway;
 mod host;
@@ -36,6 +37,8 @@ pub enum Command {
     Lease(lease::Arguments),
     /// Run one ledger node
     Ledger(ledger::Arguments),
+    /// Configure, run and inspect the members of a replicated database
+    Database(database::Arguments),
     /// Send load, check every answer and report latencies
     Bench(bench::Arguments),
 }
@@ -52,6 +55,7 @@ impl Command {
             Self::Gateway(arguments) => gateway::run(arguments).await,
             Self::Lease(arguments) => lease::run(arguments).await,
             Self::Ledger(arguments) => ledger::run(arguments).await,
+            Self::Database(arguments) => database::run(arguments).await,
             Self::Bench(arguments) => bench::run(arguments).await,
         }
     }

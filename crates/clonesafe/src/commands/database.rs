@@ -1,0 +1,158 @@
+//! `clonesafe database`
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use clonesafe_postgres::{
+    MEMBER_COUNT, MemberAddress, ReplicationConfig, Role, ServerSize, accept_data_loss,
+    fetch_statuses, run_member,
+};
+
+use crate::node::listen_for_shutdown;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write the configuration and secrets of a new database with three members
+    Init {
+        /// The file to create; copy it to each member's machine
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The IP addresses of the three members, separated by commas
+        #[arg(
+            long,
+            value_name = "IP",
+            value_delimiter = ',',
+            default_value = "127.0.0.1,127.0.0.1,127.0.0.1"
+        )]
+        members: Vec<IpAddr>,
+        /// PostgreSQL's port. A member uses five consecutive ports, and a further member at the
+        /// same address the next five
+        #[arg(long, default_value_t = 5440, value_parser = clap::value_parser!(u16).range(1..=65000))]
+        port: u16,
+        /// Give PostgreSQL 64 MiB of buffers instead of an eighth of the machine's memory
+        #[arg(long)]
+        small_database: bool,
+    },
+    /// Run one member: PostgreSQL, Patroni and etcd
+    Run {
+        #[command(flatten)]
+        config: ConfigOption,
+        /// The member's position in --members, from 0
+        #[arg(long, value_name = "INDEX")]
+        member_index: usize,
+        /// The directory for the member's files
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+    },
+    /// Print the URL that reaches the current primary; it contains the password
+    Url(ConfigOption),
+    /// Print each member's state; exit 1 unless a primary has a standby that has caught up
+    Status(ConfigOption),
+    /// Continue from this member's data after the disks of both other members were lost
+    ///
+    /// Acknowledged writes that only those two had are lost. Run this on the surviving member's
+    /// machine; the others copy its data once they run with empty directories.
+    AcceptDataLoss {
+        /// The surviving member's directory
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct ConfigOption {
+    /// The file that `clonesafe database init` wrote
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl ConfigOption {
+    fn load(&self) -> Result<ReplicationConfig> {
+        Ok(ReplicationConfig::load(&self.config)?)
+    }
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Init {
+            config,
+            members,
+            port,
+            small_database,
+        } => {
+            ensure!(
+                !config.exists(),
+                "{} exists, and its database needs the secrets in it; pass another --config",
+                config.display()
+            );
+            let size = if small_database {
+                ServerSize::Small
+            } else {
+                ServerSize::Machine
+            };
+            ReplicationConfig::generate(assign_ports(&members, port)?, size)?.save(&config)?;
+        }
+        Command::Run {
+            config,
+            member_index,
+            data_dir,
+        } => {
+            run_member(
+                config.load()?,
+                member_index,
+                &data_dir,
+                listen_for_shutdown()?,
+            )
+            .await?;
+        }
+        Command::Url(config) => println!("{}", config.load()?.url()),
+        Command::Status(config) => print_status(&config.load()?).await?,
+        Command::AcceptDataLoss { data_dir } => accept_data_loss(&data_dir)?,
+    }
+    Ok(())
+}
+
+fn assign_ports(ip_addresses: &[IpAddr], first_port: u16) -> Result<[MemberAddress; MEMBER_COUNT]> {
+    let ip_addresses: [IpAddr; MEMBER_COUNT] = ip_addresses.try_into().map_err(|_| {
+        anyhow!(
+            "--members needs {MEMBER_COUNT} addresses, not {}",
+            ip_addresses.len()
+        )
+    })?;
+    let mut free_ports = std::collections::BTreeMap::new();
+    Ok(ip_addresses.map(|ip_address| {
+        let next_port = free_ports.entry(ip_address).or_insert(first_port);
+        let ports = std::array::from_fn(|_| std::mem::replace(next_port, *next_port + 1));
+        MemberAddress::new(ip_address, ports)
+    }))
+}
+
+async fn print_status(config: &ReplicationConfig) -> Result<()> {
+    let statuses = fetch_statuses(config, STATUS_TIMEOUT).await?;
+    for (index, status) in statuses.iter().enumerate() {
+        let description = status
+            .as_ref()
+            .map_or("unreachable".to_owned(), ToString::to_string);
+        println!("member {index}: {description}");
+    }
+    let list_statuses = || statuses.iter().flatten();
+    let is_available = list_statuses()
+        .filter(|primary| matches!(primary.role, Role::Primary { .. }))
+        .any(|primary| {
+            list_statuses().any(|standby| {
+                standby.term == primary.term && standby.role == Role::Standby { is_caught_up: true }
+            })
+        });
+    ensure!(is_available, "the database cannot commit");
+    Ok(())
+}

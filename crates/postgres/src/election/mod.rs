@@ -1,0 +1,27 @@
+//! Decides which of three members may be the primary. This module performs no I/O.
+//!
+//! The protocol is Viewstamped Replication's view change, with PostgreSQL's WAL as the log:
+//!
+//! - A commit is acknowledged once the primary and one standby have flushed it.
+//! - Time is divided into *terms*. A term has at most one primary, whose timeline ID is the term.
+//! - A member that enters a term *detaches*: it receives no WAL until that term has a primary.
+//!   Then it reports its final position and votes once, for the member with the most WAL.
+//! - A candidate needs the votes of a *quorum*: two trusted members, or all three. A quorum leaves
+//!   the old primary no standby, and includes an intact copy of every acknowledged commit.
+//! - A member that starts may have an old disk. It is *trusted* only after it has caught up with a
+//!   primary, and it follows none before both peers have told it their terms.
+//!
+//! Safety does not depend on timing, on how stale a peer's status is, or on etcd and Patroni.
+
+mod elector;
+mod quorum;
+#[cfg(test)]
+mod simulation;
+mod status;
+
+pub(crate) use elector::{Action, Elector, Safeguards, ServerState, StandbyState};
+pub(crate) use status::{History, Incarnation, Position, Statuses};
+pub use status::{Role, Status};
+
+/// The number of members of a replicated database.
+pub const MEMBER_COUNT: usize = 3;

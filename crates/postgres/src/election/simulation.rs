@@ -1,0 +1,309 @@
+//! Runs three real [`Elector`]s against a model of PostgreSQL, under seeded random faults: stale
+//! and lost statuses, pauses, restarts, and one old or empty disk at a time.
+
+use std::time::Duration;
+
+use super::*;
+
+const SEED_COUNT: u64 = 1000;
+const EVENT_COUNT: usize = 30_000;
+const SAFEGUARDS: Safeguards = Safeguards {
+    distrusts_restarted_member: true,
+};
+
+/// Each record is the timeline that wrote it, and its LSN is its index plus one.
+type Wal = Vec<u32>;
+
+#[derive(Clone)]
+struct Disk {
+    wal: Wal,
+    newest_timeline: u32,
+}
+
+struct Member {
+    elector: Elector,
+    disk: Option<Disk>,
+    snapshot: Option<Disk>,
+    peers: Statuses,
+    upstream_index: Option<usize>,
+    streaming_timeline: Option<u32>,
+    permitted_term: Option<u32>,
+    is_primary: bool,
+}
+
+struct Simulation {
+    random: fastrand::Rng,
+    safeguards: Safeguards,
+    has_fence: bool,
+    members: Vec<Member>,
+    /// The member whose disk was replaced and that has not caught up since.
+    damaged_index: Option<usize>,
+    acknowledged_wal: Wal,
+    has_lost_commit: bool,
+}
+
+impl Member {
+    fn probe(&self) -> ServerState {
+        let Some(Disk { wal, .. }) = &self.disk else {
+            return ServerState::Empty;
+        };
+        let (timeline, lsn) = (wal[wal.len() - 1], wal.len() as u64);
+        if self.is_primary {
+            let forks = wal
+                .windows(2)
+                .zip(1..)
+                .filter(|(pair, _)| pair[0] != pair[1]);
+            let history = forks.map(|(pair, fork_lsn)| (pair[0], fork_lsn)).collect();
+            return ServerState::Primary {
+                timeline,
+                flushed_lsn: lsn,
+                history,
+            };
+        }
+        ServerState::Standby(StandbyState {
+            received_lsn: lsn,
+            replayed_lsn: lsn,
+            upstream_index: self.upstream_index,
+            streaming_timeline: self.streaming_timeline,
+            position: Some(Position {
+                timeline,
+                flushed_lsn: lsn,
+                replayed_lsn: lsn,
+            }),
+            is_seed: timeline == 1,
+        })
+    }
+
+    fn restart_server(&mut self) {
+        self.elector.start_incarnation();
+        self.peers = Statuses::default();
+        self.upstream_index = None;
+        self.streaming_timeline = None;
+        self.permitted_term = None;
+        self.is_primary = false;
+    }
+
+    /// Promotes the server if that is permitted, and appends a record if it is a primary.
+    fn write_record(&mut self) {
+        let Some(disk) = &mut self.disk else { return };
+        if let Some(term) = self.permitted_term.take() {
+            disk.newest_timeline = term.max(disk.newest_timeline + 1);
+            self.is_primary = true;
+        }
+        if self.is_primary {
+            disk.wal.push(disk.newest_timeline);
+        }
+    }
+}
+
+impl Simulation {
+    fn new(seed: u64, safeguards: Safeguards, has_fence: bool) -> Self {
+        let create_member = |member_index| Member {
+            elector: Elector::new(
+                Incarnation {
+                    member_index,
+                    id: 1,
+                },
+                1,
+                safeguards,
+            ),
+            disk: None,
+            snapshot: None,
+            peers: Statuses::default(),
+            upstream_index: None,
+            streaming_timeline: None,
+            permitted_term: None,
+            is_primary: false,
+        };
+        Self {
+            random: fastrand::Rng::with_seed(seed),
+            safeguards,
+            has_fence,
+            members: (0..MEMBER_COUNT).map(create_member).collect(),
+            damaged_index: None,
+            acknowledged_wal: Wal::new(),
+            has_lost_commit: false,
+        }
+    }
+
+    fn step(&mut self, index: usize) {
+        let member = &mut self.members[index];
+        let action =
+            member
+                .elector
+                .step(&member.probe(), &member.peers, Duration::from_millis(100));
+        if member.elector.get_status().is_trusted && self.damaged_index == Some(index) {
+            self.damaged_index = None;
+        }
+        match action {
+            None => {}
+            Some(Action::Detach) if !self.has_fence => {}
+            Some(Action::Detach) => {
+                (member.upstream_index, member.streaming_timeline) = (None, None)
+            }
+            Some(Action::Follow { primary_index }) => member.upstream_index = Some(primary_index),
+            Some(Action::Promote { term }) => member.permitted_term = Some(term),
+            Some(Action::Restart) => member.restart_server(),
+            Some(Action::Initialize) => {
+                member.restart_server();
+                member.disk = Some(Disk {
+                    wal: vec![1],
+                    newest_timeline: 1,
+                });
+            }
+            Some(Action::Copy { source } | Action::Rewind { source }) => {
+                member.restart_server();
+                let source_member = &self.members[source.member_index];
+                if source_member.elector.get_status().incarnation == source {
+                    self.members[index].disk = source_member.disk.clone();
+                }
+            }
+        }
+    }
+
+    fn deliver_status(&mut self, index: usize, peer_index: usize) {
+        let status = self.members[peer_index].elector.get_status().clone();
+        self.members[index].peers[peer_index] = Some(status);
+    }
+
+    /// Streams all WAL from the allowed upstream, which acknowledges it if it is a primary.
+    fn replicate(&mut self, index: usize) {
+        let Some(upstream) = self.members[index]
+            .upstream_index
+            .map(|index| &self.members[index])
+        else {
+            return;
+        };
+        let (source, is_source_primary) = (upstream.disk.clone(), upstream.is_primary);
+        let member = &mut self.members[index];
+        member.streaming_timeline = None;
+        let (Some(source), Some(disk), false) = (source, &mut member.disk, member.is_primary)
+        else {
+            return;
+        };
+        if !source.wal.starts_with(&disk.wal) {
+            return;
+        }
+        disk.wal.clone_from(&source.wal);
+        disk.newest_timeline = disk.newest_timeline.max(source.newest_timeline);
+        member.streaming_timeline = source.wal.last().copied();
+        if is_source_primary && !self.acknowledged_wal.starts_with(&source.wal) {
+            self.has_lost_commit |= !source.wal.starts_with(&self.acknowledged_wal);
+            self.acknowledged_wal = source.wal;
+        }
+    }
+
+    fn restart_agent(&mut self, member_index: usize) {
+        let member = &mut self.members[member_index];
+        member.restart_server();
+        let incarnation = Incarnation {
+            member_index,
+            id: self.random.u64(..),
+        };
+        let timeline = member.disk.as_ref().map_or(1, |disk| disk.newest_timeline);
+        member.elector = Elector::new(incarnation, timeline, self.safeguards);
+    }
+
+    fn run_with_faults(&mut self) {
+        let mut is_paused = [false; MEMBER_COUNT];
+        let mut is_cut = [[false; MEMBER_COUNT]; MEMBER_COUNT];
+        for _ in 0..EVENT_COUNT {
+            let index = self.random.usize(..MEMBER_COUNT);
+            let peer_index = (index + self.random.usize(1..MEMBER_COUNT)) % MEMBER_COUNT;
+            let is_connected = |source_index: usize| !is_cut[index][source_index];
+            let can_stream = self.members[index].upstream_index.is_some_and(is_connected);
+            match self.random.u32(..2000) {
+                0 => self.members[index].restart_server(),
+                1 => self.restart_agent(index),
+                2..4 => self.members[index].snapshot = self.members[index].disk.clone(),
+                4..7 if self.damaged_index.is_none() && !self.acknowledged_wal.is_empty() => {
+                    self.damaged_index = Some(index);
+                    self.members[index].disk = self.members[index].snapshot.take();
+                    self.restart_agent(index);
+                }
+                7..15 => is_paused[index] = self.random.u8(..4) == 0,
+                15..35 => is_cut[index][peer_index] = self.random.u8(..3) == 0,
+                // A server keeps working while its agent is paused.
+                35..100 => self.members[index].write_record(),
+                100..200 if can_stream => self.replicate(index),
+                _ if is_paused[index] => {}
+                200..300 => self.members[index].peers[peer_index] = None,
+                300..1200 if is_connected(peer_index) && !is_paused[peer_index] => {
+                    self.deliver_status(index, peer_index)
+                }
+                1200.. => self.step(index),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns whether all members end up with the same new commits.
+    fn run_without_faults(&mut self) -> bool {
+        let minimum_length = self.acknowledged_wal.len() + 2;
+        (0..1000).any(|_| {
+            for index in 0..MEMBER_COUNT {
+                (0..MEMBER_COUNT).for_each(|peer_index| self.deliver_status(index, peer_index));
+                self.step(index);
+                self.members[index].write_record();
+            }
+            (0..MEMBER_COUNT).for_each(|index| self.replicate(index));
+            let is_current = |member: &Member| {
+                member.elector.get_status().is_trusted
+                    && member
+                        .disk
+                        .as_ref()
+                        .is_some_and(|disk| disk.wal == self.acknowledged_wal)
+            };
+            self.acknowledged_wal.len() >= minimum_length && self.members.iter().all(is_current)
+        })
+    }
+}
+
+fn count_runs_with_loss(safeguards: Safeguards, has_fence: bool) -> usize {
+    let has_loss = |seed: &u64| {
+        let mut simulation = Simulation::new(*seed, safeguards, has_fence);
+        simulation.run_with_faults();
+        simulation.has_lost_commit
+    };
+    (0..SEED_COUNT).filter(has_loss).count()
+}
+
+#[test]
+fn no_commit_is_lost_and_the_cluster_recovers_when_faults_end() {
+    let mut term_count = 0;
+    for seed in 0..SEED_COUNT {
+        let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+        simulation.run_with_faults();
+        assert!(
+            simulation.run_without_faults(),
+            "no recovery with seed {seed}: {:?}",
+            simulation
+                .members
+                .iter()
+                .map(|member| (member.elector.get_status(), member.probe()))
+                .collect::<Vec<_>>()
+        );
+        assert!(
+            !simulation.has_lost_commit,
+            "lost a commit with seed {seed}"
+        );
+        term_count += simulation.acknowledged_wal.chunk_by(u32::eq).count() as u64;
+    }
+    assert!(
+        term_count > 5 * SEED_COUNT,
+        "only {term_count} terms had commits"
+    );
+}
+
+#[test]
+fn commits_are_lost_without_the_fence() {
+    assert!(count_runs_with_loss(SAFEGUARDS, false) > 0);
+}
+
+#[test]
+fn commits_are_lost_when_restarted_members_are_trusted() {
+    let safeguards = Safeguards {
+        distrusts_restarted_member: false,
+    };
+    assert!(count_runs_with_loss(safeguards, true) > 0);
+}

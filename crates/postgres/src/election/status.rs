@@ -1,0 +1,120 @@
+//! What a member tells its peers.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::MEMBER_COUNT;
+
+/// The end of a standby's WAL. A greater position has every acknowledged commit of a lesser one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The timeline of the last replayed record.
+    pub(crate) timeline: u32,
+    /// The end of the flushed WAL on that timeline, which can be inside a record.
+    pub(crate) flushed_lsn: u64,
+    pub(crate) replayed_lsn: u64,
+}
+
+/// A primary's most recent ancestor timelines, each with the LSN at which its successor forked.
+pub(crate) type History = Vec<(u32, u64)>;
+
+/// One run of one member's server. A vote does not carry over to the next run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub(crate) member_index: usize,
+    pub(crate) id: u64,
+}
+
+/// What a member does in its term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Its server is starting, replaying WAL, being rebuilt or not responding.
+    Unavailable,
+    /// It has no data.
+    Empty,
+    /// It receives no WAL. Empty members may copy a seed although it is not a primary.
+    Detached {
+        position: Position,
+        is_seed: bool,
+    },
+    /// It may receive WAL from this term's primary.
+    Standby {
+        is_caught_up: bool,
+    },
+    /// It has won this term's election and is being promoted.
+    Elected,
+    Primary {
+        flushed_lsn: u64,
+        history: History,
+    },
+}
+
+/// A member's state at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub term: u32,
+    pub role: Role,
+    /// Whether the member is known to have every commit that it ever acknowledged.
+    pub is_trusted: bool,
+    /// Why the member cannot take part in a working cluster, if it has a reason.
+    pub waiting_reason: Option<String>,
+    pub(crate) incarnation: Incarnation,
+    /// Increases with each probe of the member's server.
+    pub(crate) sequence: u64,
+    pub(crate) vote: Option<Incarnation>,
+    pub(crate) suspects_leader: bool,
+}
+
+/// The recent status of each member that is reachable, by member index.
+pub(crate) type Statuses = [Option<Status>; MEMBER_COUNT];
+
+impl Status {
+    pub(crate) fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Elected | Role::Primary { .. })
+    }
+
+    pub(crate) fn is_seed(&self) -> bool {
+        matches!(self.role, Role::Detached { is_seed: true, .. })
+    }
+
+    pub(crate) fn get_position(&self) -> Option<Position> {
+        match self.role {
+            Role::Detached { position, .. } => Some(position),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let role = match self.role {
+            Role::Unavailable => "unavailable",
+            Role::Empty => "empty",
+            Role::Detached { .. } => "detached",
+            Role::Standby { is_caught_up: true } => "standby",
+            Role::Standby { .. } => "standby, catching up",
+            Role::Elected => "elected",
+            Role::Primary { .. } => "primary",
+        };
+        let trust = if self.is_trusted {
+            "trusted"
+        } else {
+            "not trusted"
+        };
+        write!(formatter, "{role}, {trust}, term {}", self.term)?;
+        if let Some(Position {
+            timeline,
+            replayed_lsn,
+            ..
+        }) = self.get_position()
+        {
+            let (high, low) = (replayed_lsn >> 32, replayed_lsn & 0xffff_ffff);
+            write!(formatter, ", timeline {timeline}, LSN {high:X}/{low:X}")?;
+        }
+        match &self.waiting_reason {
+            Some(reason) => write!(formatter, ": {reason}"),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Feeds observations to the [`Elector`] and performs its actions.
+
+use std::time::Duration;
+
+use clonesafe_faults::is_injected;
+use rustix::process::Signal;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
+use super::etcd_client::EtcdClient;
+use super::heartbeat::{Heartbeat, Report};
+use super::patroni::{Scope, supervise_patroni};
+use super::postmaster::Postmaster;
+use super::probe::Probe;
+use super::{data, etcd, fence, timeline};
+use crate::election::{Action, Elector, Incarnation, Role, Safeguards, ServerState, Statuses};
+use crate::error::{IoContext, Result};
+use crate::files::remove_path;
+use crate::orphans::kill_server_processes;
+
+const STEP_INTERVAL: Duration = Duration::from_millis(50);
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// A rewind needs a clean shutdown, and the alternative is a full copy.
+const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
+/// How long the source of a copy may be unreachable before the copy is abandoned.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this many consecutive exits during startup, the data counts as broken.
+const MAX_START_FAILURES: u32 = 3;
+
+pub(super) struct Agent<'a> {
+    context: &'a Context,
+    heartbeat: &'a Heartbeat,
+    etcd_client: EtcdClient,
+    elector: Elector,
+    report: watch::Sender<Report>,
+    postmaster: Option<Postmaster>,
+    probe: Probe,
+    system_id: Option<u64>,
+    start_failure_count: u32,
+    /// When the previous server was known to have stopped.
+    incarnation_start: Instant,
+    step_time: Instant,
+}
+
+impl<'a> Agent<'a> {
+    pub(super) fn new(context: &'a Context, heartbeat: &'a Heartbeat) -> Result<Self> {
+        kill_server_processes(&context.get_path(DATA_DIRECTORY))?;
+        let incarnation = Incarnation {
+            member_index: context.member_index,
+            id: fastrand::u64(..),
+        };
+        let safeguards = Safeguards {
+            distrusts_restarted_member: !is_injected("trust_restarted_member"),
+        };
+        let elector = Elector::new(
+            incarnation,
+            timeline::find_newest_timeline(context)?,
+            safeguards,
+        );
+        let system_id = data::read_system_id(context);
+        Ok(Self {
+            context,
+            heartbeat,
+            etcd_client: EtcdClient::new(context)?,
+            report: watch::Sender::new(Report {
+                status: elector.get_status().clone(),
+                system_id,
+                etcd_epoch: 0,
+            }),
+            elector,
+            postmaster: None,
+            probe: Probe::default(),
+            system_id,
+            start_failure_count: 0,
+            incarnation_start: Instant::now(),
+            step_time: Instant::now(),
+        })
+    }
+
+    pub(super) fn get_report_sender(&self) -> watch::Sender<Report> {
+        self.report.clone()
+    }
+
+    /// Runs one incarnation after another. Never returns.
+    pub(super) async fn run(&mut self) {
+        loop {
+            let action = self.run_incarnation().await;
+            if let Err(error) = self.end_incarnation(action).await {
+                tracing::error!(%error, "the member failed and starts again");
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Stops the server after the future of [`Self::run`] was dropped.
+    pub(super) async fn shut_down(&mut self) {
+        self.elector.start_incarnation();
+        self.publish_report();
+        if let Some(postmaster) = &mut self.postmaster {
+            postmaster.send_signal(Signal::CONT);
+            postmaster.stop(SHUTDOWN_GRACE_PERIOD).await;
+        }
+    }
+
+    /// Runs the server and Patroni, if there is data, until an action needs them stopped.
+    async fn run_incarnation(&mut self) -> Result<Action> {
+        self.incarnation_start = Instant::now();
+        self.probe = Probe::default();
+        self.system_id = data::read_system_id(self.context);
+        let Some(system_id) = self.system_id else {
+            return Ok(self
+                .wait_for_action(ServerState::Empty, Duration::MAX)
+                .await);
+        };
+        if self.start_failure_count >= MAX_START_FAILURES {
+            self.start_failure_count -= 1;
+            return Ok(self.wait_for_action(ServerState::Broken, RETRY_DELAY).await);
+        }
+        self.postmaster = Some(Postmaster::start(self.context)?);
+        let (context, heartbeat, reports) = (self.context, self.heartbeat, self.report.subscribe());
+        let client = self.etcd_client.clone();
+        let scope = Scope {
+            client: &client,
+            system_id,
+        };
+        tokio::select! {
+            action = self.control_server() => action,
+            () = supervise_patroni(context, &scope, reports.clone()) => Ok(Action::Restart),
+            () = publish_leadership(context, heartbeat, &scope, reports) => Ok(Action::Restart),
+        }
+    }
+
+    /// Steps without a server until the elector needs one restarted or `timeout` has passed.
+    async fn wait_for_action(&mut self, state: ServerState, timeout: Duration) -> Action {
+        while self.incarnation_start.elapsed() < timeout {
+            if let Some(action) = self.step(&state) {
+                return action;
+            }
+            self.publish_report();
+            sleep(STEP_INTERVAL).await;
+        }
+        Action::Restart
+    }
+
+    async fn control_server(&mut self) -> Result<Action> {
+        while let Some(postmaster) = &mut self.postmaster {
+            if postmaster.has_exited() {
+                tracing::warn!("PostgreSQL exited");
+                self.start_failure_count += u32::from(!self.probe.has_connected());
+                break;
+            }
+            let state = if postmaster.is_stopped() {
+                ServerState::Unavailable
+            } else {
+                self.probe.read_state(self.context).await
+            };
+            if self.probe.has_connected() {
+                self.start_failure_count = 0;
+            }
+            match self.step(&state) {
+                None => {}
+                Some(Action::Detach) if is_injected("skip_promotion_fence") => {}
+                Some(Action::Detach) => {
+                    fence::close(self.context)?;
+                    self.probe.request_detachment();
+                }
+                Some(Action::Follow { primary_index }) => {
+                    remove_path(&self.context.get_path(SEED_MARKER))?;
+                    fence::allow_upstream(self.context, Some(primary_index))?;
+                    if let Some(postmaster) = &mut self.postmaster
+                        && !self.probe.has_connected()
+                    {
+                        postmaster.set_upstream(self.context, primary_index)?;
+                    }
+                }
+                Some(Action::Promote { term }) => {
+                    remove_path(&self.context.get_path(SEED_MARKER))?;
+                    fence::permit_promotion(self.context, term)?;
+                }
+                Some(action) => return Ok(action),
+            }
+            self.publish_report();
+            sleep(STEP_INTERVAL).await;
+        }
+        Ok(Action::Restart)
+    }
+
+    /// Stops the server, and then performs the `action` that ended the incarnation.
+    async fn end_incarnation(&mut self, action: Result<Action>) -> Result<()> {
+        self.elector.start_incarnation();
+        self.publish_report();
+        if let Some(postmaster) = &mut self.postmaster {
+            let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
+            postmaster
+                .stop(if is_rewind {
+                    REWIND_GRACE_PERIOD
+                } else {
+                    Duration::ZERO
+                })
+                .await;
+            self.postmaster = None;
+        }
+        let context = self.context;
+        let data_directory = context.get_path(DATA_DIRECTORY);
+        tokio::task::spawn_blocking(move || kill_server_processes(&data_directory))
+            .await
+            .with_path("stop the server in", context.get_path(DATA_DIRECTORY))??;
+
+        let (source, timeline) = match action? {
+            Action::Initialize => {
+                data::initialize(context).await?;
+                return data::install_staged_data(context).await;
+            }
+            Action::Copy { source } => (source, None),
+            Action::Rewind { source } => (source, self.probe.get_timeline()),
+            _ => return Ok(()),
+        };
+        tokio::select! {
+            result = data::rebuild(context, source.member_index, timeline) => result?,
+            () = async { while self.confirm_incarnation(source).await {} } => return Ok(()),
+        }
+        // A source that has restarted may have supplied data older than this member's.
+        if self.confirm_incarnation(source).await {
+            data::install_staged_data(context).await?;
+            self.start_failure_count = 0;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the next status of its member shows that `incarnation` still runs.
+    async fn confirm_incarnation(&self, incarnation: Incarnation) -> bool {
+        let start_time = Instant::now();
+        while start_time.elapsed() < SOURCE_TIMEOUT {
+            sleep(STEP_INTERVAL).await;
+            if let Some(report) = &self.heartbeat.get_reports(start_time)[incarnation.member_index]
+            {
+                return report.status.incarnation == incarnation;
+            }
+        }
+        false
+    }
+
+    fn step(&mut self, state: &ServerState) -> Option<Action> {
+        let is_foreign = |report: &Report| {
+            report
+                .system_id
+                .zip(self.system_id)
+                .is_some_and(|(a, b)| a != b)
+        };
+        let reports = self.heartbeat.get_reports(self.incarnation_start);
+        let peers: Statuses =
+            reports.map(|report| Some(report.filter(|report| !is_foreign(report))?.status));
+        let previous_time = std::mem::replace(&mut self.step_time, Instant::now());
+        self.elector
+            .step(state, &peers, self.step_time - previous_time)
+    }
+
+    fn publish_report(&self) {
+        let status = self.elector.get_status();
+        if status.to_string() != self.report.borrow().status.to_string() {
+            tracing::info!(member_index = self.context.member_index, "{status}");
+        }
+        self.report.send_modify(|report| {
+            (report.status, report.system_id) = (status.clone(), self.system_id)
+        });
+    }
+}
+
+/// Keeps Patroni's leader key naming this member while it leads. Never returns.
+async fn publish_leadership(
+    context: &Context,
+    heartbeat: &Heartbeat,
+    scope: &Scope<'_>,
+    mut reports: watch::Receiver<Report>,
+) {
+    let is_leader = |report: &Report| report.status.is_leader();
+    while let Ok(status) = reports
+        .wait_for(is_leader)
+        .await
+        .map(|report| report.status.clone())
+    {
+        // This fails while a new etcd cluster forms.
+        if let Err(error) = scope.publish_leader(context, status.term).await {
+            tracing::debug!(%error, "cannot publish the leader");
+        }
+        if status.role == Role::Elected {
+            sleep(STEP_INTERVAL).await;
+            continue;
+        }
+        let start_time = Instant::now();
+        sleep(PUBLISH_INTERVAL).await;
+        if let Some(index) = heartbeat
+            .get_reports(start_time)
+            .iter()
+            .position(Option::is_some)
+            && let Err(error) = etcd::transfer_leadership(scope.client, index).await
+        {
+            tracing::debug!(%error, "cannot transfer the leadership of etcd");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The configuration that all three members share.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
+
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
+use serde::{Deserialize, Serialize};
+
+use crate::account::Account;
+use crate::election::MEMBER_COUNT;
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::{generate_secret, write_private_file};
+use crate::server::wait_for_connection;
+use crate::settings::{ServerSize, USER_NAME};
+
+/// Where one member listens. Only `heartbeat` is UDP.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberAddress {
+    pub postgres: SocketAddr,
+    pub heartbeat: SocketAddr,
+    pub patroni: SocketAddr,
+    pub etcd_client: SocketAddr,
+    pub etcd_peer: SocketAddr,
+}
+
+impl MemberAddress {
+    /// The number of ports that a member uses.
+    pub const PORT_COUNT: usize = 5;
+
+    /// Assigns `ports` to the fields in their order.
+    pub fn new(ip_address: IpAddr, ports: [u16; Self::PORT_COUNT]) -> Self {
+        let [postgres, heartbeat, patroni, etcd_client, etcd_peer] =
+            ports.map(|port| SocketAddr::new(ip_address, port));
+        Self {
+            postgres,
+            heartbeat,
+            patroni,
+            etcd_client,
+            etcd_peer,
+        }
+    }
+
+    fn list_addresses(&self) -> [SocketAddr; Self::PORT_COUNT] {
+        [
+            self.postgres,
+            self.heartbeat,
+            self.patroni,
+            self.etcd_client,
+            self.etcd_peer,
+        ]
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MemberConfig {
+    pub(super) address: MemberAddress,
+    /// Self-signed, so that a standby can trust one member and not the other.
+    pub(super) certificate: String,
+    pub(super) private_key: String,
+}
+
+/// The addresses and secrets of a replicated database.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicationConfig {
+    pub(super) size: ServerSize,
+    pub(super) password: String,
+    pub(super) heartbeat_secret: String,
+    pub(super) members: [MemberConfig; MEMBER_COUNT],
+}
+
+impl ReplicationConfig {
+    /// Generates the secrets of a new database whose members listen on `addresses`.
+    pub fn generate(addresses: [MemberAddress; MEMBER_COUNT], size: ServerSize) -> Result<Self> {
+        let mut used_addresses = BTreeSet::new();
+        for address in addresses.iter().flat_map(MemberAddress::list_addresses) {
+            let is_reachable = !address.ip().is_unspecified() && address.port() != 0;
+            if !is_reachable || !used_addresses.insert(address) {
+                let reason = format!("{address} is not a specific address of exactly one member");
+                return Err(PostgresError::InvalidConfig { reason });
+            }
+        }
+        let [first, second, third] =
+            [0, 1, 2].map(|index| generate_member(index, addresses[index]));
+        Ok(Self {
+            size,
+            password: generate_secret()?,
+            heartbeat_secret: generate_secret()?,
+            members: [first?, second?, third?],
+        })
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_path("read", path)?;
+        serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
+            PostgresError::InvalidConfig {
+                reason: format!("{}: {error}", path.display()),
+            }
+        })
+    }
+
+    /// Writes a file that only the current user can read.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let text = serde_json::to_string_pretty(self).with_path("encode", path)?;
+        write_private_file(path, &text, &Account::get_current())
+    }
+
+    /// Returns the superuser's URL for whichever member is the primary. It contains the password.
+    pub fn url(&self) -> String {
+        let hosts = self
+            .members
+            .each_ref()
+            .map(|member| member.address.postgres.to_string());
+        let parameters = "target_session_attrs=read-write&connect_timeout=2";
+        format!("{}?{parameters}", self.format_url(&hosts.join(",")))
+    }
+
+    /// Returns the superuser's URL for one member, whatever its role.
+    pub fn member_url(&self, member_index: usize) -> String {
+        self.format_url(&self.members[member_index].address.postgres.to_string())
+    }
+
+    /// Waits until a primary accepts a connection.
+    pub async fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
+        wait_for_connection(&self.url(), timeout).await
+    }
+
+    fn format_url(&self, hosts: &str) -> String {
+        format!(
+            "postgresql://{USER_NAME}:{}@{hosts}/postgres",
+            self.password
+        )
+    }
+}
+
+/// Returns a member's name in PostgreSQL, Patroni and etcd.
+pub(super) fn format_member_name(member_index: usize) -> String {
+    format!("member_{member_index}")
+}
+
+fn generate_member(member_index: usize, address: MemberAddress) -> Result<MemberConfig> {
+    let mut parameters = CertificateParams::new([address.postgres.ip().to_string()])?;
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, format_member_name(member_index));
+    parameters.extended_key_usages = vec![
+        ExtendedKeyUsagePurpose::ServerAuth,
+        ExtendedKeyUsagePurpose::ClientAuth,
+    ];
+    let key = KeyPair::generate()?;
+    Ok(MemberConfig {
+        address,
+        certificate: parameters.self_signed(&key)?.pem(),
+        private_key: key.serialize_pem(),
+    })
+}

@@ -1,0 +1,136 @@
+//! What every part of a member needs: its configuration, directory, programs and account.
+
+use std::ffi::OsStr;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::NamedTempFile;
+
+use super::config::{MemberAddress, ReplicationConfig};
+use crate::account::Account;
+use crate::election::MEMBER_COUNT;
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::{LockedDirectory, create_private_directory, remove_path};
+use crate::installation::{find_postgres_directory, find_tools_directory};
+use crate::settings::USER_NAME;
+
+pub(super) const DATA_DIRECTORY: &str = "data";
+/// Exists while the operator accepts this member's data as the database's.
+pub(super) const SEED_MARKER: &str = "seed";
+/// Holds the files below, which each start of the member writes again.
+const RUN_DIRECTORY: &str = "run";
+pub(super) const CERTIFICATE_FILE: &str = "run/member.crt";
+pub(super) const KEY_FILE: &str = "run/member.key";
+/// The certificates of all members.
+pub(super) const MEMBERS_FILE: &str = "run/members.crt";
+pub(super) const PASSWORD_FILE: &str = "run/password";
+/// The password in libpq's format.
+pub(super) const PASSFILE: &str = "run/passfile";
+
+pub(super) struct Context {
+    pub(super) config: ReplicationConfig,
+    pub(super) member_index: usize,
+    pub(super) account: Account,
+    pub(super) program_directory: PathBuf,
+    pub(super) tools_directory: PathBuf,
+    directory: LockedDirectory,
+}
+
+impl Context {
+    /// Locks `directory` and writes the member's credentials into it.
+    pub(super) fn prepare(
+        config: ReplicationConfig,
+        member_index: usize,
+        directory: &Path,
+    ) -> Result<Self> {
+        let Some(member) = config.members.get(member_index).cloned() else {
+            let reason = format!("member index {member_index} is not below {MEMBER_COUNT}");
+            return Err(PostgresError::InvalidConfig { reason });
+        };
+        let tools_directory = find_tools_directory()?;
+        let directory = LockedDirectory::open(directory)?;
+        let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
+        let installation = program_directory
+            .parent()
+            .unwrap_or(&program_directory)
+            .to_owned();
+        let account = Account::select(vec![
+            directory.path.clone(),
+            installation,
+            tools_directory.clone(),
+        ])?;
+        let context = Self {
+            config,
+            member_index,
+            account,
+            program_directory,
+            tools_directory,
+            directory,
+        };
+        remove_path(&context.get_path(RUN_DIRECTORY))?;
+        create_private_directory(&context.get_path(RUN_DIRECTORY), &context.account)?;
+        context.write_file(CERTIFICATE_FILE, &member.certificate)?;
+        context.write_file(KEY_FILE, &member.private_key)?;
+        context.write_file(MEMBERS_FILE, &context.join_certificates(0..MEMBER_COUNT))?;
+        context.write_file(PASSWORD_FILE, &context.config.password)?;
+        context.write_file(PASSFILE, &format!("*:*:*:*:{}\n", context.config.password))?;
+        Ok(context)
+    }
+
+    pub(super) fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.path.join(relative_path)
+    }
+
+    /// Returns the path as text, for a configuration file or an argument.
+    pub(super) fn format_path(&self, relative_path: &str) -> String {
+        self.get_path(relative_path).display().to_string()
+    }
+
+    /// Atomically replaces a file that need not survive a power loss.
+    pub(super) fn write_file(&self, relative_path: &str, contents: &str) -> Result<()> {
+        let path = self.get_path(relative_path);
+        let mut file =
+            NamedTempFile::new_in(self.get_path(RUN_DIRECTORY)).with_path("create", &path)?;
+        file.write_all(contents.as_bytes())
+            .with_path("write", &path)?;
+        self.account.take_ownership(file.path())?;
+        file.persist(&path).map(drop).with_path("replace", &path)
+    }
+
+    pub(super) fn get_address(&self, member_index: usize) -> MemberAddress {
+        self.config.members[member_index].address
+    }
+
+    pub(super) fn list_peer_indexes(&self) -> [usize; MEMBER_COUNT - 1] {
+        [1, 2].map(|offset| (self.member_index + offset) % MEMBER_COUNT)
+    }
+
+    pub(super) fn join_certificates(&self, member_indexes: impl Iterator<Item = usize>) -> String {
+        member_indexes
+            .map(|index| self.config.members[index].certificate.as_str())
+            .collect()
+    }
+
+    /// Returns a command for a program that must not outlive this process.
+    pub(super) fn create_command(&self, program: impl AsRef<OsStr>) -> Command {
+        self.account.create_command(program, "KILL")
+    }
+
+    /// Returns a command for a PostgreSQL client that connects to the member `server_index`.
+    pub(super) fn create_client_command(&self, program_name: &str, server_index: usize) -> Command {
+        let address = self.get_address(server_index).postgres;
+        let mut command = self.create_command(self.program_directory.join(program_name));
+        command.envs([
+            ("PGHOST", address.ip().to_string()),
+            ("PGPORT", address.port().to_string()),
+            ("PGUSER", USER_NAME.to_owned()),
+            ("PGPASSWORD", self.config.password.clone()),
+            ("PGDATABASE", "postgres".to_owned()),
+            ("PGSSLMODE", "verify-ca".to_owned()),
+            ("PGSSLROOTCERT", self.format_path(MEMBERS_FILE)),
+            ("PGCONNECT_TIMEOUT", "5".to_owned()),
+        ]);
+        command
+    }
+}

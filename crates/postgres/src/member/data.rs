@@ -1,0 +1,107 @@
+//! Creates, replaces and inspects a member's data directory while its server is stopped.
+
+use std::fs;
+use std::process::Command;
+
+use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE};
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::{create_private_directory, remove_path, replace_directory};
+use crate::installation::run_program_async;
+use crate::server::create_initdb_command;
+
+const STAGING_DIRECTORY: &str = "data.incomplete";
+
+/// Returns the identifier that `initdb` gave the database, or `None` if the member has no data.
+pub(super) fn read_system_id(context: &Context) -> Option<u64> {
+    let control_file = fs::read(context.get_path(DATA_DIRECTORY).join("global/pg_control")).ok()?;
+    control_file.first_chunk().copied().map(u64::from_ne_bytes)
+}
+
+/// Stages the data of a new database.
+pub(super) async fn initialize(context: &Context) -> Result<()> {
+    let password_path = context.get_path(PASSWORD_FILE);
+    let command =
+        create_initdb_command(&context.account, &context.program_directory, &password_path);
+    fill_staging_directory(context, "initdb", command).await
+}
+
+/// Stages the data of the member `source_index`: by a rewind if the local data was stopped cleanly
+/// on `diverged_timeline` and that works, and else by a full copy.
+pub(super) async fn rebuild(
+    context: &Context,
+    source_index: usize,
+    diverged_timeline: Option<u32>,
+) -> Result<()> {
+    if let Some(timeline) = diverged_timeline {
+        tracing::warn!(source_index, "rewinding the data, which has diverged");
+        match rewind(context, source_index, timeline).await {
+            Ok(()) => return Ok(()),
+            Err(error) => tracing::warn!(%error, "cannot rewind the data"),
+        }
+    }
+    tracing::info!(source_index, "copying the data from another member");
+    let mut command = context.create_client_command("pg_basebackup", source_index);
+    command.args(["--checkpoint=fast", "--no-manifest", "--no-password"]);
+    fill_staging_directory(context, "pg_basebackup", command).await
+}
+
+/// Rewinds cleanly stopped data that ends on `timeline` to the history of `source_index`.
+///
+/// The data moves to the staging directory, so an interrupted rewind leaves the member empty.
+async fn rewind(context: &Context, source_index: usize, timeline: u32) -> Result<()> {
+    let data_directory = context.get_path(DATA_DIRECTORY);
+    // Before version 16, `pg_rewind` takes each side's timeline from its last checkpoint, and
+    // silently does too little if that checkpoint precedes a timeline switch.
+    let mut command = context.create_command(context.program_directory.join("pg_controldata"));
+    command.arg(&data_directory);
+    let control_data = run_program_async("pg_controldata", command).await?;
+    let get_field = |name| {
+        control_data
+            .lines()
+            .find_map(|line| Some(line.strip_prefix(name)?.trim()))
+    };
+    if get_field("Latest checkpoint's TimeLineID:") != Some(&timeline.to_string())
+        || get_field("Database cluster state:") != Some("shut down in recovery")
+    {
+        return Err(PostgresError::ProgramFailed {
+            program: "pg_rewind".to_owned(),
+            output: format!("the data has no shutdown checkpoint on timeline {timeline}"),
+        });
+    }
+    let mut command = context.create_client_command("psql", source_index);
+    command.args(["--no-psqlrc", "--command=CHECKPOINT"]);
+    run_program_async("psql", command).await?;
+
+    let staging_directory = context.get_path(STAGING_DIRECTORY);
+    remove_path(&staging_directory)?;
+    replace_directory(&data_directory, &staging_directory)?;
+    let mut command = context.create_client_command("pg_rewind", source_index);
+    command.args([
+        "--no-ensure-shutdown",
+        "--source-server=dbname=postgres",
+        "-D",
+    ]);
+    command.arg(&staging_directory);
+    run_program_async("pg_rewind", command).await.map(drop)
+}
+
+/// Replaces the data directory with the staged one.
+pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
+    let [source, target] = [STAGING_DIRECTORY, DATA_DIRECTORY].map(|name| context.get_path(name));
+    // Removing the old data can take long.
+    tokio::task::spawn_blocking(move || replace_directory(&source, &target))
+        .await
+        .with_path("replace", context.get_path(DATA_DIRECTORY))?
+}
+
+async fn fill_staging_directory(
+    context: &Context,
+    program: &str,
+    mut command: Command,
+) -> Result<()> {
+    let staging_directory = context.get_path(STAGING_DIRECTORY);
+    remove_path(&staging_directory)?;
+    create_private_directory(&staging_directory, &context.account)?;
+    command.arg("-D").arg(&staging_directory);
+    run_program_async(program, command).await.map(drop)
+}

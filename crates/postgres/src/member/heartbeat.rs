@@ -1,0 +1,186 @@
+//! Exchanges statuses between members in authenticated UDP datagrams.
+//!
+//! A member requests each peer's status at a fixed rate, and a response repeats its request. So a
+//! status has a known maximum age, a replayed datagram is useless, and no retransmission timer
+//! delays the first exchange after a partition.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::UdpSocket;
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::config::ReplicationConfig;
+use crate::election::{MEMBER_COUNT, Status, Statuses};
+use crate::error::{IoContext, Result};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+/// The age at which a member counts as unreachable.
+const MAX_STATUS_AGE: Duration = Duration::from_millis(1500);
+const MAX_DATAGRAM_BYTES: usize = 4096;
+
+/// A member's status, and the identities of its database and of its etcd cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub(super) status: Status,
+    pub(super) system_id: Option<u64>,
+    /// Zero until the member has started an etcd.
+    pub(super) etcd_epoch: u64,
+}
+
+/// A request, or with `report` its response.
+#[derive(Serialize, Deserialize)]
+struct Message {
+    session_id: u64,
+    /// When the request was sent, from the start of its session.
+    request_time: Duration,
+    report: Option<Report>,
+}
+
+pub(super) struct Heartbeat {
+    socket: UdpSocket,
+    key: [u8; blake3::KEY_LEN],
+    peer_addresses: Vec<SocketAddr>,
+    session_id: u64,
+    session_start: Instant,
+    /// Each member's latest report, and when it was requested.
+    reports: Mutex<[Option<(Instant, Report)>; MEMBER_COUNT]>,
+}
+
+impl Heartbeat {
+    pub(super) async fn bind(config: &ReplicationConfig, address: SocketAddr) -> Result<Self> {
+        let addresses = config.members.iter().map(|member| member.address.heartbeat);
+        Ok(Self {
+            socket: UdpSocket::bind(address)
+                .await
+                .with_path("bind", address.to_string())?,
+            key: blake3::derive_key("clonesafe heartbeat 1", config.heartbeat_secret.as_bytes()),
+            peer_addresses: addresses
+                .filter(|peer_address| *peer_address != address)
+                .collect(),
+            session_id: fastrand::u64(..),
+            session_start: Instant::now(),
+            reports: Mutex::default(),
+        })
+    }
+
+    /// Returns the recent reports that were requested after `start_time`.
+    pub(super) fn get_reports(&self, start_time: Instant) -> [Option<Report>; MEMBER_COUNT] {
+        self.reports.lock().clone().map(|entry| {
+            let (request_time, report) = entry?;
+            (request_time >= start_time && request_time.elapsed() < MAX_STATUS_AGE)
+                .then_some(report)
+        })
+    }
+
+    /// Sends requests, and answers the peers' with `own_report`. Never returns.
+    pub(super) async fn run(&self, own_report: Option<watch::Receiver<Report>>) {
+        let mut interval = tokio::time::interval(REQUEST_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        loop {
+            tokio::select! {
+                _ = interval.tick() => {
+                    let request_time = self.session_start.elapsed();
+                    let request = Message { session_id: self.session_id, request_time, report: None };
+                    self.peer_addresses.iter().for_each(|address| self.send(&request, *address));
+                }
+                Ok((length, address)) = self.socket.recv_from(&mut buffer) => {
+                    match (decode_message(&self.key, &buffer[..length]), &own_report) {
+                        (Some(request @ Message { report: None, .. }), Some(own_report)) => {
+                            let report = Some(own_report.borrow().clone());
+                            self.send(&Message { report, ..request }, address);
+                        }
+                        (Some(response), _) => self.record_response(response),
+                        (None, _) => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// A datagram that cannot be sent is as good as lost, and the next request replaces it.
+    fn send(&self, message: &Message, address: SocketAddr) {
+        let _ = self
+            .socket
+            .try_send_to(&encode_message(&self.key, message), address);
+    }
+
+    fn record_response(&self, response: Message) {
+        let Some(report) = response
+            .report
+            .filter(|_| response.session_id == self.session_id)
+        else {
+            return;
+        };
+        let request_time = self.session_start + response.request_time;
+        if let Some(entry) = self
+            .reports
+            .lock()
+            .get_mut(report.status.incarnation.member_index)
+            && entry
+                .as_ref()
+                .is_none_or(|(latest_time, _)| *latest_time < request_time)
+        {
+            *entry = Some((request_time, report));
+        }
+    }
+}
+
+/// Returns the status of each member that responds within `timeout`.
+pub async fn fetch_statuses(config: &ReplicationConfig, timeout: Duration) -> Result<Statuses> {
+    let ip_address = match config.members[0].address.heartbeat.ip() {
+        address if address.is_loopback() => address,
+        address if address.is_ipv4() => Ipv4Addr::UNSPECIFIED.into(),
+        _ => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let heartbeat = Heartbeat::bind(config, SocketAddr::new(ip_address, 0)).await?;
+    let get_reports = || heartbeat.get_reports(heartbeat.session_start);
+    let wait_for_reports = async {
+        while get_reports().contains(&None) && heartbeat.session_start.elapsed() < timeout {
+            tokio::time::sleep(REQUEST_INTERVAL / 5).await;
+        }
+    };
+    tokio::select! {
+        () = heartbeat.run(None) => {}
+        () = wait_for_reports => {}
+    }
+    Ok(get_reports().map(|report| Some(report?.status)))
+}
+
+fn encode_message(key: &[u8; blake3::KEY_LEN], message: &Message) -> Vec<u8> {
+    let body = serde_json::to_vec(message).expect("a message has only string keys");
+    [blake3::keyed_hash(key, &body).as_bytes(), body.as_slice()].concat()
+}
+
+fn decode_message(key: &[u8; blake3::KEY_LEN], datagram: &[u8]) -> Option<Message> {
+    let (tag, body) = datagram.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+    // `Hash` compares in constant time.
+    (blake3::keyed_hash(key, body) == *tag).then(|| serde_json::from_slice(body).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn altered_or_foreign_datagram_is_rejected() {
+        let message = Message {
+            session_id: 7,
+            request_time: Duration::ZERO,
+            report: None,
+        };
+        let datagram = encode_message(&[1; 32], &message);
+        assert_eq!(decode_message(&[1; 32], &datagram).unwrap().session_id, 7);
+        assert!(decode_message(&[2; 32], &datagram).is_none());
+        for index in 0..datagram.len() {
+            let mut altered = datagram.clone();
+            altered[index] ^= 1;
+            assert!(decode_message(&[1; 32], &altered).is_none());
+            assert!(decode_message(&[1; 32], &datagram[..index]).is_none());
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Starts and stops a member's server. It always starts as a standby.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use clonesafe_faults::is_injected;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+
+use super::config::format_member_name;
+use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE, PASSFILE};
+use super::fence::{self, UPSTREAM_FILE};
+use super::patroni::SCOPE_NAME;
+use super::timeline::find_newest_timeline;
+use crate::error::{IoContext, Result};
+use crate::settings::{ServerSize, USER_NAME, build_settings};
+
+const HBA_FILE: &str = "data/pg_hba.conf";
+const SETTINGS_FILE: &str = "data/postgresql.conf";
+/// Patroni includes this file from the one that it writes.
+const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
+const HBA_RULES: &str =
+    "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
+
+const REPLICATION_SETTINGS: [(&str, &str); 8] = [
+    ("hot_standby", "on"),
+    ("ssl", "on"),
+    ("wal_log_hints", "on"),
+    // After a crash the server must return as a standby, like after any other restart.
+    ("restart_after_crash", "off"),
+    // A standby connects to a new primary within this time.
+    ("wal_retrieve_retry_interval", "200ms"),
+    ("wal_receiver_timeout", "10s"),
+    ("wal_sender_timeout", "10s"),
+    // An election waits for replay, so a query on a standby must not delay that.
+    ("max_standby_streaming_delay", "500ms"),
+];
+
+pub(super) struct Postmaster {
+    child: Child,
+    pid: Option<Pid>,
+}
+
+impl Postmaster {
+    /// Starts a standby that can neither stream nor be promoted. No earlier server may be running.
+    pub(super) fn start(context: &Context) -> Result<Self> {
+        fence::close(context)?;
+        find_newest_timeline(context)?;
+        context.write_file(HBA_FILE, HBA_RULES)?;
+        // Copied data has the source's `primary_conninfo`, which names the source's fence.
+        for path in [SETTINGS_FILE, BASE_SETTINGS_FILE, "data/standby.signal"] {
+            context.write_file(path, "")?;
+        }
+        let program = context.program_directory.join("postgres");
+        let mut command = context.account.create_command(program, "QUIT");
+        command.arg("-D").arg(context.get_path(DATA_DIRECTORY));
+        // Neither Patroni's configuration file nor `ALTER SYSTEM` overrides the command line.
+        command.args(list_settings(context).map(|(name, value)| format!("--{name}={value}")));
+        let child = Command::from(command)
+            .spawn()
+            .with_path("run", "postgres")?;
+        let pid = child
+            .id()
+            .and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+        Ok(Self { child, pid })
+    }
+
+    /// Points the server at a primary. Patroni does so only once the server accepts connections,
+    /// which rewound data does only after it has received more WAL.
+    pub(super) fn set_upstream(&mut self, context: &Context, primary_index: usize) -> Result<()> {
+        let address = context.get_address(primary_index).postgres;
+        let quote = |text: &str| format!("'{}'", text.replace('\\', r"\\").replace('\'', r"\'"));
+        let parameters = [
+            format!(
+                "host={} port={} user={USER_NAME}",
+                address.ip(),
+                address.port()
+            ),
+            format!(
+                "application_name={}",
+                format_member_name(context.member_index)
+            ),
+            format!("passfile={}", quote(&context.format_path(PASSFILE))),
+            format!(
+                "sslmode=verify-ca sslrootcert={}",
+                quote(&context.format_path(UPSTREAM_FILE))
+            ),
+        ];
+        context.write_file(
+            SETTINGS_FILE,
+            &format!("primary_conninfo = {}\n", quote(&parameters.join(" "))),
+        )?;
+        self.send_signal(Signal::HUP);
+        Ok(())
+    }
+
+    pub(super) fn has_exited(&mut self) -> bool {
+        !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    /// Returns whether a signal has stopped the postmaster, so that it accepts no connection.
+    pub(super) fn is_stopped(&self) -> bool {
+        let stat = self
+            .child
+            .id()
+            .and_then(|pid| fs::read_to_string(format!("/proc/{pid}/stat")).ok());
+        stat.is_some_and(|text| text.contains(") T "))
+    }
+
+    /// Shuts down cleanly if that takes less than `grace_period`, and else without a checkpoint.
+    pub(super) async fn stop(&mut self, grace_period: Duration) {
+        if !grace_period.is_zero() {
+            self.send_signal(Signal::INT);
+            let _ = tokio::time::timeout(grace_period, self.child.wait()).await;
+        }
+        self.send_signal(Signal::QUIT);
+        let _ = self.child.wait().await;
+    }
+
+    pub(super) fn send_signal(&mut self, signal: Signal) {
+        // The PID cannot be reused before the child is reaped.
+        if let Some(pid) = self.pid.filter(|_| self.child.id().is_some()) {
+            let _ = kill_process(pid, signal);
+        }
+    }
+}
+
+/// Returns the PID of the postmaster that last ran in a member's `directory`.
+pub fn read_postmaster_pid(directory: &Path) -> Option<u32> {
+    let text = fs::read_to_string(directory.join(DATA_DIRECTORY).join("postmaster.pid")).ok()?;
+    text.split_once('\n')?.0.parse().ok()
+}
+
+fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, String)> {
+    let address = context.get_address(context.member_index).postgres;
+    let name = format_member_name(context.member_index);
+    // The list never changes, so a primary acknowledges nothing alone, even just after promotion.
+    let peer_names = context
+        .list_peer_indexes()
+        .map(format_member_name)
+        .join(",");
+    let standby_names = if is_injected("skip_quorum_commit") {
+        String::new()
+    } else {
+        format!("ANY 1 ({peer_names})")
+    };
+    let wal_keep_size = match context.config.size {
+        ServerSize::Small => "64MB",
+        ServerSize::Machine => "4GB",
+    };
+    let mut settings = build_settings(context.config.size);
+    settings.extend(REPLICATION_SETTINGS.map(|(name, value)| (name, value.to_owned())));
+    settings.extend([
+        ("listen_addresses", address.ip().to_string()),
+        ("port", address.port().to_string()),
+        ("log_line_prefix", format!("%m {name} [%p] ")),
+        ("cluster_name", SCOPE_NAME.to_owned()),
+        ("ssl_cert_file", context.format_path(CERTIFICATE_FILE)),
+        ("ssl_key_file", context.format_path(KEY_FILE)),
+        ("synchronous_standby_names", standby_names),
+        ("wal_keep_size", wal_keep_size.to_owned()),
+    ]);
+    settings.into_iter()
+}

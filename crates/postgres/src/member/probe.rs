@@ -1,0 +1,175 @@
+//! Observes the local server.
+
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tokio_postgres::{Client, NoTls, Row, Statement};
+
+use super::context::{Context, SEED_MARKER};
+use super::timeline::{parse_lsn, read_history};
+use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
+use crate::installation::run_program_async;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Columns are evaluated in order, so the LSNs are read after the processes' states.
+const PROBE_QUERY: &str = "
+    SELECT
+        (SELECT pid FROM pg_stat_activity WHERE backend_type = 'walreceiver') AS receiver_pid,
+        (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming') AS streaming_timeline,
+        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+            AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')) AS is_replay_idle,
+        pg_last_wal_receive_lsn()::text AS received_lsn,
+        pg_last_wal_replay_lsn()::text AS replayed_lsn,
+        current_setting('primary_conninfo') AS connection_string,
+        CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn()::text END AS flushed_lsn,
+        CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline";
+
+/// The progress of ending a WAL receiver that connected before the fence closed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Detachment {
+    #[default]
+    Complete,
+    Requested,
+    Terminating {
+        receiver_pid: i32,
+    },
+}
+
+/// Probes one run of the server over one connection.
+#[derive(Default)]
+pub(super) struct Probe {
+    connection: Option<(Client, Statement)>,
+    has_connected: bool,
+    detachment: Detachment,
+    /// The last position, and the received LSN at which it was determined.
+    position: Option<(Position, u64)>,
+}
+
+impl Probe {
+    pub(super) fn has_connected(&self) -> bool {
+        self.has_connected
+    }
+
+    /// Returns the timeline of the last known position.
+    pub(super) fn get_timeline(&self) -> Option<u32> {
+        self.position.map(|(position, _)| position.timeline)
+    }
+
+    /// Makes the next probes terminate the WAL receiver, and report no position until it is gone.
+    pub(super) fn request_detachment(&mut self) {
+        self.detachment = Detachment::Requested;
+    }
+
+    pub(super) async fn read_state(&mut self, context: &Context) -> ServerState {
+        let state = tokio::time::timeout(PROBE_TIMEOUT, self.query_state(context)).await;
+        state.ok().flatten().unwrap_or_else(|| {
+            self.connection = None;
+            ServerState::Unavailable
+        })
+    }
+
+    async fn query_state(&mut self, context: &Context) -> Option<ServerState> {
+        if self.connection.is_none() {
+            let url = context.config.member_url(context.member_index);
+            let (client, connection) = tokio_postgres::connect(&url, NoTls).await.ok()?;
+            tokio::spawn(connection);
+            let statement = client.prepare(PROBE_QUERY).await.ok()?;
+            self.connection = Some((client, statement));
+            self.has_connected = true;
+        }
+        let (client, statement) = self.connection.as_ref()?;
+        let row = client.query_one(statement, &[]).await.ok()?;
+        if let Some(timeline) = row.get("timeline") {
+            let timeline = u32::from_str_radix(timeline, 16).ok()?;
+            let history = read_history(context, timeline).ok()?;
+            let flushed_lsn = get_lsn(&row, "flushed_lsn");
+            return Some(ServerState::Primary {
+                timeline,
+                flushed_lsn,
+                history,
+            });
+        }
+
+        let streaming_timeline: Option<i32> = row.get("streaming_timeline");
+        let mut standby = StandbyState {
+            received_lsn: get_lsn(&row, "received_lsn"),
+            replayed_lsn: get_lsn(&row, "replayed_lsn"),
+            upstream_index: find_upstream(context, row.get("connection_string")),
+            streaming_timeline: streaming_timeline.map(i32::cast_unsigned),
+            position: None,
+            is_seed: context.get_path(SEED_MARKER).exists(),
+        };
+        if self.detachment != Detachment::Complete {
+            self.terminate_receiver(row.get("receiver_pid"));
+        } else if streaming_timeline.is_none()
+            || clonesafe_faults::is_injected("skip_promotion_fence")
+        {
+            standby.position = self
+                .find_position(context, &standby, row.get("is_replay_idle"))
+                .await;
+            // No primary ever writes to timeline 1, so its data is the output of `initdb`.
+            standby.is_seed |= standby
+                .position
+                .is_some_and(|position| position.timeline == 1);
+        }
+        Some(ServerState::Standby(standby))
+    }
+
+    /// A receiver is listed before it connects, so any later one reads the new certificates.
+    fn terminate_receiver(&mut self, current_pid: Option<i32>) {
+        self.detachment = match (self.detachment, current_pid) {
+            (Detachment::Requested, Some(receiver_pid)) => {
+                let _ = Pid::from_raw(receiver_pid).map(|pid| kill_process(pid, Signal::TERM));
+                Detachment::Terminating { receiver_pid }
+            }
+            (Detachment::Terminating { receiver_pid }, Some(pid)) if pid == receiver_pid => return,
+            _ => Detachment::Complete,
+        };
+    }
+
+    async fn find_position(
+        &mut self,
+        context: &Context,
+        standby: &StandbyState,
+        is_replay_idle: bool,
+    ) -> Option<Position> {
+        if let Some((position, received_lsn)) = self.position
+            && (received_lsn, position.replayed_lsn) == (standby.received_lsn, standby.replayed_lsn)
+        {
+            return Some(position);
+        }
+        if !is_replay_idle {
+            return None;
+        }
+        // Only the replication protocol reports the timeline that a standby is replaying.
+        let mut command = context.create_client_command("psql", context.member_index);
+        command.args(["-XAt", "--command=IDENTIFY_SYSTEM", "replication=true"]);
+        let output = run_program_async("psql", command).await.ok()?;
+        let mut fields = output.split('|').skip(1);
+        let position = Position {
+            timeline: fields.next()?.parse().ok()?,
+            flushed_lsn: parse_lsn(fields.next()?)?,
+            replayed_lsn: standby.replayed_lsn,
+        };
+        // Otherwise WAL of a newer timeline has been received but not yet replayed.
+        if position.flushed_lsn < standby.received_lsn {
+            return None;
+        }
+        self.position = Some((position, standby.received_lsn));
+        Some(position)
+    }
+}
+
+fn get_lsn(row: &Row, column_name: &str) -> u64 {
+    row.get::<_, Option<&str>>(column_name)
+        .and_then(parse_lsn)
+        .unwrap_or(0)
+}
+
+fn find_upstream(context: &Context, connection_string: &str) -> Option<usize> {
+    (0..MEMBER_COUNT).find(|index| {
+        let address = context.get_address(*index).postgres;
+        connection_string.contains(&format!("host={} port={} ", address.ip(), address.port()))
+    })
+}

@@ -1,0 +1,93 @@
+//! Timeline history files, which make a primary's timeline ID equal to its term.
+//!
+//! A promoted server takes the first ID after its own that has no history file. Left alone, two
+//! members could take the same ID in different terms, and PostgreSQL could not tell their WAL apart.
+
+use std::fs;
+
+use super::context::{Context, DATA_DIRECTORY};
+use crate::election::History;
+use crate::error::{IoContext, Result};
+use crate::files::remove_path;
+
+/// A history without entries. Standbys fetch a file for every ID, so placeholders are kept.
+const PLACEHOLDER: &str = "# No member was promoted to this timeline.\n";
+/// Bounds the size of a status. A member on an older timeline is rebuilt.
+const MAX_HISTORY_LENGTH: usize = 32;
+
+/// Writes a placeholder for each missing timeline before `term`.
+pub(super) fn reserve_timelines_before(context: &Context, term: u32) -> Result<()> {
+    (2..term)
+        .map(format_history_path)
+        .filter(|path| !context.get_path(path).exists())
+        .try_for_each(|path| context.write_file(&path, PLACEHOLDER))
+}
+
+/// Returns the newest timeline that had a primary, and removes the placeholders after it, which
+/// an interrupted promotion leaves and which a starting server would try to recover to.
+pub(super) fn find_newest_timeline(context: &Context) -> Result<u32> {
+    let entries = fs::read_dir(context.get_path(DATA_DIRECTORY).join("pg_wal"));
+    let mut timelines: Vec<u32> = (entries.into_iter().flatten().flatten())
+        .filter_map(|entry| {
+            u32::from_str_radix(entry.file_name().to_str()?.strip_suffix(".history")?, 16).ok()
+        })
+        .collect();
+    timelines.sort_unstable();
+    for timeline in timelines.into_iter().rev() {
+        if !read_history(context, timeline)?.is_empty() {
+            return Ok(timeline);
+        }
+        remove_path(&context.get_path(&format_history_path(timeline)))?;
+    }
+    Ok(1)
+}
+
+pub(super) fn read_history(context: &Context, timeline: u32) -> Result<History> {
+    let path = context.get_path(&format_history_path(timeline));
+    Ok(parse_history(
+        &fs::read_to_string(&path).with_path("read", &path)?,
+    ))
+}
+
+/// Parses PostgreSQL's notation, such as `16/B374D848`.
+pub(super) fn parse_lsn(text: &str) -> Option<u64> {
+    let (high, low) = text.split_once('/')?;
+    let parse_half = |half| u32::from_str_radix(half, 16).ok().map(u64::from);
+    Some(parse_half(high)? << 32 | parse_half(low)?)
+}
+
+fn parse_history(text: &str) -> History {
+    let parse_line = |line: &str| {
+        let mut fields = line.split_whitespace();
+        Some((fields.next()?.parse().ok()?, parse_lsn(fields.next()?)?))
+    };
+    text.lines()
+        .rev()
+        .filter_map(parse_line)
+        .take(MAX_HISTORY_LENGTH)
+        .collect()
+}
+
+fn format_history_path(timeline: u32) -> String {
+    format!("{DATA_DIRECTORY}/pg_wal/{timeline:08X}.history")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_keeps_the_newest_entries_and_skips_comments() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut text = PLACEHOLDER.to_owned();
+        let mut expected = History::new();
+        for timeline in 1..100 {
+            assert_eq!(parse_history(&text), expected);
+            let lsn = random.u64(..);
+            let (high, low) = (lsn >> 32, lsn & 0xffff_ffff);
+            text += &format!("{timeline}\t{high:X}/{low:X}\tno recovery target specified\n\n");
+            expected.insert(0, (timeline, lsn));
+            expected.truncate(MAX_HISTORY_LENGTH);
+        }
+    }
+}

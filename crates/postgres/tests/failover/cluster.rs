@@ -1,0 +1,291 @@
+//! Three members as real processes, and the faults that tests inject into them.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use clonesafe_postgres::{
+    MEMBER_COUNT, MemberAddress, ReplicationConfig, Role, ServerSize, Status, fetch_statuses,
+    read_postmaster_pid,
+};
+use clonesafe_transport::ReservedPort;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio_postgres::{Client, NoTls};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub type Statuses = [Option<Status>; MEMBER_COUNT];
+
+pub struct Cluster {
+    pub config: ReplicationConfig,
+    pub addresses: [MemberAddress; MEMBER_COUNT],
+    agents: [Option<Child>; MEMBER_COUNT],
+    fault_names: &'static str,
+    directory: TempDir,
+    _ports: [[ReservedPort; MemberAddress::PORT_COUNT]; MEMBER_COUNT],
+}
+
+impl Cluster {
+    /// Starts a new database whose members have the faults `fault_names`.
+    pub async fn start(fault_names: &'static str) -> Self {
+        let ports = [(); MEMBER_COUNT]
+            .map(|()| std::array::from_fn(|_| ReservedPort::pick().expect("port")));
+        let addresses = ports.each_ref().map(|ports| {
+            MemberAddress::new(
+                Ipv4Addr::LOCALHOST.into(),
+                ports.each_ref().map(|port| port.address().port()),
+            )
+        });
+        let config = ReplicationConfig::generate(addresses, ServerSize::Small).expect("generate");
+        let directory = TempDir::new().expect("directory");
+        config
+            .save(&directory.path().join("config.json"))
+            .expect("save");
+        let agents = Default::default();
+        let mut cluster = Self {
+            config,
+            addresses,
+            agents,
+            fault_names,
+            directory,
+            _ports: ports,
+        };
+        (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+        cluster.wait_until_healthy().await;
+        cluster
+    }
+
+    pub fn start_member(&mut self, index: usize) {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_log_path(index));
+        let agent = Command::new(env!("CARGO_BIN_EXE_test-member"))
+            .arg(self.directory.path().join("config.json"))
+            .arg(index.to_string())
+            .arg(self.get_directory(index))
+            .env("CLONESAFE_FAULTS", self.fault_names)
+            .stderr(log.expect("log"))
+            .spawn();
+        self.agents[index] = Some(agent.expect("spawn"));
+    }
+
+    /// Kills every process of a member at one instant, as the loss of its machine would.
+    pub fn kill_member(&mut self, index: usize) {
+        self.signal_member(index, Signal::STOP);
+        // Children first, so that none of them handles its parent's death.
+        self.list_processes(index)
+            .into_iter()
+            .rev()
+            .for_each(|pid| send_signal(pid, Signal::KILL));
+        self.wait_for_exit(index);
+    }
+
+    /// Waits for a member's agent to exit, and returns whether it succeeded.
+    pub fn wait_for_exit(&mut self, index: usize) -> bool {
+        self.agents[index]
+            .take()
+            .is_some_and(|mut agent| agent.wait().expect("wait").success())
+    }
+
+    /// Signals every process of a member, including those that start during the first pass.
+    pub fn signal_member(&self, index: usize, signal: Signal) {
+        for _ in 0..2 {
+            self.list_processes(index)
+                .into_iter()
+                .for_each(|pid| send_signal(pid, signal));
+        }
+    }
+
+    pub fn signal_agent(&self, index: usize, signal: Signal) {
+        send_signal(self.list_processes(index)[0], signal);
+    }
+
+    pub fn signal_postmaster(&self, index: usize, signal: Signal) {
+        send_signal(
+            read_postmaster_pid(&self.get_directory(index)).expect("PID"),
+            signal,
+        );
+    }
+
+    /// Signals the agent's child whose command line contains `argument`.
+    pub fn signal_child(&self, index: usize, argument: &str, signal: Signal) {
+        let pid = self.list_processes(index).into_iter().find(|pid| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|text| text.contains(argument))
+        });
+        send_signal(pid.expect("a matching process"), signal);
+    }
+
+    /// Returns a member's agent and its descendants, parents first.
+    pub fn list_processes(&self, index: usize) -> Vec<u32> {
+        let read_parent = |pid: u32| {
+            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+            Some((
+                pid,
+                stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?,
+            ))
+        };
+        let parents: Vec<(u32, u32)> = (fs::read_dir("/proc").expect("/proc").flatten())
+            .filter_map(|entry| read_parent(entry.file_name().to_str()?.parse().ok()?))
+            .collect();
+        let mut pids: Vec<u32> = self.agents[index].iter().map(Child::id).collect();
+        let mut visited_count = 0;
+        while let Some(&parent_pid) = pids.get(visited_count) {
+            pids.extend(
+                parents
+                    .iter()
+                    .filter(|pair| pair.1 == parent_pid)
+                    .map(|pair| pair.0),
+            );
+            visited_count += 1;
+        }
+        pids
+    }
+
+    /// Copies a member's directory as a disk snapshot would.
+    pub fn take_snapshot(&self, index: usize) {
+        let directory = self.get_directory(index);
+        self.signal_member(index, Signal::STOP);
+        let status = Command::new("cp")
+            .arg("-a")
+            .arg(&directory)
+            .arg(directory.with_extension("old"))
+            .status();
+        self.signal_member(index, Signal::CONT);
+        assert!(status.expect("cp").success());
+    }
+
+    /// Kills a member and starts it on its snapshot or, if it has none, on an empty disk.
+    pub fn replace_disk(&mut self, index: usize) {
+        self.kill_member(index);
+        let directory = self.get_directory(index);
+        fs::rename(&directory, directory.with_extension("lost")).expect("rename");
+        if directory.with_extension("old").exists() {
+            fs::rename(directory.with_extension("old"), directory).expect("rename");
+        }
+        self.start_member(index);
+    }
+
+    /// Stops a standby and ends its stream, so that it finds no further WAL in its socket.
+    pub async fn isolate_standby(&self, index: usize, primary_index: usize) {
+        self.signal_member(index, Signal::STOP);
+        let statement = format!(
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication \
+             WHERE application_name = 'member_{index}'"
+        );
+        self.connect(primary_index)
+            .await
+            .batch_execute(&statement)
+            .await
+            .expect("terminate");
+    }
+
+    pub async fn connect(&self, index: usize) -> Client {
+        connect(&self.config.member_url(index))
+            .await
+            .expect("connect")
+    }
+
+    /// Waits until all members are trusted, and returns the primary's index and the standbys'.
+    pub async fn wait_until_healthy(&self) -> [usize; MEMBER_COUNT] {
+        self.wait_for_statuses("a primary and two standbys", |statuses| {
+            let primary_index = find_primary(statuses)?;
+            let term = statuses[primary_index].as_ref()?.term;
+            let is_standby = |status: &&Status| {
+                status.term == term && status.role == Role::Standby { is_caught_up: true }
+            };
+            let indexes = [0, 1, 2].map(|offset| (primary_index + offset) % MEMBER_COUNT);
+            (statuses.iter().flatten().filter(is_standby).count() == 2).then_some(indexes)
+        })
+        .await
+    }
+
+    pub async fn wait_for_statuses<T>(
+        &self,
+        description: &str,
+        find: impl Fn(&Statuses) -> Option<T>,
+    ) -> T {
+        wait_until(description, async || {
+            find(
+                &fetch_statuses(&self.config, Duration::from_millis(200))
+                    .await
+                    .expect("fetch"),
+            )
+        })
+        .await
+    }
+
+    pub fn get_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("member-{index}"))
+    }
+
+    pub fn read_log(&self, index: usize) -> String {
+        fs::read_to_string(self.get_log_path(index)).expect("log")
+    }
+
+    fn get_log_path(&self, index: usize) -> PathBuf {
+        self.get_directory(index).with_extension("log")
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for index in 0..MEMBER_COUNT {
+            // An immediate shutdown releases the server's shared memory, which SIGKILL would leak.
+            self.signal_member(index, Signal::CONT);
+            let pids = self.list_processes(index);
+            pids.iter()
+                .take(1)
+                .for_each(|pid| send_signal(*pid, Signal::KILL));
+            self.wait_for_exit(index);
+            let deadline = Instant::now() + TIMEOUT;
+            while pids.iter().copied().any(is_running) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            if std::thread::panicking() {
+                println!("--- member {index}\n{}", self.read_log(index));
+            }
+        }
+    }
+}
+
+/// Returns the index of the primary with the newest term.
+pub fn find_primary(statuses: &Statuses) -> Option<usize> {
+    let get_term =
+        |status: &Status| matches!(status.role, Role::Primary { .. }).then_some(status.term);
+    let terms =
+        (0..MEMBER_COUNT).filter_map(|index| Some((get_term(statuses[index].as_ref()?)?, index)));
+    terms.max().map(|(_, index)| index)
+}
+
+pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+pub async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = poll().await {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting for {description}"
+        );
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+fn send_signal(pid: u32, signal: Signal) {
+    let _ = kill_process(Pid::from_raw(pid.cast_signed()).expect("PID"), signal);
+}

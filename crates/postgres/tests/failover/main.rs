@@ -1,0 +1,7 @@
+//! A replicated database under faults, with real PostgreSQL, Patroni and etcd processes.
+
+mod authentication;
+mod cluster;
+mod recovery;
+mod safety;
+mod writer;

@@ -1,0 +1,153 @@
+//! Failures from which the database recovers by itself.
+
+use clonesafe_postgres::{MEMBER_COUNT, accept_data_loss};
+use rustix::process::Signal;
+
+use crate::cluster::{Statuses, is_running, wait_until};
+use crate::writer::start_writing;
+
+#[tokio::test]
+async fn killed_primary_is_replaced_and_rejoins() {
+    let (mut cluster, writer, [primary, ..]) = start_writing("").await;
+    cluster.kill_member(primary);
+    writer.wait_for_writes().await;
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn paused_primary_is_replaced_and_rejoins() {
+    let (cluster, writer, [primary, ..]) = start_writing("").await;
+    cluster.signal_member(primary, Signal::STOP);
+    writer.wait_for_writes().await;
+    cluster.signal_member(primary, Signal::CONT);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn failure_of_one_process_of_the_primary_is_repaired() {
+    let (cluster, writer, [primary, ..]) = start_writing("").await;
+    cluster.signal_child(primary, "patroni.json", Signal::KILL);
+    cluster.signal_child(primary, "--initial-cluster", Signal::KILL);
+    writer.assert_recovery(&cluster).await;
+    assert_eq!(cluster.wait_until_healthy().await[0], primary);
+
+    for signal in [Signal::KILL, Signal::STOP] {
+        let [primary, other, _] = cluster.wait_until_healthy().await;
+        let get_term = |statuses: &Statuses| Some(statuses[other].as_ref()?.term);
+        let term = cluster.wait_for_statuses("a status", get_term).await;
+        cluster.signal_postmaster(primary, signal);
+        cluster
+            .wait_for_statuses("a new term", |statuses| {
+                get_term(statuses).filter(|t| *t > term)
+            })
+            .await;
+        writer.wait_for_writes().await;
+        cluster.signal_member(primary, Signal::CONT);
+        writer.assert_recovery(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn diverged_primary_is_rewound() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let client = cluster.connect(primary).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    cluster.isolate_standby(first, primary).await;
+    cluster.isolate_standby(second, primary).await;
+    let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated ()";
+    client.batch_execute(statement).await.unwrap();
+    cluster.kill_member(primary);
+    cluster.signal_member(first, Signal::CONT);
+    cluster.signal_member(second, Signal::CONT);
+    writer.wait_for_writes().await;
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+
+    let query = "SELECT to_regclass('unreplicated') IS NULL";
+    assert!(
+        cluster
+            .connect(primary)
+            .await
+            .query_one(query, &[])
+            .await
+            .unwrap()
+            .get::<_, bool>(0)
+    );
+    let log = cluster.read_log(primary);
+    assert!(log.contains("rewinding the data") && !log.contains("cannot rewind"));
+}
+
+#[tokio::test]
+async fn primary_that_returns_at_once_with_an_old_or_empty_disk_is_rebuilt() {
+    let (mut cluster, writer, [primary, ..]) = start_writing("").await;
+    cluster.take_snapshot(primary);
+    writer.wait_for_writes().await;
+    cluster.replace_disk(primary);
+    writer.assert_recovery(&cluster).await;
+
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    cluster.replace_disk(primary);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn standbys_with_an_old_and_an_empty_disk_are_rebuilt_and_can_take_over() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    cluster.take_snapshot(first);
+    // The primary removes the WAL that the snapshot would need.
+    let client = cluster.connect(primary).await;
+    for _ in 0..7 {
+        client
+            .batch_execute("SELECT pg_switch_wal()")
+            .await
+            .unwrap();
+        client.batch_execute("CHECKPOINT").await.unwrap();
+    }
+    for index in [second, first] {
+        cluster.replace_disk(index);
+        writer.assert_recovery(&cluster).await;
+    }
+    assert_eq!(cluster.wait_until_healthy().await[0], primary);
+
+    cluster.kill_member(primary);
+    writer.wait_for_writes().await;
+    assert_eq!(writer.count_lost_rows(&cluster).await, 0);
+}
+
+#[tokio::test]
+async fn whole_cluster_recovers_from_a_crash_and_from_a_shutdown() {
+    let (mut cluster, writer, _) = start_writing("").await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.signal_member(index, Signal::STOP));
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
+
+    let pids: Vec<u32> = (0..MEMBER_COUNT)
+        .flat_map(|index| cluster.list_processes(index))
+        .collect();
+    (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::TERM));
+    assert!((0..MEMBER_COUNT).all(|index| cluster.wait_for_exit(index)));
+    let have_exited = async || (!pids.iter().copied().any(is_running)).then_some(());
+    wait_until("all processes to exit", have_exited).await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn loss_of_two_disks_needs_the_operators_consent() {
+    let (mut cluster, writer, [primary, first, survivor]) = start_writing("").await;
+    // The survivor has every row, but the members cannot know that.
+    cluster.kill_member(first);
+    writer.wait_for_writes().await;
+    cluster.replace_disk(primary);
+    cluster.replace_disk(first);
+    cluster
+        .wait_for_statuses("the reason", |statuses| {
+            let reason = statuses[survivor].as_ref()?.waiting_reason.as_ref()?;
+            reason.contains("two members have no data").then_some(())
+        })
+        .await;
+    accept_data_loss(&cluster.get_directory(survivor)).unwrap();
+    writer.assert_recovery(&cluster).await;
+}
