@@ -78,3 +78,41 @@ fn convert_status(status: &Status, host_id: &str) -> DispatchResult {
         DispatchResult::Disconnected(format!("the connection to host {host_id} failed"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clonesafe_protocol::rpc::host_client::HostClient;
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpSocket;
+    use tonic::transport::Endpoint;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_failure_to_connect_proves_that_nothing_was_sent() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", socket.local_addr().unwrap());
+        let mut client = HostClient::new(Endpoint::from_shared(url).unwrap().connect_lazy());
+        let status = client.invoke(InvokeRequest::default()).await.unwrap_err();
+        assert!(matches!(
+            convert_status(&status, ""),
+            DispatchResult::NotSent(_)
+        ));
+
+        let listener = socket.listen(1).unwrap();
+        let request = InvokeRequest {
+            payload: vec![0; 2048].into(),
+            ..InvokeRequest::default()
+        };
+        let (result, ()) = tokio::join!(client.invoke(request), async {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            stream.read_exact(&mut [0; 2048]).await.unwrap();
+        });
+        let result = convert_status(&result.unwrap_err(), "");
+        assert!(
+            matches!(result, DispatchResult::Disconnected(_)),
+            "{result:?}"
+        );
+    }
+}

@@ -19,7 +19,7 @@ async fn requests_leave_a_host_that_dies() -> TestResult {
 }
 
 #[tokio::test]
-async fn refused_connection_does_not_hide_a_function_error() -> TestResult {
+async fn dead_host_does_not_hide_a_function_error() -> TestResult {
     let cluster = Cluster::start(2).await?;
     cluster.hosts[0].1.kill();
     let gateway = cluster.add_gateway().await?;
