@@ -63,7 +63,7 @@ Wrong guess: that pings would decide the pause case. For a fast function they ga
 The stuck calls make the host lose every comparison of two, and the 100 ms hedge rescues them. Pings
 stay for the other cases: a slow or never-called function, whose hedge delay is 1 s or more; an idle
 cluster, where each new request would try the paused host again and a function error would become a
-504; and bringing a host back. They are sent only to a host that has calls in flight and is silent,
+503; and bringing a host back. They are sent only to a host that has calls in flight and is silent,
 so an idle fleet costs nothing. With 1,000 hosts, p50 was 1.7 ms and p99 11 ms at the same rate.
 
 ## Found while designing

@@ -16,10 +16,24 @@ pub const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// For management requests, which may share a slow link with many others.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// A socket accepts a response of this size at once, so the gateway does not hold it.
+const SMALL_RESPONSE_BYTES: usize = 16 * 1024;
+
 /// The share of the gateway's capacity that one request holds until this is dropped.
 pub struct AdmissionPermit {
     _request_permit: OwnedSemaphorePermit,
     _byte_permit: OwnedSemaphorePermit,
+}
+
+struct CountedBytes {
+    content: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for CountedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
 }
 
 pub struct Admission {
@@ -49,10 +63,22 @@ impl Admission {
             })??;
         // A refusal after the body has been read leaves the connection reusable.
         let permit = AdmissionPermit {
-            _request_permit: acquire_permits(&self.requests, 1, "concurrent requests")?,
+            _request_permit: acquire_permits(&self.requests, 1, "concurrent requests")
+                .map_err(ApiError::Refused)?,
             _byte_permit: byte_permit,
         };
         Ok((bytes, permit))
+    }
+
+    /// Counts `content` as buffered until it has been sent.
+    pub fn admit_response(&self, content: Bytes) -> Result<Bytes, ApiError> {
+        if content.len() <= SMALL_RESPONSE_BYTES {
+            return Ok(content);
+        }
+        // A handler may have run, so this cannot be a refusal.
+        let _permit = acquire_permits(&self.bytes, content.len(), "buffered bytes")
+            .map_err(ApiError::OutcomeUnknown)?;
+        Ok(Bytes::from_owner(CountedBytes { content, _permit }))
     }
 
     /// Counts bytes as they arrive, so that a slow client reserves no memory in advance.
@@ -64,7 +90,9 @@ impl Admission {
         if body.size_hint().lower() > max_bytes as u64 {
             return Err(ApiError::TooLarge { max_bytes });
         }
-        let acquire_bytes = |count| acquire_permits(&self.bytes, count, "buffered request bytes");
+        let acquire_bytes = |count| {
+            acquire_permits(&self.bytes, count, "buffered bytes").map_err(ApiError::Refused)
+        };
         let mut permit = acquire_bytes(0)?;
         let mut content = Vec::new();
         while let Some(frame) = body.frame().await {
@@ -86,10 +114,10 @@ fn acquire_permits(
     semaphore: &Arc<Semaphore>,
     count: usize,
     resource: &str,
-) -> Result<OwnedSemaphorePermit, ApiError> {
+) -> Result<OwnedSemaphorePermit, String> {
     Arc::clone(semaphore)
         .try_acquire_many_owned(u32::try_from(count).unwrap_or(u32::MAX))
-        .map_err(|_| ApiError::Refused(format!("the gateway is at its limit of {resource}")))
+        .map_err(|_| format!("the gateway is at its limit of {resource}"))
 }
 
 #[cfg(test)]
@@ -110,5 +138,19 @@ mod tests {
         assert!(is_refused(read_body("").await, "requests"));
         drop(first);
         assert_eq!(read_body("123456").await.unwrap().0, "123456");
+    }
+
+    #[test]
+    fn large_response_counts_until_it_is_dropped() {
+        let admission = Admission::new(1, 100_000);
+        let admit_response = |size| admission.admit_response(vec![0; size].into());
+        let unsent = admit_response(100_000).unwrap();
+        assert!(matches!(
+            admit_response(50_000),
+            Err(ApiError::OutcomeUnknown(_))
+        ));
+        assert!(admit_response(100).is_ok());
+        drop(unsent);
+        assert!(admit_response(50_000).is_ok());
     }
 }

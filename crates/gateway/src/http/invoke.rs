@@ -1,6 +1,7 @@
 //! The AWS Lambda Invoke API.
 
 use std::fmt::Write;
+use std::mem::take;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -107,14 +108,16 @@ async fn run_invocation(
         route,
     };
     match gateway.invoker.invoke(invocation).await {
-        Outcome::Acknowledged(acknowledgement) => {
+        Outcome::Acknowledged(mut acknowledgement) => {
+            let stored = &mut acknowledgement.response;
+            stored.body = gateway.admission.admit_response(take(&mut stored.body))?;
             Ok(build_acknowledgement(acknowledgement, start_time))
         }
         Outcome::FunctionError {
             document,
             is_replayed,
         } => {
-            let response = build_response(document, is_replayed);
+            let response = build_response(gateway.admission.admit_response(document)?, is_replayed);
             Ok(([(FUNCTION_ERROR, "Unhandled")], response).into_response())
         }
         Outcome::Conflict => Err(ApiError::Conflict),

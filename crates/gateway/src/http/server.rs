@@ -7,6 +7,7 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{copy, sink};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,6 +20,8 @@ const MAX_CONNECTION_COUNT: u64 = 100_000;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(100);
 /// The largest request head, and the most that one connection buffers.
 const MAX_BUFFER_BYTES: usize = 128 * 1024;
+/// Closes the connection of a client that has stopped reading, and so frees its response.
+const WRITE_TIMEOUT_MS: u32 = 30_000;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,6 +58,7 @@ pub async fn serve_connections(listener: TcpListener, router: Router, shutdown: 
 /// Errors are ignored: each one means that the client is gone or has violated the protocol.
 async fn serve_connection(mut stream: TcpStream, router: Router, shutdown: CancellationToken) {
     let _ = stream.set_nodelay(true);
+    let _ = set_tcp_user_timeout(&stream, WRITE_TIMEOUT_MS);
     {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())

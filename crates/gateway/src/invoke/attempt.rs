@@ -141,7 +141,7 @@ impl Attempt {
         if now >= self.deadline || (is_exhausted && !is_running) {
             return Action::Respond(self.conclude(is_running));
         }
-        if is_exhausted || self.lookup_state == LookupState::Running {
+        if !is_exhausted && self.lookup_state == LookupState::Running {
             return Action::WaitUntil(self.deadline);
         }
         if now < self.next_poll_time {
@@ -149,6 +149,13 @@ impl Attempt {
                 self.lookup_state = LookupState::Required;
             }
             return Action::WaitUntil(self.next_poll_time.min(self.deadline));
+        }
+        if is_exhausted {
+            if self.choose_purpose(now, conditions) == Some(Purpose::Primary) {
+                let cause = "a host that received the request does not respond".to_owned();
+                return Action::Respond(Outcome::Unavailable(cause));
+            }
+            return self.schedule_poll(now);
         }
         let purpose = self
             .choose_purpose(now, conditions)
@@ -162,10 +169,7 @@ impl Attempt {
             (None, _) if !is_running && now >= self.token_deadline => {
                 Action::Respond(self.conclude(false))
             }
-            (None, _) => {
-                self.schedule_poll(now);
-                Action::WaitUntil(self.next_poll_time.min(self.deadline))
-            }
+            (None, _) => self.schedule_poll(now),
         }
     }
 
@@ -340,9 +344,10 @@ impl Attempt {
     }
 
     /// Polls less often as the attempt ages, so that a large backlog costs little.
-    fn schedule_poll(&mut self, now: Duration) {
+    fn schedule_poll(&mut self, now: Duration) -> Action {
         let interval = (now / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         self.next_poll_time = now + interval.mul_f64(0.75 + fastrand::f64() / 4.0);
         self.lookup_state = LookupState::Stale;
+        Action::WaitUntil(self.next_poll_time.min(self.deadline))
     }
 }

@@ -314,6 +314,15 @@ fn function_error_after_an_unknown_result_is_withheld() {
 }
 
 #[test]
+fn function_error_beside_a_paused_host_gives_an_early_unknown_outcome() {
+    let mut script = Script::new([(NEVER_MS, create_success()), (1, create_function_error())]);
+    script.host_pause_ms = 150;
+    let history = script.run();
+    assert!(matches!(history.outcome, Outcome::Unavailable(_)));
+    assert!(history.end_time < Duration::from_millis(1500));
+}
+
+#[test]
 fn own_commit_found_by_a_lookup_is_not_marked_as_replayed() {
     let mut script = Script::new([(2010, create_success())]);
     let committed = LookupResult::Committed(StoredResponse::default());

@@ -36,7 +36,7 @@ async fn paused_host_loses_traffic_until_it_continues() -> TestResult {
     let (host, node) = &cluster.hosts[0];
     let pause = node.pause();
     assert_eq!(cluster.gateway.invoke_many("a", 300, "1").await, [200; 300]);
-    // A dispatch to the paused host could still commit, which would turn these into 504.
+    // A dispatch to the paused host could still commit, which would turn these into 503.
     let statuses = cluster.gateway.invoke_many("b", 50, "error").await;
     assert_eq!(statuses, [200; 50]);
     drop(pause);
