@@ -29,6 +29,11 @@ pub fn is_running(pid: u32) -> bool {
 
 /// Returns the descendants of `pid`, parents before their children.
 pub fn list_descendants(pid: u32) -> Vec<u32> {
+    list_descendants_by_depth(pid).concat()
+}
+
+/// Returns the children of `pid`, then their children, and so on.
+fn list_descendants_by_depth(pid: u32) -> Vec<Vec<u32>> {
     let parent_pids: Vec<(u32, u32)> = fs::read_dir("/proc")
         .unwrap()
         .filter_map(|entry| {
@@ -38,17 +43,15 @@ pub fn list_descendants(pid: u32) -> Vec<u32> {
             Some((pid, fields.split(' ').nth(1)?.parse().ok()?))
         })
         .collect();
-    let mut pids = vec![pid];
-    let mut index = 0;
-    while let Some(&parent_pid) = pids.get(index) {
-        let children = parent_pids.iter().filter(|pair| pair.1 == parent_pid);
-        pids.extend(children.map(|pair| pair.0));
-        index += 1;
-    }
-    pids.split_off(1)
+    let list_children = |parents: &Vec<u32>| {
+        let pairs = parent_pids.iter().filter(|pair| parents.contains(&pair.1));
+        let children: Vec<u32> = pairs.map(|pair| pair.0).collect();
+        (!children.is_empty()).then_some(children)
+    };
+    std::iter::successors(list_children(&vec![pid]), list_children).collect()
 }
 
-/// Returns the descendants of `host_pid` that see a generation page at `/dev/sysgenid`.
+/// Returns the started workers. A host's children are the slots' launchers, and theirs are workers.
 pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
     let read_worker = |pid| {
         let page = File::open(format!("/proc/{pid}/root/dev/sysgenid")).ok()?;
@@ -57,8 +60,8 @@ pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
         let generation = u64::from_le_bytes(bytes);
         (generation != 0).then_some(Worker { pid, generation })
     };
-    let pids = list_descendants(host_pid).into_iter();
-    pids.filter_map(read_worker).collect()
+    let pids = list_descendants_by_depth(host_pid).into_iter().nth(1);
+    pids.into_iter().flatten().filter_map(read_worker).collect()
 }
 
 /// Sends SIGTERM, and SIGKILL after a timeout. Returns whether `child` exited with code 0.
