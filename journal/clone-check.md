@@ -51,8 +51,19 @@ Short values would be invisible, so the hash of a clone's whole sequence at a lo
 too. It finds frozen dice rolls and shuffles.
 
 With the chosen features, each of 13 frozen cases was found in 2,000 of 2,000 simulated deploys, as
-were pools of 2, 8 and 32 threads. Finding 16 frozen bytes in 32 random outputs of 6 MB takes 5.7 s
-in the test profile, generation of the data included. The suite runs 1,000 and 100 seeds.
+were pools of 2, 8 and 32 threads. The test suite runs 1,000 and 100 seeds.
+
+## Cost
+
+Time for 96 outputs of about 6 MB each, in a release build on one core of a busy machine. The peak
+memory over all four was 1.0 GiB, of which the outputs themselves are 0.55 GiB.
+
+| Output | Time |
+|---|---|
+| A constant string | 1.1 s |
+| A random hex string | 6.0 s |
+| 100,000 JSON records | 17 s |
+| An array of 3 million digits | 47 s |
 
 ## Secrets in locations
 
