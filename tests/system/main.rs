@@ -2,9 +2,14 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod aws_runtimes;
 mod client_commands;
+mod clone_check;
 mod cluster;
 pub mod harness;
+mod python_libraries;
+mod python_sdk;
 mod rust_libraries;
 mod rust_sdk;
 mod tokenize;
+mod tokenize_python;

@@ -58,8 +58,13 @@ async fn assert_scores_equal_a_new_process(cluster: &Cluster, model_mib: &str) {
 async fn receipts_scores_and_ledger_entries_follow_the_contract() {
     let cluster = Cluster::start().await;
     cluster.deploy_example(&[]).await;
-    let client = cluster.client();
+    assert_receipts_and_entries_follow_the_contract(&cluster).await;
+    assert_scores_equal_a_new_process(&cluster, "8").await;
+}
 
+/// Checks the function named `tokenize`, in any language.
+pub async fn assert_receipts_and_entries_follow_the_contract(cluster: &Cluster) {
+    let client = cluster.client();
     let response = client.invoke_until_acknowledged("tokenize", "first", build_payment());
     let response = response.await;
     assert!(response.is_cold_start());
@@ -89,8 +94,6 @@ async fn receipts_scores_and_ledger_entries_follow_the_contract() {
     });
     assert_eq!(entries, expected);
 
-    assert_scores_equal_a_new_process(&cluster, "8").await;
-
     // `bench` checks each field of each receipt.
     let arguments = ["bench", "tokenize", "--sequential=50", "--json"];
     let output = cluster.run_client(&arguments).await.assert_success();
@@ -107,6 +110,11 @@ async fn receipts_scores_and_ledger_entries_follow_the_contract() {
 async fn invalid_input_names_the_field_and_never_the_card_number() {
     let cluster = Cluster::start().await;
     cluster.deploy_example(&[]).await;
+    assert_invalid_input_is_refused(&cluster).await;
+}
+
+/// Checks the function named `tokenize`, in any language. The ledger must be empty.
+pub async fn assert_invalid_input_is_refused(cluster: &Cluster) {
     let card_number = "4111111111111111";
     let cases = [
         ("pan", json!("4111111111111112")),

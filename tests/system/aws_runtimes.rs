@@ -1,0 +1,94 @@
+//! Unmodified AWS runtimes: `lambda_runtime` on multi-threaded Tokio, and `awslambdaric`.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+
+use crate::harness::Cluster;
+
+const RUST_FUNCTION: &str = "tests/functions/aws-rust";
+const PYTHON_FUNCTION: &str = "tests/functions/aws-python";
+const WORKER_COUNT: usize = 10;
+const REQUESTS_PER_WORKER: usize = 2;
+
+/// Deploys the function, and checks the hooks and the container credentials of several workers.
+async fn check_workers(
+    cluster: &Cluster,
+    directory: &str,
+    options: &[&str],
+    expected_events: Value,
+) -> Vec<Value> {
+    let limit_option = format!("--max-invocations-per-worker={REQUESTS_PER_WORKER}");
+    cluster
+        .deploy(
+            directory,
+            &[&["--name=aws", &limit_option], options].concat(),
+        )
+        .await;
+    let mut bodies = Vec::new();
+    let mut cold_start_tokens = HashSet::new();
+    for index in 0..WORKER_COUNT * REQUESTS_PER_WORKER {
+        let response = cluster
+            .client()
+            .invoke_until_acknowledged("aws", &index.to_string(), "{}")
+            .await;
+        let body = response.parse_json();
+        assert_eq!(body["events"], expected_events);
+        assert_eq!(
+            body["access_key_id"],
+            format!("ASIA{:016X}", response.get_generation())
+        );
+        if response.is_cold_start() {
+            assert!(cold_start_tokens.insert(body["token"].to_string()));
+        }
+        bodies.push(body);
+    }
+    assert!((WORKER_COUNT..bodies.len()).contains(&cold_start_tokens.len()));
+    bodies
+}
+
+#[tokio::test]
+async fn lambda_runtime_runs_its_snapstart_hooks() {
+    let cluster = Cluster::start().await;
+    let expected_events = json!(["before_snapshot", "after_restore"]);
+    check_workers(
+        &cluster,
+        RUST_FUNCTION,
+        &["--env=RESEED=1"],
+        expected_events,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn client_that_never_calls_restore_next_is_resumed() {
+    let cluster = Cluster::start().await;
+    check_workers(
+        &cluster,
+        RUST_FUNCTION,
+        &["--env=SKIP_RESTORE_CALL=1"],
+        json!([]),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn awslambdaric_runs_its_snapstart_hooks_and_reports_errors() {
+    let cluster = Cluster::start().await;
+    let expected_events = json!(["before_snapshot", "after_restore"]);
+    for body in check_workers(&cluster, PYTHON_FUNCTION, &[], expected_events).await {
+        assert_eq!(body["has_image_token"], false);
+    }
+
+    let response = cluster
+        .client()
+        .invoke("aws", "failure", json!({"fail": true}))
+        .await;
+    assert!(response.is_function_error(), "{response:?}");
+    assert_eq!(response.parse_json()["errorType"], "ValueError");
+
+    let output = cluster
+        .try_deploy(PYTHON_FUNCTION, &["--env=FAIL_AFTER_RESTORE=1"])
+        .await;
+    output.assert_failure("the hook failed on purpose");
+}
