@@ -22,11 +22,18 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 /// A batch returns responses until it has this many bytes, so its answer fits into one message.
 const MAX_RESPONSE_BYTES: i64 = (MAX_RPC_MESSAGE_BYTES / 2).cast_signed() as i64;
 
-const MUTATIONS: [Mutation; 1] = [Mutation {
-    fault_name: "skip_replication_barrier",
-    original: "IF items IS NULL THEN",
-    replacement: "IF true THEN",
-}];
+const MUTATIONS: [Mutation; 2] = [
+    Mutation {
+        fault_name: "skip_deduplication",
+        original: "IF items IS NULL THEN",
+        replacement: "items := NULL; IF items IS NULL THEN",
+    },
+    Mutation {
+        fault_name: "skip_replication_barrier",
+        original: "IF items IS NULL THEN",
+        replacement: "IF true THEN",
+    },
+];
 
 /// What the database holds for a request key.
 #[derive(Clone)]
