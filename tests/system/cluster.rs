@@ -36,6 +36,14 @@ fn pause_all_nodes(cluster: &Cluster) -> Vec<u32> {
     list_descendants(cluster.get_supervisor_pid())
 }
 
+async fn wait_for_exits(pids: &[u32]) {
+    let description = "all processes have exited";
+    wait_until(description, async || {
+        !pids.iter().any(|pid| is_running(*pid))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn cluster_file_is_private_and_describes_running_nodes() {
     let cluster = Cluster::builder().host_count(2).start().await;
@@ -99,10 +107,7 @@ async fn sigterm_ends_every_process_and_a_restart_keeps_urls_functions_and_data(
     let pids = pause_all_nodes(&cluster);
     assert!(cluster.stop());
     assert!(!cluster.find_cluster_file().exists());
-    wait_until("all processes have exited", async || {
-        !pids.iter().any(|pid| is_running(*pid))
-    })
-    .await;
+    wait_for_exits(&pids).await;
 
     cluster.restart().await;
     assert_eq!(cluster.database_url, database_url);
@@ -134,10 +139,7 @@ async fn sigkill_of_the_supervisor_leaves_no_process() {
     let mut cluster = start_cluster_with_worker().await;
     let pids = pause_all_nodes(&cluster);
     send_signal(cluster.get_supervisor_pid(), Signal::KILL);
-    wait_until("all processes have exited", async || {
-        !pids.iter().any(|pid| is_running(*pid))
-    })
-    .await;
+    wait_for_exits(&pids).await;
 
     cluster.restart().await;
     let response = cluster
@@ -309,4 +311,62 @@ async fn host_started_by_hand_joins_a_local_cluster() {
             .iter()
             .any(|worker| worker.generation == response.get_generation())
     );
+}
+
+#[tokio::test]
+async fn ha_cluster_lists_its_replicas_and_survives_the_loss_of_one_of_each() {
+    let mut cluster = Cluster::builder().arguments(&["--ha"]).start().await;
+    for (role, node_count) in [("gateway", 2), ("lease", 2), ("ledger", 2), ("database", 3)] {
+        assert_eq!(cluster.list_nodes(role).len(), node_count, "{role}");
+    }
+    cluster
+        .deploy_example(&["--max-invocations-per-worker=1"])
+        .await;
+    for name in ["gateway-0", "lease-0", "ledger-0"] {
+        cluster.signal_node(name, Signal::STOP);
+    }
+    let payment = build_payment().to_string();
+    let invoke = [
+        "invoke",
+        "tokenize",
+        "--request-id=first",
+        "--payload",
+        &payment,
+    ];
+    let first_output = cluster.run_client(&invoke).await.assert_success();
+
+    let find_primary = async || {
+        let query = "SELECT inet_server_port() WHERE NOT pg_is_in_recovery()";
+        let mut psql = Command::new("psql");
+        psql.args(["--no-psqlrc", "-At", "-c", query, &cluster.database_url]);
+        let address = format!("127.0.0.1:{}", run_command(psql).await.stdout.trim());
+        let mut members = cluster.list_nodes("database").into_iter();
+        members.find(|member| member.address.as_ref() == Some(&address))
+    };
+    let primary = find_primary().await.unwrap();
+    let new_process = cluster.kill_node(&primary.name).await;
+    let program = fs::read_to_string(format!("/proc/{}/comm", new_process.pid)).unwrap();
+    assert_eq!(program, "postgres\n");
+    let client = &cluster.clients[1];
+    client
+        .invoke_until_acknowledged("tokenize", "second", &payment)
+        .await;
+    assert!(find_primary().await.is_some());
+
+    let pids = list_descendants(cluster.get_supervisor_pid());
+    assert!(cluster.stop());
+    wait_for_exits(&pids).await;
+    let mut command = create_command();
+    command
+        .args(["up", "--data-dir"])
+        .arg(cluster.data_directory());
+    run_command(command)
+        .await
+        .assert_failure("was created with --ha");
+    cluster.restart().await;
+    assert_eq!(
+        cluster.run_client(&invoke).await.stdout,
+        first_output.stdout
+    );
+    assert_eq!(cluster.query_count(COUNT_ENTRIES).await, 4);
 }

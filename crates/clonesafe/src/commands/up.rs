@@ -1,10 +1,13 @@
 //! `clonesafe up`
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clonesafe_postgres::ServerSize;
+use tokio::time::timeout;
 
 use super::WorkerOptions;
 use crate::cluster_file::{CLUSTER_FILE_NAME, ClusterFile, find_default_data_directory};
@@ -13,11 +16,13 @@ use crate::local::database::LocalDatabase;
 use crate::local::ports::PortTable;
 use crate::local::readiness::ReadinessCheck;
 use crate::local::services::{FIRST_HTTP_PORT_NAME, Services};
-use crate::local::supervisor::Supervisor;
+use crate::local::supervisor::{NodeStates, Supervisor};
 use crate::node::listen_for_shutdown;
 use crate::secrets::ClusterSecrets;
 
 const DEFAULT_PORT: u16 = 9000;
+/// For the postmasters that are not children of this process.
+const PID_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -90,7 +95,7 @@ impl LocalCluster {
         } else {
             ServerSize::Machine
         };
-        let database = LocalDatabase::prepare(&directory, &mut ports, size)?;
+        let database = LocalDatabase::prepare(&directory, &mut ports, size, arguments.ha)?;
         ports.save()?;
         Ok(Self {
             api_token: secrets.api_token,
@@ -110,13 +115,25 @@ impl LocalCluster {
                 format!("the cluster did not start; see {}", self.directory.join("logs").display())
             })?,
         }
-        let path = self.directory.join(CLUSTER_FILE_NAME);
+        self.maintain_cluster_file(supervisor).await
+    }
+
+    async fn maintain_cluster_file(&self, supervisor: &Supervisor) -> Result<Infallible> {
         let mut states = supervisor.watch_nodes();
+        let mut postmasters = BTreeMap::new();
+        let mut list_nodes = |states: &NodeStates| {
+            // A postmaster that is being restarted keeps its previous record.
+            let records = self.database.find_postmasters().into_iter();
+            postmasters.extend(records.map(|record| (record.name.clone(), record)));
+            let records = postmasters.values().cloned();
+            records.chain(states.list_records()).collect::<Vec<_>>()
+        };
+        let path = self.directory.join(CLUSTER_FILE_NAME);
         let mut file = ClusterFile {
             gateway_urls: self.services.list_gateway_urls(),
             api_token: self.api_token.clone(),
-            database_url: self.database.url().to_owned(),
-            nodes: states.borrow_and_update().list_records(),
+            database_url: self.database.format_url(),
+            nodes: list_nodes(&states.borrow_and_update()),
         };
         file.save(&path)?;
         tracing::info!(
@@ -124,19 +141,25 @@ impl LocalCluster {
             file.gateway_urls.join(" and "),
             path.display()
         );
+        let mut is_saved = true;
         loop {
-            states.changed().await?;
-            file.nodes = states.borrow_and_update().list_records();
-            if let Err(error) = file.save(&path) {
-                tracing::error!("{error:#}");
+            let _ = timeout(PID_POLL_INTERVAL, states.changed()).await;
+            let nodes = list_nodes(&states.borrow_and_update());
+            if nodes != file.nodes || !is_saved {
+                file.nodes = nodes;
+                let result = file.save(&path);
+                if is_saved && let Err(error) = &result {
+                    tracing::error!("{error:#}");
+                }
+                is_saved = result.is_ok();
             }
         }
     }
 
     async fn start_nodes(&self, supervisor: &mut Supervisor) -> Result<()> {
-        supervisor.start_nodes(self.database.build_specs());
+        supervisor.start_nodes(self.database.build_specs()?);
         self.database.wait_until_ready().await?;
-        let url = self.database.url();
+        let url = &self.database.format_url();
         let readiness = ReadinessCheck::prepare(url).await?;
         let specs = self
             .services

@@ -1,55 +1,49 @@
-//! The database of a local cluster.
+//! A single PostgreSQL server, whose postmaster is a child of the supervisor.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use clonesafe_postgres::{PrivateServer, ServerSize};
 use rustix::process::Signal;
 
-use super::data_directory::DataDirectory;
-use super::ports::PortTable;
-use super::supervisor::{NodeSpec, Tier};
+use super::{POSTMASTER_ROLE, START_TIMEOUT};
+use crate::local::ports::PortTable;
+use crate::local::supervisor::{NodeSpec, Tier};
 
 const NODE_NAME: &str = "database-0";
-/// Covers crash recovery.
-const START_TIMEOUT: Duration = Duration::from_secs(300);
 
-pub struct LocalDatabase {
+pub struct SingleDatabase {
     server: Arc<PrivateServer>,
     address: SocketAddr,
 }
 
-impl LocalDatabase {
-    pub fn prepare(
-        directory: &DataDirectory,
-        ports: &mut PortTable,
-        size: ServerSize,
-    ) -> Result<Self> {
+impl SingleDatabase {
+    pub fn prepare(directory: &Path, ports: &mut PortTable, size: ServerSize) -> Result<Self> {
         let address = ports.reserve_for_database(NODE_NAME)?;
-        let server = PrivateServer::prepare(&directory.join("postgres"), address.port(), size)?;
+        let server = PrivateServer::prepare(directory, address.port(), size)?;
         Ok(Self {
             server: Arc::new(server),
             address,
         })
     }
 
-    pub fn url(&self) -> &str {
-        self.server.url()
+    pub fn format_url(&self) -> String {
+        self.server.url().to_owned()
     }
 
-    pub fn build_specs(&self) -> Vec<NodeSpec> {
+    pub fn build_spec(&self) -> NodeSpec {
         let server = Arc::clone(&self.server);
-        vec![NodeSpec {
+        NodeSpec {
             name: NODE_NAME.to_owned(),
-            role: "database",
+            role: POSTMASTER_ROLE,
             address: Some(self.address),
             tier: Tier::Database,
             // PostgreSQL's fast shutdown. SIGTERM would wait for clients to disconnect.
             stop_signal: Signal::INT,
             create_command: Box::new(move || Ok(server.create_command()?)),
-        }]
+        }
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
