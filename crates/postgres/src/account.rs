@@ -1,6 +1,6 @@
 //! Runs programs under an unprivileged account, because PostgreSQL refuses to run as root.
 //!
-//! Each step between `fork` and the program is a util-linux tool that ends in `exec`, so the PID of
+//! Each step between `fork` and the program is a standard tool that ends in `exec`, so the PID of
 //! the spawned child is the program's.
 
 use std::collections::BTreeSet;
@@ -64,9 +64,11 @@ impl Account {
             command.arg(format!("--regid={group_id}"));
             command.args(["--clear-groups", "--no-new-privs"]);
         }
-        command
-            .args(["--pdeathsig", death_signal, "--"])
-            .arg(program);
+        // A shell starts its background jobs with SIGINT and SIGQUIT ignored.
+        command.args(["--pdeathsig", death_signal, "--", "env", "--default-signal"]);
+        // No signal is sent if the parent has exited already.
+        command.args(["sh", "-c", r#"test "$PPID" = "$0" && exec "$@""#]);
+        command.arg(std::process::id().to_string()).arg(program);
         command
             .env_clear()
             .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));

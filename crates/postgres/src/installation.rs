@@ -55,13 +55,8 @@ pub(crate) fn run_program(program: &str, command: &mut Command) -> Result<String
     check_output(program, command.output())
 }
 
-/// Like [`run_program`], but cancellable: dropping the future kills the program.
-pub(crate) async fn run_program_async(program: &str, command: Command) -> Result<String> {
-    let mut command = tokio::process::Command::from(command);
-    check_output(program, command.kill_on_drop(true).output().await)
-}
-
-fn check_output(program: &str, output: io::Result<Output>) -> Result<String> {
+/// Returns the standard output of a program that succeeded.
+pub(crate) fn check_output(program: &str, output: io::Result<Output>) -> Result<String> {
     let output = output.with_path("run", program)?;
     if !output.status.success() {
         return Err(PostgresError::ProgramFailed {

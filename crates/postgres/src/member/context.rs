@@ -8,6 +8,7 @@ use std::process::Command;
 use tempfile::NamedTempFile;
 
 use super::config::{MemberAddress, ReplicationConfig};
+use super::process_group::ProcessGroup;
 use crate::account::Account;
 use crate::election::MEMBER_COUNT;
 use crate::error::{IoContext, PostgresError, Result};
@@ -112,9 +113,9 @@ impl Context {
             .collect()
     }
 
-    /// Returns a command for a program that must not outlive this process.
+    /// Returns a command for a [`ProcessGroup`].
     pub(super) fn create_command(&self, program: impl AsRef<OsStr>) -> Command {
-        self.account.create_command(program, "KILL")
+        ProcessGroup::create_command(&self.account, program)
     }
 
     /// Returns a command for a PostgreSQL client that connects to the member `server_index`.

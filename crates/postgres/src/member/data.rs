@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE};
+use super::process_group::ProcessGroup;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, replace_directory};
-use crate::installation::run_program_async;
 use crate::server::create_initdb_command;
 
 const STAGING_DIRECTORY: &str = "data.incomplete";
@@ -54,7 +54,7 @@ async fn rewind(context: &Context, source_index: usize, timeline: u32) -> Result
     // silently does too little if that checkpoint precedes a timeline switch.
     let mut command = context.create_command(context.program_directory.join("pg_controldata"));
     command.arg(&data_directory);
-    let control_data = run_program_async("pg_controldata", command).await?;
+    let control_data = ProcessGroup::run("pg_controldata", command).await?;
     let get_field = |name| {
         control_data
             .lines()
@@ -70,7 +70,7 @@ async fn rewind(context: &Context, source_index: usize, timeline: u32) -> Result
     }
     let mut command = context.create_client_command("psql", source_index);
     command.args(["--no-psqlrc", "--command=CHECKPOINT"]);
-    run_program_async("psql", command).await?;
+    ProcessGroup::run("psql", command).await?;
 
     let staging_directory = context.get_path(STAGING_DIRECTORY);
     remove_path(&staging_directory)?;
@@ -82,7 +82,7 @@ async fn rewind(context: &Context, source_index: usize, timeline: u32) -> Result
         "-D",
     ]);
     command.arg(&staging_directory);
-    run_program_async("pg_rewind", command).await.map(drop)
+    ProcessGroup::run("pg_rewind", command).await.map(drop)
 }
 
 /// Replaces the data directory with the staged one.
@@ -103,5 +103,5 @@ async fn fill_staging_directory(
     remove_path(&staging_directory)?;
     create_private_directory(&staging_directory, &context.account)?;
     command.arg("-D").arg(&staging_directory);
-    run_program_async(program, command).await.map(drop)
+    ProcessGroup::run(program, command).await.map(drop)
 }

@@ -110,7 +110,9 @@ fn start_etcd(context: &Context, epoch: u64) -> Result<Child> {
         .map(|index| format!("{}={}", format_member_name(index), format_peer_url(index)))
         .collect();
 
-    let mut command = context.create_command(context.tools_directory.join("etcd"));
+    let mut command = context
+        .account
+        .create_command(context.tools_directory.join("etcd"), "KILL");
     command
         .env("GOMAXPROCS", "2")
         .arg("--data-dir")

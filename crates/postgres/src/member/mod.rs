@@ -11,6 +11,7 @@ mod heartbeat;
 mod patroni;
 mod postmaster;
 mod probe;
+mod process_group;
 mod timeline;
 
 use std::fs;

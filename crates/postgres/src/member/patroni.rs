@@ -8,9 +8,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
-use tokio::process::{Child, Command};
+
 use tokio::sync::watch;
 
 use super::config::format_member_name;
@@ -18,6 +17,7 @@ use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE, MEMBER
 use super::etcd_client::EtcdClient;
 use super::fence::{PERMIT_FILE, UPSTREAM_FILE};
 use super::heartbeat::Report;
+use super::process_group::ProcessGroup;
 use crate::error::{IoContext, Result};
 use crate::settings::{MAX_CONNECTIONS, USER_NAME};
 
@@ -112,17 +112,6 @@ fn format_key(name: &str) -> String {
     format!("/service/{SCOPE_NAME}/{name}")
 }
 
-/// Patroni's process group, which is killed on drop. A graceful exit would stop the server.
-struct ProcessGroup(Child);
-
-impl Drop for ProcessGroup {
-    fn drop(&mut self) {
-        if let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
-            let _ = kill_process_group(pid, Signal::KILL);
-        }
-    }
-}
-
 /// Keeps a Patroni running for the current etcd cluster. Never returns; dropping the future kills
 /// Patroni, which leaves the server as it is.
 pub(super) async fn supervise_patroni(
@@ -144,7 +133,7 @@ pub(super) async fn supervise_patroni(
         }
         match start_patroni(context) {
             Ok(mut group) => tokio::select! {
-                exit_status = group.0.wait() => tracing::warn!(?exit_status, "Patroni exited"),
+                exit_status = group.wait() => tracing::warn!(?exit_status, "Patroni exited"),
                 _ = reports.wait_for(|report| report.etcd_epoch != etcd_epoch) => {}
             },
             Err(error) => tracing::error!(%error, "cannot start Patroni"),
@@ -168,10 +157,7 @@ fn start_patroni(context: &Context) -> Result<ProcessGroup> {
         "POSTGRES_PROGRAM",
         context.program_directory.join("postgres"),
     );
-    Command::from(command)
-        .spawn()
-        .map(ProcessGroup)
-        .with_path("run", "patroni")
+    ProcessGroup::spawn("patroni", command)
 }
 
 fn build_config(context: &Context) -> Value {

@@ -114,8 +114,11 @@ impl Postmaster {
             self.send_signal(Signal::INT);
             let _ = tokio::time::timeout(grace_period, self.child.wait()).await;
         }
-        self.send_signal(Signal::QUIT);
-        let _ = self.child.wait().await;
+        // The signal is repeated because one that arrives during the first `exec` calls can be ignored.
+        while !self.has_exited() {
+            self.send_signal(Signal::QUIT);
+            let _ = tokio::time::timeout(Duration::from_secs(1), self.child.wait()).await;
+        }
     }
 
     pub(super) fn send_signal(&mut self, signal: Signal) {

@@ -6,9 +6,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, SEED_MARKER};
+use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
-use crate::installation::run_program_async;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -145,7 +145,7 @@ impl Probe {
         // Only the replication protocol reports the timeline that a standby is replaying.
         let mut command = context.create_client_command("psql", context.member_index);
         command.args(["-XAt", "--command=IDENTIFY_SYSTEM", "replication=true"]);
-        let output = run_program_async("psql", command).await.ok()?;
+        let output = ProcessGroup::run("psql", command).await.ok()?;
         let mut fields = output.split('|').skip(1);
         let position = Position {
             timeline: fields.next()?.parse().ok()?,

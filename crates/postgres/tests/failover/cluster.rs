@@ -113,7 +113,8 @@ impl Cluster {
 
     /// Signals the agent's child whose command line contains `argument`.
     pub fn signal_child(&self, index: usize, argument: &str, signal: Signal) {
-        let pid = self.list_processes(index).into_iter().find(|pid| {
+        // The last match, because a process group's leader has its program's arguments too.
+        let pid = self.list_processes(index).into_iter().rfind(|pid| {
             fs::read_to_string(format!("/proc/{pid}/cmdline"))
                 .is_ok_and(|text| text.contains(argument))
         });
@@ -248,6 +249,11 @@ impl Drop for Cluster {
             }
             if std::thread::panicking() {
                 println!("--- member {index}\n{}", self.read_log(index));
+            } else {
+                assert!(
+                    Instant::now() < deadline,
+                    "a process outlived the agent of member {index}"
+                );
             }
         }
     }
