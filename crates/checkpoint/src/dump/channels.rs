@@ -1,0 +1,157 @@
+//! The checkpoint of pipes and of connections whose two ends are in the process.
+//!
+//! The process does not continue, so unread data is simply read.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::BorrowedFd;
+
+use clonesafe_sandbox::{Context, SystemError};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use socket2::{Domain, SockRef};
+
+use crate::format::{Channel, ChannelKind, FileTable, HexBytes, OpenFileKind};
+
+/// Larger than any message that a socket's default buffer admits.
+const MAX_MESSAGE_SIZE: usize = 1 << 20;
+
+/// Adds `file` to the channel of its pipe. `pipe_inodes` has the inode of each channel so far.
+pub(super) fn add_pipe_end(
+    file: &File,
+    inode: u64,
+    flags: i32,
+    pipe_inodes: &mut Vec<u64>,
+    channels: &mut Vec<Channel>,
+) -> Result<OpenFileKind, SystemError> {
+    let channel_index = pipe_inodes
+        .iter()
+        .position(|known| *known == inode)
+        .unwrap_or(channels.len());
+    if channel_index == channels.len() {
+        let capacity = rustix::pipe::fcntl_getpipe_size(file).context("read a pipe's capacity")?;
+        pipe_inodes.push(inode);
+        channels.push(Channel {
+            kind: ChannelKind::Pipe { capacity },
+            unread_messages: Default::default(),
+            has_shut_down_writes: [false; 2],
+        });
+    }
+    let side = usize::from(flags & libc::O_ACCMODE == libc::O_WRONLY);
+    if side == 0 {
+        let unread_length = rustix::io::ioctl_fionread(file).context("inspect a pipe")?;
+        let mut bytes = Vec::new();
+        file.take(unread_length)
+            .read_to_end(&mut bytes)
+            .context("read a pipe")?;
+        channels[channel_index].unread_messages[0].push(HexBytes(bytes));
+    }
+    Ok(OpenFileKind::ChannelEnd {
+        channel_index,
+        side,
+    })
+}
+
+/// Turns those of `connections` (open file indexes with their sockets) into channels that do not
+/// lead to the host.
+pub(super) fn add_socket_channels(
+    connections: &[(usize, BorrowedFd)],
+    table: &mut FileTable,
+) -> Result<(), SystemError> {
+    let mut ends: Vec<_> = connections
+        .iter()
+        .map(|(index, fd)| SocketEnd::inspect(*index, *fd))
+        .collect::<io::Result<_>>()
+        .context("inspect a connection")?;
+    while let Some(end) = ends.pop() {
+        let peer = end.find_peer(&ends).map(|index| ends.remove(index));
+        // A Unix socket without a peer has seen it close. A TCP socket without one stays reset.
+        if peer.is_none() && end.kind == ChannelKind::Tcp {
+            continue;
+        }
+        let mut channel = Channel {
+            kind: end.kind,
+            unread_messages: Default::default(),
+            has_shut_down_writes: [false; 2],
+        };
+        for (side, end) in [end].into_iter().chain(peer).enumerate() {
+            let channel_index = table.channels.len();
+            table.open_files[end.open_file_index].kind = OpenFileKind::ChannelEnd {
+                channel_index,
+                side,
+            };
+            channel.unread_messages[side] = end.unread_messages;
+            channel.has_shut_down_writes[1 - side] = end.has_seen_shutdown;
+        }
+        table.channels.push(channel);
+    }
+    Ok(())
+}
+
+struct SocketEnd<'a> {
+    open_file_index: usize,
+    fd: BorrowedFd<'a>,
+    kind: ChannelKind,
+    /// The local port and the peer's, for TCP.
+    ports: Option<(u16, u16)>,
+    unread_messages: Vec<HexBytes>,
+    has_seen_shutdown: bool,
+}
+
+impl<'a> SocketEnd<'a> {
+    fn inspect(open_file_index: usize, fd: BorrowedFd<'a>) -> io::Result<Self> {
+        let socket = SockRef::from(&fd);
+        let kind = match socket.domain()? {
+            Domain::UNIX => ChannelKind::Unix {
+                socket_type: socket.r#type()?.into(),
+            },
+            _ => ChannelKind::Tcp,
+        };
+        let addresses = socket
+            .local_addr()?
+            .as_socket()
+            .zip(socket.peer_addr()?.as_socket());
+        let unread_messages = receive_messages(fd);
+        let mut poll_fds = [PollFd::new(&fd, PollFlags::RDHUP)];
+        poll(&mut poll_fds, Some(&Timespec::default()))?;
+        Ok(Self {
+            open_file_index,
+            fd,
+            kind,
+            ports: addresses.map(|(local, peer)| (local.port(), peer.port())),
+            unread_messages,
+            has_seen_shutdown: poll_fds[0].revents().contains(PollFlags::RDHUP),
+        })
+    }
+
+    fn find_peer(&self, candidates: &[SocketEnd]) -> Option<usize> {
+        candidates.iter().position(|other| match self.ports {
+            Some((local_port, peer_port)) => other.ports == Some((peer_port, local_port)),
+            // Either direction may be shut down.
+            None => other.kind == self.kind && (self.can_reach(other) || other.can_reach(self)),
+        })
+    }
+
+    /// Sends a byte and reports whether `other` got it. Unix sockets have no addresses to compare.
+    fn can_reach(&self, other: &SocketEnd) -> bool {
+        receive_messages(other.fd);
+        // The send fails once earlier probes have filled the peer's queue. That peer is drained
+        // above when its turn comes.
+        let _ = send(self.fd, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        !receive_messages(other.fd).is_empty()
+    }
+}
+
+fn receive_messages(fd: BorrowedFd) -> Vec<HexBytes> {
+    let mut buffer = Vec::with_capacity(MAX_MESSAGE_SIZE);
+    let mut messages = Vec::new();
+    while let Ok((1.., _)) = recv(
+        fd,
+        rustix::buffer::spare_capacity(&mut buffer),
+        RecvFlags::DONTWAIT,
+    ) {
+        messages.push(HexBytes(buffer.clone()));
+        buffer.clear();
+    }
+    messages
+}

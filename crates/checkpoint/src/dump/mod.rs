@@ -1,0 +1,162 @@
+//! The checkpoint of a running process.
+
+mod channels;
+mod data_writer;
+mod descriptors;
+mod memory;
+mod sockets;
+mod threads;
+mod tmp;
+mod tracer;
+
+use std::fs;
+use std::path::Path;
+
+use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, read_proc_field};
+
+use self::data_writer::DataWriter;
+use self::tmp::TmpSnapshot;
+use self::tracer::Tracer;
+use crate::error::CheckpointError;
+use crate::format::{Clocks, ProcessImage};
+use crate::{cpu, proc_maps};
+
+/// A command that a slot's launcher has started.
+pub struct DumpTarget<'a> {
+    pub launcher_pid: u32,
+    pub tmp_directory: &'a Path,
+    /// The inode of the pipe behind the process's stdout.
+    pub output_inode: u64,
+    /// The local port of the connection on which the process waits for the Runtime API.
+    pub pending_call_port: u16,
+    pub reseed_thread_id: Option<u32>,
+}
+
+pub struct DumpReport {
+    /// The threads besides the one that reseeds, or besides the main thread.
+    pub other_thread_names: Vec<String>,
+    pub memory_bytes: u64,
+}
+
+/// Writes the process to `directory`. The process cannot continue afterwards, even after an error.
+///
+/// The calling thread becomes the tracer. The kernel kills the process when that thread exits.
+pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport, CheckpointError> {
+    let launcher_children = list_children(target.launcher_pid);
+    let pid = *launcher_children
+        .first()
+        .ok_or(CheckpointError::ProcessExited)?;
+    refuse_other_processes(target.launcher_pid, pid)?;
+    let tracer = Tracer::stop_process(pid)?;
+    refuse_other_processes(target.launcher_pid, pid)?;
+    if !read_proc_file(pid, "timers")?.is_empty() {
+        return Err(CheckpointError::Unsupported(
+            "a POSIX timer (timer_create)".to_owned(),
+        ));
+    }
+
+    let mut image = ProcessImage {
+        cpu_features: cpu::list_features(),
+        clocks: Clocks::read(),
+        reseed_thread_id: target.reseed_thread_id,
+        ..ProcessImage::default()
+    };
+    // The areas are read first, because reading the threads maps a scratch page.
+    let areas = proc_maps::read_areas(&format!("/proc/{pid}/smaps"))?;
+    threads::dump_threads(&tracer, &mut image)?;
+    dump_filesystem_state(pid, &mut image)?;
+
+    let mut writer = DataWriter::create(directory)?;
+    let mut tmp = TmpSnapshot::create(target.tmp_directory, &mut writer)?;
+    image.files = descriptors::dump_files(pid, target, &mut tmp, &mut writer)?;
+    memory::dump_memory(&tracer, &areas, &mut tmp, &mut writer, &mut image)?;
+    image.tmp_entries = tmp.into_entries();
+    image.data_length = writer.get_length();
+    if clonesafe_faults::is_injected("backdate_image_30_days") {
+        image.clocks.realtime_ns -= 30 * 86_400 * 1_000_000_000;
+    }
+
+    let first_thread_id = image.reseed_thread_id.unwrap_or(image.pid);
+    let other_threads = image
+        .threads
+        .iter()
+        .filter(|thread| thread.id != first_thread_id);
+    let other_thread_names: Vec<_> = other_threads.map(|thread| thread.name.clone()).collect();
+    if other_thread_names.len() == image.threads.len() {
+        let description = format!("named a thread {first_thread_id} to reseed that does not exist");
+        return Err(CheckpointError::Unsupported(description));
+    }
+    image.write_to(directory)?;
+    Ok(DumpReport {
+        other_thread_names,
+        memory_bytes: image.data_length,
+    })
+}
+
+/// Refuses children of the process, and its orphans, which the launcher has adopted.
+fn refuse_other_processes(launcher_pid: u32, pid: u32) -> Result<(), CheckpointError> {
+    for other_pid in list_children(launcher_pid)
+        .into_iter()
+        .chain(list_children(pid))
+    {
+        let status = read_proc_file(other_pid, "status").unwrap_or_default();
+        let is_alive =
+            read_proc_field(&status, "State:").is_some_and(|state| !state.starts_with('Z'));
+        if other_pid != pid && is_alive {
+            let name = read_proc_field(&status, "Name:").unwrap_or_default();
+            return Err(CheckpointError::Unsupported(format!(
+                "a child process, {name:?}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn dump_filesystem_state(pid: u32, image: &mut ProcessImage) -> Result<(), CheckpointError> {
+    let link = read_proc_link(pid, "cwd")?;
+    let directory = convert_to_guest_path(&link).filter(|path| !is_unlinked(path));
+    image.working_directory = directory
+        .ok_or_else(|| CheckpointError::Unsupported("a deleted working directory".to_owned()))?;
+    image.umask = parse_field(&read_proc_file(pid, "status")?, "Umask:", 8)?;
+    Ok(())
+}
+
+fn read_proc_file(pid: u32, name: &str) -> Result<String, CheckpointError> {
+    let path = format!("/proc/{pid}/{name}");
+    let bytes = fs::read(&path).with_context(|| format!("read {path}"))?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+fn read_proc_link(pid: u32, name: &str) -> Result<String, CheckpointError> {
+    let path = format!("/proc/{pid}/{name}");
+    require_utf8(&fs::read_link(&path).with_context(|| format!("read {path}"))?)
+}
+
+fn require_utf8(path: &Path) -> Result<String, CheckpointError> {
+    let describe = || CheckpointError::Unsupported(format!("a path that is not UTF-8, {path:?}"));
+    path.to_str().map(str::to_owned).ok_or_else(describe)
+}
+
+/// Parses the last word of the line of `text` that starts with `prefix`.
+fn parse_field(text: &str, prefix: &'static str, radix: u32) -> Result<u64, CheckpointError> {
+    let word = read_proc_field(text, prefix).and_then(|value| value.split_whitespace().last());
+    let value = word.and_then(|word| u64::from_str_radix(word, radix).ok());
+    value.ok_or(CheckpointError::KernelFormat(prefix))
+}
+
+/// Converts a path that `/proc` shows for the slot's mount namespace.
+fn convert_to_guest_path(path: &str) -> Option<String> {
+    let guest_path = path.strip_prefix(GUEST_ROOT)?;
+    Some(
+        if guest_path.is_empty() {
+            "/"
+        } else {
+            guest_path
+        }
+        .to_owned(),
+    )
+}
+
+fn is_unlinked(proc_path: &str) -> bool {
+    proc_path.ends_with(" (deleted)")
+}

@@ -1,0 +1,57 @@
+//! The classification of a process's sockets.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::os::unix::ffi::OsStrExt;
+
+use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS, SystemError};
+use socket2::{Domain, SockAddr, SockRef, Type};
+
+use crate::format::{HexBytes, OpenFileKind, SocketAddress, UnpairedSocket};
+
+/// Every other connection is a `ResetConnection`, until its peer is found inside the process.
+pub(super) fn classify_socket(
+    fd: BorrowedFd,
+    pending_call_port: u16,
+) -> Result<OpenFileKind, SystemError> {
+    let socket = SockRef::from(&fd);
+    let classify = || -> io::Result<OpenFileKind> {
+        let (domain, socket_type) = (socket.domain()?, socket.r#type()?);
+        let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr().ok());
+        let peer_port = peer_address
+            .as_ref()
+            .and_then(SockAddr::as_socket)
+            .map(|peer| peer.port());
+        let local_port = local_address.as_socket().map(|address| address.port());
+        if (local_port, peer_port) == (Some(pending_call_port), Some(RUNTIME_API_ADDRESS.port())) {
+            return Ok(OpenFileKind::PendingCall);
+        }
+        if peer_address.is_some() && (socket_type == Type::STREAM || domain == Domain::UNIX) {
+            return Ok(OpenFileKind::ResetConnection);
+        }
+        Ok(OpenFileKind::Socket(UnpairedSocket {
+            domain: domain.into(),
+            socket_type: socket_type.into(),
+            local_address: convert_bound_address(&local_address),
+            peer_address: peer_address.and_then(|address| address.as_socket()),
+            is_listening: socket.is_listener()?,
+        }))
+    };
+    classify().context("inspect a socket")
+}
+
+fn convert_bound_address(address: &SockAddr) -> Option<SocketAddress> {
+    let path = address
+        .as_pathname()
+        .map(|path| path.as_os_str().as_bytes().to_vec());
+    let abstract_name = address
+        .as_abstract_namespace()
+        .map(|name| [&[0], name].concat());
+    match path.or(abstract_name) {
+        Some(name) => Some(SocketAddress::Unix(HexBytes(name))),
+        None => address
+            .as_socket()
+            .filter(|bound| bound.port() != 0)
+            .map(SocketAddress::Internet),
+    }
+}

@@ -1,0 +1,309 @@
+//! Stopping a process with ptrace, and running system calls in its threads.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use clonesafe_sandbox::{Context, SystemError, list_threads, read_proc_field};
+use libc::{c_long, c_uint, user_regs_struct};
+
+use super::read_proc_file;
+use crate::error::CheckpointError;
+
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+const SYSCALL_STOP_SIGNAL: i32 = libc::SIGTRAP | 0x80;
+const NT_X86_XSTATE: usize = 0x202;
+
+// The kernel's results for an interrupted system call, which only a tracer sees.
+const ERESTARTSYS: i64 = 512;
+const ERESTARTNOINTR: i64 = 513;
+const ERESTARTNOHAND: i64 = 514;
+const ERESTART_RESTARTBLOCK: i64 = 516;
+
+/// A thread that is stopped inside a blocking system call.
+pub(super) struct StoppedThread {
+    pub tid: u32,
+    /// The registers as of the stop.
+    registers: user_regs_struct,
+}
+
+pub(super) struct Tracer {
+    pub pid: u32,
+    pub threads: Vec<StoppedThread>,
+    pub memory: File,
+}
+
+impl Tracer {
+    /// Waits until all threads of `pid` are blocked in system calls, and stops them there.
+    pub(super) fn stop_process(pid: u32) -> Result<Self, CheckpointError> {
+        let deadline = Instant::now() + BLOCK_TIMEOUT;
+        loop {
+            let running_tid = match try_stop_threads(pid)? {
+                Ok(threads) => {
+                    let memory = File::open(format!("/proc/{pid}/mem"));
+                    return Ok(Self {
+                        pid,
+                        threads,
+                        memory: memory.context("open the memory")?,
+                    });
+                }
+                Err(tid) => tid,
+            };
+            if Instant::now() > deadline {
+                let name = read_proc_file(running_tid, "comm").unwrap_or_default();
+                return Err(CheckpointError::RunningThread(name.trim_end().to_owned()));
+            }
+            std::thread::sleep(BLOCK_POLL_INTERVAL);
+        }
+    }
+
+    pub(super) fn read_words<const N: usize>(&self, address: u64) -> Result<[u64; N], SystemError> {
+        let mut bytes = [[0; 8]; N];
+        self.memory
+            .read_exact_at(bytes.as_flattened_mut(), address)
+            .context("read the memory")?;
+        Ok(bytes.map(u64::from_le_bytes))
+    }
+
+    /// Runs a system call in `thread`, whose signals must be blocked, and returns its result.
+    pub(super) fn inject_call(
+        &self,
+        thread: &StoppedThread,
+        number: c_long,
+        given_arguments: &[u64],
+    ) -> Result<u64, CheckpointError> {
+        let mut registers = thread.registers;
+        let mut instruction = [0; 2];
+        registers.rip -= 2;
+        self.memory
+            .read_exact_at(&mut instruction, registers.rip)
+            .context("read the code")?;
+        if instruction != SYSCALL_INSTRUCTION {
+            return Err(CheckpointError::Unsupported(
+                "a thread in a 32-bit system call".to_owned(),
+            ));
+        }
+        let mut arguments = [0; 6];
+        arguments[..given_arguments.len()].copy_from_slice(given_arguments);
+        [
+            registers.rdi,
+            registers.rsi,
+            registers.rdx,
+            registers.r10,
+            registers.r8,
+            registers.r9,
+        ] = arguments;
+        // An orig_rax of -1 keeps the kernel from restarting the interrupted call.
+        (registers.rax, registers.orig_rax) = (number.cast_unsigned(), u64::MAX);
+        // SAFETY: PTRACE_SETREGS reads one user_regs_struct.
+        unsafe { call_ptrace(libc::PTRACE_SETREGS, thread.tid, 0, &raw mut registers) }?;
+        // One stop at the entry and one at the exit.
+        for _ in 0..2 {
+            control_thread(libc::PTRACE_SYSCALL, thread.tid, 0)?;
+            if wait_for_stop(thread.tid)? != Some(SYSCALL_STOP_SIGNAL) {
+                return Err(CheckpointError::ProcessExited);
+            }
+        }
+        let result = read_registers(thread.tid)?.rax;
+        match i32::try_from(result.wrapping_neg()) {
+            Ok(errno @ 1..4096) => Ok(Err(io::Error::from_raw_os_error(errno))
+                .with_context(|| format!("run system call {number} in the process"))?),
+            _ => Ok(result),
+        }
+    }
+}
+
+impl StoppedThread {
+    fn is_blocked(&self) -> bool {
+        let interruptions = [
+            libc::EINTR.into(),
+            ERESTARTSYS,
+            ERESTARTNOINTR,
+            ERESTARTNOHAND,
+            ERESTART_RESTARTBLOCK,
+        ];
+        self.registers.orig_rax.cast_signed() >= 0
+            && interruptions.contains(&self.registers.rax.cast_signed().wrapping_neg())
+    }
+
+    /// Returns the registers with which a copy of the thread continues its system call.
+    pub(super) fn get_resume_registers(&self) -> user_regs_struct {
+        let mut registers = self.registers;
+        let number = registers.orig_rax.cast_signed();
+        let is_restarted = match -registers.rax.cast_signed() {
+            // The kernel holds the remaining time. A relative sleep returns EINTR, so that the
+            // caller can consult the clock. A wait starts again, since callers may not expect EINTR.
+            ERESTART_RESTARTBLOCK => [libc::SYS_poll, libc::SYS_futex].contains(&number),
+            result => result != i64::from(libc::EINTR),
+        };
+        if is_restarted {
+            (registers.rax, registers.rip) = (registers.orig_rax, registers.rip - 2);
+        } else {
+            registers.rax = i64::from(-libc::EINTR).cast_unsigned();
+        }
+        registers
+    }
+
+    pub(super) fn read_vector_state(&self) -> Result<Vec<u8>, SystemError> {
+        let mut area = vec![0u8; 64 << 10];
+        let mut iovec = libc::iovec {
+            iov_base: area.as_mut_ptr().cast(),
+            iov_len: area.len(),
+        };
+        // SAFETY: the kernel writes at most iov_len bytes to `area`, and updates `iovec`.
+        unsafe {
+            call_ptrace(
+                libc::PTRACE_GETREGSET,
+                self.tid,
+                NT_X86_XSTATE,
+                &raw mut iovec,
+            )
+        }?;
+        Ok(area)
+    }
+
+    /// Blocks all signals and returns the previous mask.
+    pub(super) fn block_signals(&self) -> Result<u64, SystemError> {
+        let (mut mask, mut all_signals) = (0u64, u64::MAX);
+        // SAFETY: both requests access the 8 bytes that the size argument names.
+        unsafe {
+            call_ptrace(libc::PTRACE_GETSIGMASK, self.tid, 8, &raw mut mask)?;
+            call_ptrace(libc::PTRACE_SETSIGMASK, self.tid, 8, &raw mut all_signals)?;
+        }
+        Ok(mask)
+    }
+
+    /// Returns the arguments with which the thread called `rseq`. The address is 0 if it did not.
+    pub(super) fn read_rseq_arguments(&self) -> Result<[u64; 4], SystemError> {
+        // struct ptrace_rseq_configuration: address, size and signature, flags.
+        let mut words = [0u64; 3];
+        // SAFETY: the kernel writes at most the 24 bytes that the size argument names.
+        unsafe {
+            call_ptrace(
+                libc::PTRACE_GET_RSEQ_CONFIGURATION,
+                self.tid,
+                24,
+                &raw mut words,
+            )
+        }?;
+        Ok([words[0], words[1] & 0xffff_ffff, 0, words[1] >> 32])
+    }
+}
+
+/// Stops all threads if all are blocked. Otherwise lets them go on and returns one that is not.
+fn try_stop_threads(pid: u32) -> Result<Result<Vec<StoppedThread>, u32>, CheckpointError> {
+    let tids = list_threads(pid);
+    // A stop interrupts system calls, so it is tried only when it is likely to succeed.
+    for &tid in &tids {
+        let status = read_proc_file(tid, "status").unwrap_or_default();
+        match read_proc_field(&status, "State:").and_then(|state| state.chars().next()) {
+            Some('S') => {}
+            Some('Z') if tid == pid && tids.len() > 1 => {
+                return Err(CheckpointError::Unsupported(
+                    "a main thread that has exited".into(),
+                ));
+            }
+            _ => return Ok(Err(tid)),
+        }
+    }
+    let options = (libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_EXITKILL) as usize;
+    let mut stops = Vec::new();
+    let mut running_tid = None;
+    for &tid in &tids {
+        match control_thread(libc::PTRACE_SEIZE, tid, options) {
+            Err(error) if tid == pid => return Err(error.into()),
+            // The thread is exiting.
+            Err(_) => running_tid = Some(tid),
+            Ok(()) => {
+                control_thread(libc::PTRACE_INTERRUPT, tid, 0)?;
+                stops.extend(wait_for_stop(tid)?.map(|signal| (tid, signal)));
+            }
+        }
+    }
+    let mut threads = Vec::new();
+    for &(tid, signal) in &stops {
+        let thread = StoppedThread {
+            tid,
+            registers: read_registers(tid)?,
+        };
+        if signal != 0 || !thread.is_blocked() {
+            running_tid = Some(tid);
+        }
+        threads.push(thread);
+    }
+    let is_new = |tid: &u32| threads.iter().all(|thread| thread.tid != *tid);
+    match running_tid.or_else(|| list_threads(pid).into_iter().find(is_new)) {
+        None if threads.is_empty() => Err(CheckpointError::ProcessExited),
+        None => Ok(Ok(threads)),
+        Some(running_tid) => {
+            for (tid, signal) in stops {
+                control_thread(libc::PTRACE_DETACH, tid, signal.cast_unsigned() as usize)?;
+            }
+            Ok(Err(running_tid))
+        }
+    }
+}
+
+/// Returns the signal of the thread's next stop, 0 for `PTRACE_INTERRUPT`, or `None` if it exited.
+fn wait_for_stop(tid: u32) -> Result<Option<i32>, SystemError> {
+    let mut status = 0;
+    // SAFETY: waitpid writes one integer to `status`.
+    while unsafe { libc::waitpid(tid.cast_signed(), &mut status, libc::__WALL) } < 0 {
+        let error = io::Error::last_os_error();
+        if error.kind() != io::ErrorKind::Interrupted {
+            return Err(error).context("wait for a traced thread");
+        }
+    }
+    let is_interrupt = status >> 16 == libc::PTRACE_EVENT_STOP;
+    Ok(libc::WIFSTOPPED(status).then(|| {
+        if is_interrupt {
+            0
+        } else {
+            libc::WSTOPSIG(status)
+        }
+    }))
+}
+
+fn read_registers(tid: u32) -> Result<user_regs_struct, SystemError> {
+    // SAFETY: the structure holds only integers, and PTRACE_GETREGS writes exactly one.
+    unsafe {
+        let mut registers: user_regs_struct = std::mem::zeroed();
+        call_ptrace(libc::PTRACE_GETREGS, tid, 0, &raw mut registers)?;
+        Ok(registers)
+    }
+}
+
+/// Makes a request whose data is a number.
+fn control_thread(request: c_uint, tid: u32, data: usize) -> Result<(), SystemError> {
+    // SAFETY: callers pass only requests that do not dereference their data.
+    unsafe {
+        call_ptrace(
+            request,
+            tid,
+            0,
+            std::ptr::without_provenance_mut::<u8>(data),
+        )
+    }
+}
+
+/// # Safety
+///
+/// `data` must be valid for what `request` reads and writes.
+unsafe fn call_ptrace<T>(
+    request: c_uint,
+    tid: u32,
+    address: usize,
+    data: *mut T,
+) -> Result<(), SystemError> {
+    // SAFETY: the caller vouches for `data`.
+    let result = unsafe { libc::ptrace(request, tid, address, data) };
+    let result = if result < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(())
+    };
+    result.with_context(|| format!("make ptrace request {request:#x} on thread {tid}"))
+}

@@ -1,0 +1,45 @@
+//! Errors of checkpoint and restore.
+
+use clonesafe_sandbox::{SandboxError, SystemError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum CheckpointError {
+    #[error(
+        "the process cannot be checkpointed because it has {0}; end or release it before the \
+         checkpoint, and create it again in an after-restore hook"
+    )]
+    Unsupported(String),
+    #[error(
+        "the process cannot be checkpointed because its thread {0:?} keeps running; every thread \
+         must be blocked in a system call when initialization ends"
+    )]
+    RunningThread(String),
+    #[error("the process exited during the checkpoint")]
+    ProcessExited,
+    #[error("the image is corrupt: {0}")]
+    Corrupt(&'static str),
+    #[error("the image has format version {found}, and this build reads version {supported}")]
+    UnknownVersion { found: String, supported: u32 },
+    #[error("this host's CPU lacks features that the image requires: {}", .0.join(", "))]
+    MissingCpuFeatures(Vec<String>),
+    #[error("the kernel's {0} has an unexpected format")]
+    KernelFormat(&'static str),
+    #[error(transparent)]
+    System(#[from] SystemError),
+    #[error(transparent)]
+    Sandbox(#[from] SandboxError),
+}
+
+impl CheckpointError {
+    /// Returns whether the cause lies in the function or its image, so that a retry is useless.
+    pub fn is_function_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::Unsupported(_)
+                | Self::RunningThread(_)
+                | Self::ProcessExited
+                | Self::MissingCpuFeatures(_)
+                | Self::UnknownVersion { .. }
+        )
+    }
+}

@@ -1,0 +1,353 @@
+//! The stored form of a process.
+//!
+//! `process.manifest` is a header line (`clonesafe-process`, the format version and the BLAKE3 of
+//! the rest) followed by a [`ProcessImage`] in JSON. `process.data` holds the bytes that its
+//! [`Extent`]s refer to. The image store checksums both files.
+
+use std::fs;
+use std::path::Path;
+
+use clonesafe_sandbox::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::error::CheckpointError;
+
+const MANIFEST_FILE_NAME: &str = "process.manifest";
+pub(crate) const DATA_FILE_NAME: &str = "process.data";
+const MAGIC: &str = "clonesafe-process";
+const FORMAT_VERSION: u32 = 1;
+
+pub(crate) const HUGE_PAGE_SIZE: u64 = 2 << 20;
+/// In a memory extent of at least this length, the address and the data offset are congruent
+/// modulo [`HUGE_PAGE_SIZE`], so that it can be mapped with huge pages.
+pub(crate) const MIN_HUGE_EXTENT_LENGTH: u64 = 16 << 20;
+
+#[derive(Serialize, Deserialize, Default, Debug, PartialEq)]
+pub(crate) struct ProcessImage {
+    pub cpu_features: Vec<String>,
+    pub clocks: Clocks,
+    pub pid: u32,
+    pub threads: Vec<Thread>,
+    /// The only thread that runs until the guest reports that it has reseeded.
+    pub reseed_thread_id: Option<u32>,
+    /// The number and the kernel's `struct sigaction` of each signal without the default action.
+    pub signal_actions: Vec<(u64, [u64; 4])>,
+    /// The kind and the `struct itimerval` of each armed interval timer.
+    pub interval_timers: Vec<(u64, [u64; 4])>,
+    pub working_directory: String,
+    pub umask: u64,
+    /// The first fields of `struct prctl_mm_map`, from `start_code` to `env_end`.
+    pub memory_layout: [u64; 11],
+    pub mappings: Vec<Mapping>,
+    pub vdso: Vdso,
+    pub files: FileTable,
+    pub tmp_entries: Vec<TmpEntry>,
+    pub data_length: u64,
+}
+
+#[derive(Serialize, Deserialize, Default, Debug, PartialEq, Clone, Copy)]
+pub(crate) struct Clocks {
+    pub realtime_ns: i64,
+    pub monotonic_ns: i64,
+    pub boottime_ns: i64,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq, Clone)]
+#[serde(transparent)]
+pub(crate) struct HexBytes(#[serde(with = "hex")] pub Vec<u8>);
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct Thread {
+    pub id: u32,
+    pub name: String,
+    /// The first fields of `struct sigcontext`, from `r8` to `eflags`.
+    pub registers: [u64; 18],
+    pub fs_base: u64,
+    pub gs_base: u64,
+    /// The XSAVE legacy region, then each other component in use with its number. Components are
+    /// stored apart because their offsets differ between processors.
+    pub legacy_vector_state: HexBytes,
+    pub vector_components: Vec<(u32, HexBytes)>,
+    pub signal_mask: u64,
+    /// A `stack_t`.
+    pub signal_stack: [u64; 3],
+    pub clear_tid_address: u64,
+    /// The arguments of `set_robust_list`.
+    pub robust_list: [u64; 2],
+    /// The arguments of `rseq`.
+    pub rseq: [u64; 4],
+}
+
+/// Bytes of `process.data` that belong at `position` in memory or in a file.
+#[derive(Serialize, Deserialize, Debug, PartialEq, Clone, Copy)]
+pub(crate) struct Extent {
+    pub position: u64,
+    pub length: u64,
+    pub data_offset: u64,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq, Clone)]
+pub(crate) struct Mapping {
+    pub address: u64,
+    pub length: u64,
+    pub protection: u64,
+    pub backing: Backing,
+    /// The pages that differ from the backing.
+    pub extents: Vec<Extent>,
+    /// Such a mapping has no extents, so that libraries see a restore as they see a fork.
+    pub is_wiped_on_fork: bool,
+    pub is_omitted_on_fork: bool,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq, Clone)]
+pub(crate) enum Backing {
+    Zeros,
+    /// A file of the read-only root filesystem, or the generation page.
+    RootFile {
+        path: String,
+        offset: u64,
+        is_shared: bool,
+    },
+    /// A shared mapping of a file that each worker gets anew.
+    TmpFile {
+        path: String,
+        offset: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize, Default, Debug, PartialEq)]
+pub(crate) struct Vdso {
+    pub address: u64,
+    #[serde(with = "hex")]
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize, Default, Debug, PartialEq)]
+pub(crate) struct FileTable {
+    pub descriptors: Vec<Descriptor>,
+    pub open_files: Vec<OpenFile>,
+    pub channels: Vec<Channel>,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct Descriptor {
+    pub fd: u64,
+    pub open_file_index: usize,
+    pub closes_on_exec: bool,
+}
+
+/// An open file description, which duplicated descriptors share.
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct OpenFile {
+    /// The access mode and the status flags.
+    pub flags: i32,
+    pub socket_options: Vec<SocketOption>,
+    pub kind: OpenFileKind,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct SocketOption {
+    pub level: i32,
+    pub name: i32,
+    pub value: HexBytes,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) enum OpenFileKind {
+    Path {
+        path: String,
+        offset: u64,
+    },
+    /// The pipe that carries stdout and stderr to the host.
+    Output,
+    /// The connection of the Runtime API call in which the process was checkpointed.
+    PendingCall,
+    /// A connection whose peer is outside the process.
+    ResetConnection,
+    /// A listener, a datagram socket or an unconnected socket.
+    Socket(UnpairedSocket),
+    ChannelEnd {
+        channel_index: usize,
+        side: usize,
+    },
+    Epoll {
+        registrations: Vec<EpollRegistration>,
+    },
+    Event {
+        count: u64,
+        is_semaphore: bool,
+    },
+    /// A disarmed timer has a deadline of 0.
+    Timer {
+        clock_id: i32,
+        deadline_ns: u64,
+        interval_ns: u64,
+    },
+    Signal {
+        mask: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct UnpairedSocket {
+    pub domain: i32,
+    pub socket_type: i32,
+    pub local_address: Option<SocketAddress>,
+    pub peer_address: Option<std::net::SocketAddr>,
+    pub is_listening: bool,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) enum SocketAddress {
+    Internet(std::net::SocketAddr),
+    /// `sun_path`, which starts with NUL for an abstract name.
+    Unix(HexBytes),
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct EpollRegistration {
+    pub fd: u64,
+    pub events: u32,
+    pub user_data: u64,
+}
+
+/// A pipe or a connected pair of sockets inside the process. Side 0 of a pipe reads. A side that
+/// no open file refers to is closed.
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct Channel {
+    pub kind: ChannelKind,
+    /// What each side has not read yet.
+    pub unread_messages: [Vec<HexBytes>; 2],
+    pub has_shut_down_writes: [bool; 2],
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq, Clone, Copy)]
+pub(crate) enum ChannelKind {
+    Pipe { capacity: usize },
+    Unix { socket_type: i32 },
+    Tcp,
+}
+
+/// Parents come before their children.
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct TmpEntry {
+    /// Relative to `/tmp`.
+    pub path: String,
+    pub mode: u32,
+    pub modified: std::time::SystemTime,
+    pub kind: TmpEntryKind,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) enum TmpEntryKind {
+    Directory,
+    Symlink {
+        target: String,
+    },
+    /// An unlinked file has a temporary path, until the restore has opened and mapped it.
+    File {
+        length: u64,
+        extents: Vec<Extent>,
+        is_unlinked: bool,
+    },
+}
+
+impl ProcessImage {
+    fn encode(&self) -> Vec<u8> {
+        let json = serde_json::to_vec(self).expect("an image has only serializable fields");
+        let header = format!("{MAGIC} {FORMAT_VERSION} {}\n", blake3::hash(&json));
+        [header.as_bytes(), &json].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, CheckpointError> {
+        let mut parts = bytes.splitn(2, |byte| *byte == b'\n');
+        let header = String::from_utf8_lossy(parts.next().unwrap_or_default());
+        let json = parts.next().unwrap_or_default();
+        let [MAGIC, version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
+            return Err(CheckpointError::Corrupt("the manifest has no header"));
+        };
+        if version != FORMAT_VERSION.to_string() {
+            let found = version.to_owned();
+            return Err(CheckpointError::UnknownVersion {
+                found,
+                supported: FORMAT_VERSION,
+            });
+        }
+        if checksum != blake3::hash(json).to_hex().as_str() {
+            return Err(CheckpointError::Corrupt(
+                "the manifest does not match its checksum",
+            ));
+        }
+        serde_json::from_slice(json)
+            .map_err(|_| CheckpointError::Corrupt("the manifest is invalid"))
+    }
+
+    pub(crate) fn write_to(&self, directory: &Path) -> Result<(), CheckpointError> {
+        let path = directory.join(MANIFEST_FILE_NAME);
+        Ok(fs::write(path, self.encode()).context("write the image's manifest")?)
+    }
+
+    pub(crate) fn read_from(directory: &Path) -> Result<Self, CheckpointError> {
+        let bytes = fs::read(directory.join(MANIFEST_FILE_NAME));
+        let image = Self::decode(&bytes.context("read the image's manifest")?)?;
+        let data = fs::metadata(directory.join(DATA_FILE_NAME)).context("find the image's data")?;
+        if data.len() != image.data_length {
+            return Err(CheckpointError::Corrupt(
+                "the data file has the wrong length",
+            ));
+        }
+        Ok(image)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn create_image() -> ProcessImage {
+        ProcessImage {
+            pid: 2,
+            data_length: 4096,
+            umask: 0o22,
+            ..ProcessImage::default()
+        }
+    }
+
+    #[test]
+    fn truncated_data_file_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        create_image().write_to(directory.path()).unwrap();
+        fs::write(directory.path().join(DATA_FILE_NAME), [0; 4096]).unwrap();
+        assert_eq!(
+            ProcessImage::read_from(directory.path()).unwrap(),
+            create_image()
+        );
+
+        fs::write(directory.path().join(DATA_FILE_NAME), [0; 4095]).unwrap();
+        let error = ProcessImage::read_from(directory.path()).unwrap_err();
+        assert!(matches!(error, CheckpointError::Corrupt(_)), "{error}");
+    }
+
+    #[test]
+    fn later_format_version_is_named() {
+        let error = ProcessImage::decode(b"clonesafe-process 99 00\n{}").unwrap_err();
+        assert!(error.to_string().contains("format version 99"), "{error}");
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn changed_or_truncated_manifest_is_refused(index: Index, flipped_bits in 1..=255u8) {
+            let mut bytes = create_image().encode();
+            let index = index.index(bytes.len());
+            prop_assert!(ProcessImage::decode(&bytes[..index]).is_err());
+            bytes[index] ^= flipped_bits;
+            prop_assert!(ProcessImage::decode(&bytes).is_err());
+        }
+    }
+}

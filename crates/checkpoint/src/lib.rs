@@ -1,0 +1,21 @@
+//! Checkpoint of a process to files, and restore of any number of copies from those files.
+//!
+//! [`dump_process`] stops a process with ptrace and writes its state. [`Image`] reads that state
+//! and compiles it into routines for a slot's launcher. The launcher maps the image's memory once,
+//! and each worker is a child of it that gets its own descriptors and threads.
+#![allow(unsafe_code)]
+
+mod clocks;
+mod cpu;
+mod dump;
+mod error;
+mod format;
+mod pagemap;
+mod proc_maps;
+mod restore;
+mod socket_options;
+mod vdso;
+
+pub use dump::{DumpReport, DumpTarget, dump_process};
+pub use error::CheckpointError;
+pub use restore::{GenerationFiles, Image};

@@ -1,0 +1,54 @@
+//! Queries of `/proc/PID/pagemap`.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use clonesafe_sandbox::layout::PAGE_SIZE;
+
+const PRESENT: u64 = 1 << 63;
+const SWAPPED: u64 = 1 << 62;
+const FILE_OR_SHARED: u64 = 1 << 61;
+const ENTRIES_PER_READ: u64 = 1 << 16;
+
+/// Returns the runs of pages in `addresses` that the process has touched and no file backs.
+pub(crate) fn find_private_pages(
+    pagemap: &File,
+    addresses: Range<u64>,
+) -> io::Result<Vec<Range<u64>>> {
+    let mut runs: Vec<Range<u64>> = Vec::new();
+    let mut entries = Vec::new();
+    let mut address = addresses.start;
+    while address < addresses.end {
+        let entry_count = ((addresses.end - address) / PAGE_SIZE).min(ENTRIES_PER_READ);
+        entries.resize(
+            usize::try_from(entry_count).map_err(io::Error::other)?,
+            [0; 8],
+        );
+        pagemap.read_exact_at(entries.as_flattened_mut(), address / PAGE_SIZE * 8)?;
+        for entry in entries.iter().copied().map(u64::from_le_bytes) {
+            if entry & (PRESENT | SWAPPED) != 0 && entry & FILE_OR_SHARED == 0 {
+                append_range(&mut runs, address..address + PAGE_SIZE, 0);
+            }
+            address += PAGE_SIZE;
+        }
+    }
+    Ok(runs)
+}
+
+/// Joins sorted ranges that are at most `max_gap` apart.
+pub(crate) fn merge_nearby_ranges(ranges: Vec<Range<u64>>, max_gap: u64) -> Vec<Range<u64>> {
+    let mut merged = Vec::new();
+    ranges
+        .into_iter()
+        .for_each(|range| append_range(&mut merged, range, max_gap));
+    merged
+}
+
+fn append_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>, max_gap: u64) {
+    match ranges.last_mut() {
+        Some(last) if range.start - last.end <= max_gap => last.end = range.end,
+        _ => ranges.push(range),
+    }
+}

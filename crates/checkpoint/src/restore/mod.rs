@@ -1,0 +1,105 @@
+//! The restore of workers from an image.
+//!
+//! Whatever `fork` copies is restored once, in a slot's launcher: the address space and the signal
+//! actions. The launcher never runs the guest's code. Descriptors, `/tmp` and threads are restored
+//! for each worker.
+
+mod descriptors;
+mod generation_files;
+mod memory;
+mod threads;
+mod tmp;
+
+use std::fs::File;
+use std::path::Path;
+
+use clonesafe_sandbox::{ChildRoutine, ClockOffsets, Context, LaunchEntry, Routine, Slot};
+
+pub use self::generation_files::GenerationFiles;
+use self::memory::MemoryPlan;
+use crate::cpu::{self, VectorLayout};
+use crate::error::CheckpointError;
+use crate::format::{Clocks, DATA_FILE_NAME, ProcessImage};
+
+/// A checkpointed process that this host can restore.
+pub struct Image {
+    process: ProcessImage,
+    data: File,
+    memory_plan: MemoryPlan,
+    vector_layout: VectorLayout,
+    clock_offsets: ClockOffsets,
+}
+
+impl Image {
+    /// Opens the files that [`crate::dump_process`] wrote to `directory`.
+    pub fn open(directory: &Path) -> Result<Self, CheckpointError> {
+        let process = ProcessImage::read_from(directory)?;
+        cpu::check_features(&process.cpu_features)?;
+        let data = File::open(directory.join(DATA_FILE_NAME)).context("open the image's data")?;
+        Ok(Self {
+            memory_plan: MemoryPlan::create(&process, &data)?,
+            vector_layout: VectorLayout::detect()?,
+            clock_offsets: process.clocks.compute_offsets(&Clocks::read()),
+            process,
+            data,
+        })
+    }
+
+    /// Returns the offsets with which to create this image's slots.
+    pub fn get_clock_offsets(&self) -> ClockOffsets {
+        self.clock_offsets
+    }
+
+    /// Returns whether some threads wait for `GenerationPage::release_threads`.
+    pub fn holds_threads(&self) -> bool {
+        self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
+    }
+
+    /// Maps the image in a new slot and seals the slot. Returns the routine that restores a worker
+    /// when it is launched with [`GenerationFiles::guest_fds`].
+    pub fn install(&self, slot: &mut Slot) -> Result<LaunchEntry, CheckpointError> {
+        self.memory_plan.install(slot, &self.process, &self.data)?;
+        let program = slot.get_program();
+        let mut child = ChildRoutine::for_worker(descriptors::count_passed_files(&self.process));
+        let mut launcher = Routine::default();
+        launcher.call("set the umask", libc::SYS_umask, &[self.process.umask]);
+        for (signal, action) in &self.process.signal_actions {
+            // The launcher could not wait for its worker while it ignored SIGCHLD.
+            let routine = if *signal == libc::SIGCHLD as u64 {
+                &mut child.steps
+            } else {
+                &mut launcher
+            };
+            let arguments = [*signal, program.add_words(action), 0, 8];
+            routine.call("set a signal action", libc::SYS_rt_sigaction, &arguments);
+        }
+        let directory = &self.process.working_directory;
+        let path = program.add_string(directory);
+        child
+            .steps
+            .call(format!("enter {directory}"), libc::SYS_chdir, &[path]);
+        memory::add_worker_mappings(&self.process, program, &mut child.steps);
+        descriptors::add_descriptors(&self.process, program, &mut child);
+        tmp::add_unlink_steps(&self.process, program, &mut child.steps);
+        for (kind, value) in &self.process.interval_timers {
+            child.steps.call(
+                "arm a timer",
+                libc::SYS_setitimer,
+                &[*kind, program.add_words(value)],
+            );
+        }
+        threads::add_threads(&self.process, &self.vector_layout, program, &mut child);
+        let entry = child.finish(program);
+        slot.run(launcher, &[])?;
+        slot.seal()?;
+        Ok(entry)
+    }
+
+    /// Empties `slot`, then creates the `/tmp`, sockets and pipes of its next worker.
+    pub fn prepare_generation(&self, slot: &mut Slot) -> Result<GenerationFiles, CheckpointError> {
+        let network = slot.renew()?;
+        let files = GenerationFiles::create(&self.process.files, network)?;
+        tmp::write_entries(&self.process.tmp_entries, &self.data, slot)?;
+        Ok(files)
+    }
+}

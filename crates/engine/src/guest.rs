@@ -1,0 +1,58 @@
+//! What the host gives to a guest and gets from it.
+
+use std::fmt;
+use std::os::fd::OwnedFd;
+
+use clonesafe_sandbox::{Context, ExitStatus, LimitViolation, SystemError};
+use tokio::net::TcpListener;
+use tokio::net::unix::pipe;
+
+#[derive(Debug, Clone)]
+pub struct WorkerIdentity {
+    pub generation: u64,
+    pub worker_id: String,
+}
+
+/// Both belong to one generation. The slot is not reused while the listener is open.
+pub struct GuestEndpoints {
+    /// The Runtime API's address inside the sandbox.
+    pub listener: TcpListener,
+    /// stdout and stderr.
+    pub output: pipe::Receiver,
+}
+
+impl GuestEndpoints {
+    /// Both descriptors must be non-blocking.
+    pub(crate) fn register(
+        listener: std::net::TcpListener,
+        output: OwnedFd,
+    ) -> Result<Self, SystemError> {
+        Ok(Self {
+            listener: TcpListener::from_std(listener).context("register the listener")?,
+            output: pipe::Receiver::from_owned_fd_unchecked(output)
+                .context("register the output")?,
+        })
+    }
+}
+
+/// Displays as a predicate, such as "exited with code 1".
+#[derive(Debug, Clone)]
+pub enum ExitReason {
+    Exited(ExitStatus),
+    ExceededLimit(LimitViolation),
+    /// The command could not be executed, or the slot itself was killed.
+    SandboxFailed(String),
+}
+
+impl fmt::Display for ExitReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Exited(ExitStatus::Code(code)) => write!(formatter, "exited with code {code}"),
+            Self::Exited(ExitStatus::Signal(signal)) => {
+                write!(formatter, "was killed by signal {signal}")
+            }
+            Self::ExceededLimit(limit) => write!(formatter, "was killed for exceeding {limit}"),
+            Self::SandboxFailed(cause) => write!(formatter, "failed ({cause})"),
+        }
+    }
+}

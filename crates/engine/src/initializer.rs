@@ -1,0 +1,134 @@
+//! The process that initializes a function and becomes its image.
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+
+use clonesafe_checkpoint::{DumpTarget, dump_process};
+use clonesafe_sandbox::{
+    ClockOffsets, Command, Context, Limits, Slot, WorkerProcess, prepare_root,
+};
+use tokio::sync::oneshot;
+
+use crate::CheckpointReport;
+use crate::engine::{CacheDirectory, Engine};
+use crate::error::EngineError;
+use crate::guest::{ExitReason, GuestEndpoints, WorkerIdentity};
+use crate::slot_handle::SlotHandle;
+
+const WORKING_DIRECTORY: &str = "/var/task";
+
+pub struct InitializerSpec {
+    /// The first element is an absolute path inside the root filesystem.
+    pub command: Vec<String>,
+    pub environment: Vec<(String, String)>,
+    pub limits: Limits,
+    pub identity: WorkerIdentity,
+}
+
+/// The Runtime API call in which the guest is checkpointed.
+pub struct PendingCall {
+    pub client_port: u16,
+    /// The only thread that runs after a restore until [`crate::Worker::release_threads`].
+    pub reseed_thread_id: Option<u32>,
+}
+
+/// Dropping it kills the process.
+pub struct Initializer {
+    _process: WorkerProcess,
+    slot: SlotHandle,
+    directory: CacheDirectory,
+    output_inode: u64,
+}
+
+impl Engine {
+    /// Starts `spec.command` in a new slot, on the root filesystem in `directory`.
+    pub async fn start_initializer(
+        &self,
+        directory: CacheDirectory,
+        spec: InitializerSpec,
+    ) -> Result<(Initializer, GuestEndpoints), EngineError> {
+        let (engine, root) = (self.clone(), directory.root_path());
+        let create_slot = move || {
+            prepare_root(&root, spec.command.first().map_or("", String::as_str))?;
+            let mut slot =
+                Slot::create(&engine.0.host, &root, spec.limits, ClockOffsets::default())?;
+            let command = Command {
+                arguments: &spec.command,
+                environment: &spec.environment,
+                working_directory: WORKING_DIRECTORY,
+            };
+            let entry = command.add_to(slot.get_program());
+            slot.seal()?;
+            let listener = slot.renew()?.into_listener();
+            listener
+                .set_nonblocking(true)
+                .context("configure the listener")?;
+            let WorkerIdentity {
+                generation,
+                worker_id,
+            } = &spec.identity;
+            slot.get_generation_page()
+                .start_guest(*generation, worker_id, false)?;
+            Ok((SlotHandle::new(slot, entry, engine)?, listener))
+        };
+        let (mut slot, listener) = self.0.creation_threads.run(create_slot).await?;
+
+        let (writer, reader) = tokio::net::unix::pipe::pipe().context("create the output pipe")?;
+        let writer = File::from(
+            writer
+                .into_blocking_fd()
+                .context("configure the output pipe")?,
+        );
+        let output_inode = writer.metadata().context("inspect the output pipe")?.ino();
+        let reader = reader
+            .into_nonblocking_fd()
+            .context("configure the output pipe")?;
+        let endpoints = GuestEndpoints::register(listener, reader)?;
+        let process = slot.launch(vec![writer.into()]).await?;
+        Ok((
+            Initializer {
+                _process: process,
+                slot,
+                directory,
+                output_inode,
+            },
+            endpoints,
+        ))
+    }
+}
+
+impl Initializer {
+    /// Cancel-safe.
+    pub async fn wait_for_exit(&mut self) -> ExitReason {
+        self.slot.wait_for_exit().await
+    }
+
+    /// Writes the process into its directory, which then is a whole image, and kills it. All of
+    /// the guest's connections must stay open meanwhile.
+    pub async fn checkpoint(
+        self,
+        call: PendingCall,
+    ) -> Result<(CacheDirectory, CheckpointReport), EngineError> {
+        let (sender, receiver) = oneshot::channel();
+        let dump = move || {
+            let initializer = self;
+            let slot = initializer.slot.get_slot();
+            let target = DumpTarget {
+                launcher_pid: slot.get_launcher_pid(),
+                tmp_directory: &slot.get_tmp_path(),
+                output_inode: initializer.output_inode,
+                pending_call_port: call.client_port,
+                reseed_thread_id: call.reseed_thread_id,
+            };
+            let report = dump_process(&target, initializer.directory.path());
+            slot.kill();
+            let _ = sender.send(report.map(|report| (initializer.directory, report)));
+        };
+        // A thread of its own, because only a tracer's exit releases all of its tracees.
+        let builder = std::thread::Builder::new().name("checkpoint".into());
+        builder
+            .spawn(dump)
+            .context("start the checkpoint's thread")?;
+        Ok(receiver.await.map_err(|_| EngineError::Stopped)??)
+    }
+}

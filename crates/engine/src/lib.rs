@@ -1,0 +1,23 @@
+//! The engine that builds images and resumes workers from them.
+//!
+//! This is the host's whole view of a worker: an identity goes in, and a listener, an output stream
+//! and an exit reason come out. Only this crate and the two below it know that workers are
+//! processes.
+
+mod engine;
+mod error;
+mod guest;
+mod initializer;
+mod limit_poller;
+mod slot_handle;
+mod slot_pool;
+mod slot_threads;
+mod worker;
+
+pub use clonesafe_checkpoint::DumpReport as CheckpointReport;
+pub use clonesafe_sandbox::Limits;
+pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
+pub use error::EngineError;
+pub use guest::{ExitReason, GuestEndpoints, WorkerIdentity};
+pub use initializer::{Initializer, InitializerSpec, PendingCall};
+pub use worker::{LoadedImage, Worker};

@@ -1,0 +1,201 @@
+//! The empty slots of one image.
+//!
+//! A ready slot has its namespaces, the image's mappings and the sockets of its next generation.
+//! It has no worker: that process is created when a request needs it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image};
+use clonesafe_sandbox::{Limits, Slot};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::engine::{CacheDirectory, Engine};
+use crate::error::EngineError;
+use crate::slot_handle::SlotHandle;
+
+/// How long a slot beyond the spare ones stays unused before it is removed.
+const SURPLUS_SLOT_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_SPARE_COUNT: usize = 8;
+/// Renewal usually satisfies a waiter sooner than creation, so few slots are created at a time.
+const MAX_CONCURRENT_CREATIONS: usize = 4;
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const BIND_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_BIND_ATTEMPT_COUNT: usize = 200;
+
+pub(crate) struct ReadySlot {
+    pub handle: SlotHandle,
+    pub files: GenerationFiles,
+}
+
+type Waiter = oneshot::Sender<Result<ReadySlot, Arc<EngineError>>>;
+
+#[derive(Default)]
+struct PoolState {
+    /// The most recently used slot is last, and is taken first.
+    ready: VecDeque<(ReadySlot, Instant)>,
+    waiters: VecDeque<Waiter>,
+    creating_count: usize,
+}
+
+pub(crate) struct SlotPool {
+    state: Mutex<PoolState>,
+    pub image: Image,
+    pub engine: Engine,
+    directory: CacheDirectory,
+    limits: Limits,
+    spare_count: usize,
+}
+
+impl SlotPool {
+    /// Returns once one slot is ready, which shows that this host can map the image.
+    pub(crate) async fn create(
+        engine: Engine,
+        image: Image,
+        directory: CacheDirectory,
+        limits: Limits,
+    ) -> Result<Arc<Self>, EngineError> {
+        let spare_count = engine.0.core_count.min(MAX_SPARE_COUNT);
+        let state = Mutex::default();
+        let pool = Arc::new(Self {
+            state,
+            image,
+            engine,
+            directory,
+            limits,
+            spare_count,
+        });
+        pool.add_ready_slot(pool.take_slot().await?);
+        tokio::spawn(remove_surplus_slots(Arc::downgrade(&pool)));
+        Ok(pool)
+    }
+
+    /// Cancel-safe.
+    pub(crate) async fn take_slot(self: &Arc<Self>) -> Result<ReadySlot, EngineError> {
+        loop {
+            let taken = {
+                let mut state = self.state.lock();
+                let taken = state.ready.pop_back().ok_or_else(|| {
+                    let (waiter, receiver) = oneshot::channel();
+                    state.waiters.push_back(waiter);
+                    receiver
+                });
+                self.start_creations(&mut state);
+                taken
+            };
+            let slot = match taken {
+                Ok((slot, _)) => slot,
+                Err(receiver) => {
+                    let result = receiver.await.map_err(|_| EngineError::Stopped)?;
+                    result.map_err(EngineError::SlotCreation)?
+                }
+            };
+            // Anything may have stopped or killed the launcher while it waited.
+            if slot.handle.get_slot().is_responsive() {
+                return Ok(slot);
+            }
+        }
+    }
+
+    fn start_creations(self: &Arc<Self>, state: &mut PoolState) {
+        while state.ready.len() + state.creating_count < self.spare_count + state.waiters.len()
+            && state.creating_count < MAX_CONCURRENT_CREATIONS
+        {
+            state.creating_count += 1;
+            let pool = self.clone();
+            self.engine
+                .0
+                .creation_threads
+                .submit(move || pool.finish_creation(pool.create_slot()));
+        }
+    }
+
+    fn create_slot(&self) -> Result<ReadySlot, EngineError> {
+        let (root, offsets) = (self.directory.root_path(), self.image.get_clock_offsets());
+        let mut slot = Slot::create(&self.engine.0.host, &root, self.limits, offsets)?;
+        let entry = self.image.install(&mut slot)?;
+        let files = self.image.prepare_generation(&mut slot)?;
+        Ok(ReadySlot {
+            handle: SlotHandle::new(slot, entry, self.engine.clone())?,
+            files,
+        })
+    }
+
+    /// After a failure nothing is created until the next request, so a lasting one does not spin.
+    fn finish_creation(self: &Arc<Self>, result: Result<ReadySlot, EngineError>) {
+        match result {
+            Ok(slot) => {
+                self.add_ready_slot(slot);
+                let mut state = self.state.lock();
+                state.creating_count -= 1;
+                self.start_creations(&mut state);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot create a slot");
+                let (mut state, error) = (self.state.lock(), Arc::new(error));
+                state.creating_count -= 1;
+                if state.creating_count == 0 {
+                    state
+                        .waiters
+                        .drain(..)
+                        .for_each(|waiter| drop(waiter.send(Err(error.clone()))));
+                }
+            }
+        }
+    }
+
+    fn add_ready_slot(&self, mut slot: ReadySlot) {
+        let mut state = self.state.lock();
+        while let Some(waiter) = state.waiters.pop_front() {
+            match waiter.send(Ok(slot)) {
+                Err(Ok(unwanted)) => slot = unwanted,
+                _ => return,
+            }
+        }
+        state.ready.push_back((slot, Instant::now()));
+    }
+
+    /// Returns the slot of a killed worker to the pool, if it proves to be empty.
+    pub(crate) async fn recycle_slot(self: Arc<Self>, mut handle: SlotHandle) {
+        if tokio::time::timeout(EXIT_TIMEOUT, handle.wait_until_empty()).await == Ok(true) {
+            self.renew_slot(handle, 1);
+        }
+    }
+
+    fn renew_slot(self: Arc<Self>, mut handle: SlotHandle, attempt_count: usize) {
+        let engine = self.engine.clone();
+        engine.0.renewal_threads.submit(move || {
+            match self.image.prepare_generation(handle.get_slot_mut()) {
+                Ok(files) => self.add_ready_slot(ReadySlot { handle, files }),
+                // The last generation's listener is still open somewhere in the host.
+                Err(CheckpointError::System(error))
+                    if error.cause.kind() == io::ErrorKind::AddrInUse
+                        && attempt_count < MAX_BIND_ATTEMPT_COUNT =>
+                {
+                    self.engine.0.runtime.clone().spawn(async move {
+                        tokio::time::sleep(BIND_RETRY_DELAY).await;
+                        self.renew_slot(handle, attempt_count + 1);
+                    });
+                }
+                Err(error) => tracing::warn!(%error, "cannot renew a slot"),
+            }
+        });
+    }
+}
+
+async fn remove_surplus_slots(pool: Weak<SlotPool>) {
+    loop {
+        tokio::time::sleep(SURPLUS_SLOT_TIMEOUT / 10).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut state = pool.state.lock();
+        while state.ready.len() > pool.spare_count
+            && state
+                .ready
+                .pop_front_if(|(_, since)| since.elapsed() > SURPLUS_SLOT_TIMEOUT)
+                .is_some()
+        {}
+    }
+}

@@ -1,0 +1,109 @@
+//! Images that are ready on this host, and the workers restored from them.
+
+use std::sync::Arc;
+
+use clonesafe_checkpoint::Image;
+use clonesafe_sandbox::{Context, Limits, WorkerProcess};
+use tokio::net::TcpStream;
+
+use crate::engine::{CacheDirectory, Engine};
+use crate::error::EngineError;
+use crate::guest::{ExitReason, GuestEndpoints, WorkerIdentity};
+use crate::slot_handle::SlotHandle;
+use crate::slot_pool::{ReadySlot, SlotPool};
+
+/// The image leaves the cache when its last handle and its last worker are dropped.
+#[derive(Clone)]
+pub struct LoadedImage(Arc<SlotPool>);
+
+impl Engine {
+    /// Validates the image in `directory` and prepares empty slots for it.
+    pub async fn load_image(
+        &self,
+        directory: CacheDirectory,
+        limits: Limits,
+    ) -> Result<LoadedImage, EngineError> {
+        let path = directory.path().to_owned();
+        let image = tokio::task::spawn_blocking(move || Image::open(&path));
+        let image = image.await.map_err(|_| EngineError::Stopped)??;
+        Ok(LoadedImage(
+            SlotPool::create(self.clone(), image, directory, limits).await?,
+        ))
+    }
+}
+
+impl LoadedImage {
+    /// Returns whether some threads of a worker wait for [`Worker::release_threads`].
+    pub fn holds_threads(&self) -> bool {
+        self.0.image.holds_threads()
+    }
+
+    /// Restores a worker, which stays stopped until [`Worker::start`]. Also returns the connection
+    /// on which it awaits the response to the call that was pending at the checkpoint. Cancel-safe.
+    pub async fn restore(&self) -> Result<(Worker, GuestEndpoints, TcpStream), EngineError> {
+        let ReadySlot { mut handle, files } = self.0.take_slot().await?;
+        let process = handle.launch(files.guest_fds).await?;
+        let worker = Worker {
+            running: Some((process, handle)),
+            pool: self.0.clone(),
+        };
+        let endpoints = GuestEndpoints::register(files.listener, files.output)?;
+        let pending_call =
+            TcpStream::from_std(files.pending_call).context("register a connection")?;
+        Ok((worker, endpoints, pending_call))
+    }
+}
+
+/// Dropping a worker kills it. Its slot is reused once its endpoints are dropped too.
+pub struct Worker {
+    /// `None` only during the drop.
+    running: Option<(WorkerProcess, SlotHandle)>,
+    pool: Arc<SlotPool>,
+}
+
+impl Worker {
+    fn get_handle(&self) -> &SlotHandle {
+        &self
+            .running
+            .as_ref()
+            .expect("the worker is present until the drop")
+            .1
+    }
+
+    /// Writes the generation page, with fresh entropy, and lets the guest run.
+    pub fn start(&self, identity: &WorkerIdentity) -> Result<(), EngineError> {
+        let page = self.get_handle().get_slot().get_generation_page();
+        Ok(page.start_guest(identity.generation, &identity.worker_id, true)?)
+    }
+
+    /// Lets the image's other threads run. Later calls do nothing.
+    pub fn release_threads(&self) {
+        self.get_handle()
+            .get_slot()
+            .get_generation_page()
+            .release_threads();
+    }
+
+    /// Cancel-safe.
+    pub async fn wait_for_exit(&mut self) -> ExitReason {
+        self.running
+            .as_mut()
+            .expect("the worker is present until the drop")
+            .1
+            .wait_for_exit()
+            .await
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        if let Some((process, handle)) = self.running.take() {
+            drop(process);
+            self.pool
+                .engine
+                .0
+                .runtime
+                .spawn(self.pool.clone().recycle_slot(handle));
+        }
+    }
+}

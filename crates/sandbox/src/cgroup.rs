@@ -1,0 +1,208 @@
+//! Memory, CPU and task accounting for slots, with cgroup v1 or v2.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{FlockOperation, flock};
+
+use crate::error::{Context, SystemError};
+use crate::host::write_setting;
+use crate::slot::Limits;
+use crate::usage::read_proc_field;
+
+const MOUNT_POINT: &str = "/sys/fs/cgroup";
+const CONTROLLERS: [&str; 3] = ["memory", "pids", "cpu"];
+const NAME_PREFIX: &str = "clonesafe-workers-";
+const CPU_PERIOD_US: u64 = 100_000;
+/// The launcher's copy of the image's small regions, and the kernel's memory for the slot.
+const LAUNCHER_MEMORY_BYTES: u64 = 2 << 20;
+
+/// One cgroup: a directory for each of [`CONTROLLERS`] under v1, or a single one under v2.
+struct Directories(Vec<PathBuf>);
+
+impl Directories {
+    fn create_below(parents: &[PathBuf], name: &str) -> Result<Self, SystemError> {
+        let mut created = Self(Vec::new());
+        for path in parents.iter().map(|parent| parent.join(name)) {
+            fs::create_dir(&path).with_context(|| format!("create {}", path.display()))?;
+            created.0.push(path);
+        }
+        Ok(created)
+    }
+
+    fn is_v2(&self) -> bool {
+        self.0.len() == 1
+    }
+
+    fn get_path(&self, file_name: &str) -> PathBuf {
+        let index = CONTROLLERS
+            .iter()
+            .position(|name| file_name.starts_with(name));
+        self.0[index.filter(|_| !self.is_v2()).unwrap_or(0)].join(file_name)
+    }
+}
+
+impl Drop for Directories {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|path| remove_cgroup(path));
+    }
+}
+
+/// Removes `path` and its children, except those that have processes.
+fn remove_cgroup(path: &Path) {
+    for entry in fs::read_dir(path).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+            let _ = fs::remove_dir(entry.path());
+        }
+    }
+    let _ = fs::remove_dir(path);
+}
+
+/// The parent of a host's slot cgroups, below the host's own cgroup.
+pub(crate) struct CgroupParent {
+    directories: Directories,
+    next_index: AtomicU64,
+    /// Shows other hosts that the directories are in use.
+    _lock: File,
+}
+
+impl CgroupParent {
+    pub(crate) fn create() -> Result<Self, SystemError> {
+        let own_directories = find_own_directories()?;
+        // Serializes the start of hosts, so that none removes a parent before it is locked.
+        let _start_lock = lock_directory(&own_directories[0], FlockOperation::LockExclusive)?;
+        remove_abandoned_parents(&own_directories);
+        if let [own_directory] = &own_directories[..] {
+            // A v2 cgroup with controllers for its children can hold no process itself.
+            let process_ids = fs::read_to_string(own_directory.join("cgroup.procs"));
+            if process_ids.is_ok_and(|ids| ids.trim() == std::process::id().to_string()) {
+                let leaf = own_directory.join("clonesafe-host");
+                fs::create_dir_all(&leaf).context("create the host's cgroup")?;
+                write_setting(leaf.join("cgroup.procs"), "0")?;
+            }
+            enable_controllers(own_directory)?;
+        }
+        let name = format!("{NAME_PREFIX}{}", std::process::id());
+        let directories = Directories::create_below(&own_directories, &name)?;
+        if directories.is_v2() {
+            enable_controllers(&directories.0[0])?;
+        }
+        let lock = lock_directory(&directories.0[0], FlockOperation::NonBlockingLockExclusive)?;
+        Ok(Self {
+            directories,
+            next_index: AtomicU64::new(0),
+            _lock: lock,
+        })
+    }
+
+    pub(crate) fn create_child(&self, limits: &Limits) -> Result<SlotCgroup, SystemError> {
+        let name = format!("slot-{}", self.next_index.fetch_add(1, Ordering::Relaxed));
+        let directories = Directories::create_below(&self.directories.0, &name)?;
+        let set = |name: &str, value: &str| write_setting(directories.get_path(name), value);
+        let memory_bytes = (limits.memory_bytes + LAUNCHER_MEMORY_BYTES).to_string();
+        let quota_us = (u64::from(limits.cpu_millicores) * CPU_PERIOD_US / 1000).max(1000);
+        if directories.is_v2() {
+            set("memory.max", &memory_bytes)?;
+            set("cpu.max", &format!("{quota_us} {CPU_PERIOD_US}"))?;
+            // The file is missing if the kernel does not account for swap.
+            let _ = set("memory.swap.max", "0");
+        } else {
+            set("memory.limit_in_bytes", &memory_bytes)?;
+            set("memory.swappiness", "0")?;
+            // v1 refuses a quota above an ancestor's, which then is the limit.
+            let _ = set("cpu.cfs_quota_us", &quota_us.to_string());
+        }
+        Ok(SlotCgroup(directories))
+    }
+}
+
+fn lock_directory(path: &Path, operation: FlockOperation) -> Result<File, SystemError> {
+    let lock = || -> io::Result<File> {
+        let directory = File::open(path)?;
+        flock(&directory, operation)?;
+        Ok(directory)
+    };
+    lock().with_context(|| format!("lock {}", path.display()))
+}
+
+fn enable_controllers(directory: &Path) -> Result<(), SystemError> {
+    let value = CONTROLLERS.map(|name| format!("+{name}")).join(" ");
+    write_setting(directory.join("cgroup.subtree_control"), &value)
+}
+
+fn find_own_directories() -> Result<Vec<PathBuf>, SystemError> {
+    let memberships = fs::read_to_string("/proc/self/cgroup").context("read /proc/self/cgroup")?;
+    // Each line is ID:CONTROLLERS:PATH. The v2 line has no controllers.
+    let find_directory = |controller: &str| {
+        memberships.lines().find_map(|line| {
+            let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
+            let is_match = controllers.split(',').any(|name| name == controller);
+            is_match.then(|| PathBuf::from(format!("{MOUNT_POINT}/{controller}{path}")))
+        })
+    };
+    let v1_directories: Option<Vec<_>> = CONTROLLERS.into_iter().map(find_directory).collect();
+    let directories = v1_directories.or_else(|| Some(vec![find_directory("")?]));
+    directories
+        .ok_or(io::ErrorKind::NotFound)
+        .context("find the host's cgroup")
+}
+
+/// Removes what killed hosts left behind.
+fn remove_abandoned_parents(own_directories: &[PathBuf]) {
+    for entry in fs::read_dir(&own_directories[0])
+        .into_iter()
+        .flatten()
+        .flatten()
+    {
+        let name = entry.file_name();
+        if name.to_string_lossy().starts_with(NAME_PREFIX)
+            && lock_directory(&entry.path(), FlockOperation::NonBlockingLockExclusive).is_ok()
+        {
+            own_directories
+                .iter()
+                .for_each(|directory| remove_cgroup(&directory.join(&name)));
+        }
+    }
+}
+
+pub(crate) struct SlotCgroup(Directories);
+
+impl SlotCgroup {
+    /// Opens the files to which a process writes "0" to join the cgroup.
+    pub(crate) fn open_membership_files(&self) -> Result<Vec<File>, SystemError> {
+        // A thread that moves itself through `tasks` takes no global lock, which saves an RCU
+        // grace period.
+        let name = if self.0.is_v2() {
+            "cgroup.procs"
+        } else {
+            "tasks"
+        };
+        let open = |directory: &PathBuf| File::options().write(true).open(directory.join(name));
+        self.0
+            .0
+            .iter()
+            .map(open)
+            .collect::<Result<_, _>>()
+            .context("open the slot's cgroup")
+    }
+
+    pub(crate) fn read_task_count(&self) -> Option<u64> {
+        fs::read_to_string(self.0.get_path("pids.current"))
+            .ok()?
+            .trim()
+            .parse()
+            .ok()
+    }
+
+    pub(crate) fn has_killed_for_memory(&self) -> bool {
+        let name = if self.0.is_v2() {
+            "memory.events"
+        } else {
+            "memory.oom_control"
+        };
+        let events = fs::read_to_string(self.0.get_path(name)).unwrap_or_default();
+        read_proc_field(&events, "oom_kill ").is_some_and(|count| count != "0")
+    }
+}

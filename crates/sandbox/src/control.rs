@@ -1,0 +1,240 @@
+//! The socket between the host and a launcher.
+//!
+//! A command is the address of a routine, with descriptors that arrive at the lowest free numbers.
+//! A report starts with a 64-bit tag. No guest ever holds the socket.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+};
+use rustix::process::{Signal, pidfd_send_signal};
+
+use crate::error::{Context, SandboxError, SystemError};
+use crate::layout::{CONTROL_FD, OWN_PIDFD, PROGRAM_ADDRESS};
+use crate::program::{Program, Routine, StepKind};
+
+const TAG_FAILED: u64 = 1;
+const TAG_FINISHED: u64 = 2;
+const TAG_STARTED: u64 = 3;
+const TAG_EXITED: u64 = 4;
+
+// The first words of every program.
+/// The tag, the address of the failed step and its errno.
+pub(crate) const FAILURE_REPORT: u64 = PROGRAM_ADDRESS;
+const COMMAND_LOOP_POINTER: u64 = PROGRAM_ADDRESS + 24;
+/// The address of the routine to run. The first one only sends a report.
+pub(crate) const COMMAND: u64 = PROGRAM_ADDRESS + 32;
+
+/// The kernel's `SCM_MAX_FD`.
+const MAX_FDS_PER_MESSAGE: usize = 253;
+const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(MAX_FDS_PER_MESSAGE));
+const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExitStatus {
+    Code(i32),
+    Signal(i32),
+}
+
+/// A launcher's child. Dropping the handle kills the process.
+pub struct WorkerProcess(OwnedFd);
+
+impl Drop for WorkerProcess {
+    fn drop(&mut self) {
+        // The only possible error says that the process is already gone.
+        let _ = pidfd_send_signal(&self.0, Signal::KILL);
+    }
+}
+
+pub enum Report {
+    /// A setup routine has run.
+    Finished,
+    /// The child has passed [`crate::ChildRoutine::report_started`].
+    Started(WorkerProcess),
+    /// The child was reaped. If it was PID 1 of a namespace, that namespace is empty.
+    Exited(ExitStatus),
+}
+
+/// Returns a program that runs commands until the host closes the socket, and its first bytes.
+pub(crate) fn create_program() -> (Program, Vec<u8>) {
+    let mut program = Program::default();
+    program.add_words(&[TAG_FAILED, 0, 0, 0, 0]);
+    let mut command_loop = Routine::default();
+    command_loop.receive_command(&mut program);
+    command_loop.jump_through(COMMAND);
+    let loop_entry = program.add_routine(command_loop);
+    let mut first_routine = Routine::default();
+    first_routine.report_finished(&mut program);
+    let first_entry = program.add_routine(first_routine);
+    let (_, mut bytes) = program.take_pending_bytes();
+    bytes[24..40].copy_from_slice(
+        [loop_entry, first_entry]
+            .map(u64::to_le_bytes)
+            .as_flattened(),
+    );
+    (program, bytes)
+}
+
+impl Routine {
+    fn receive_command(&mut self, program: &mut Program) {
+        let iovec = program.add_words(&[COMMAND, 8]);
+        let ancillary = program.add_bytes(&[0; ANCILLARY_SIZE]);
+        let header = program.add_words(&[0, 0, iovec, 1, ancillary, 0, 0]);
+        // Each call overwrites msg_controllen.
+        self.store(header + 40, ANCILLARY_SIZE as u64);
+        let arguments = [CONTROL_FD, header];
+        self.push(
+            StepKind::Receive,
+            "receive a command",
+            libc::SYS_recvmsg,
+            &arguments,
+            0,
+        );
+    }
+
+    /// Receives those of `fd_count` descriptors that did not fit into the command's message.
+    pub(crate) fn receive_remaining_fds(&mut self, program: &mut Program, fd_count: usize) {
+        for _ in 1..fd_count.div_ceil(MAX_FDS_PER_MESSAGE) {
+            self.receive_command(program);
+        }
+    }
+
+    fn send_report_and_return(&mut self, address: u64, length: u64) {
+        self.close_range(0, CONTROL_FD - 1);
+        self.call(
+            "send a report",
+            libc::SYS_write,
+            &[CONTROL_FD, address, length],
+        );
+        self.jump_through(COMMAND_LOOP_POINTER);
+    }
+
+    pub(crate) fn report_finished(&mut self, program: &mut Program) {
+        self.send_report_and_return(program.add_words(&[TAG_FINISHED]), 8);
+    }
+
+    pub(crate) fn report_started(&mut self, program: &mut Program) {
+        let tag = program.add_words(&[TAG_STARTED]);
+        let iovec = program.add_words(&[tag, 8]);
+        let level_and_type = (libc::SOL_SOCKET as u64) | ((libc::SCM_RIGHTS as u64) << 32);
+        let ancillary = program.add_words(&[20, level_and_type, OWN_PIDFD]);
+        let header = program.add_words(&[0, 0, iovec, 1, ancillary, 24, 0]);
+        self.call("report the start", libc::SYS_sendmsg, &[CONTROL_FD, header]);
+    }
+
+    /// Waits for the child with `pid`, or for any child, and reports its exit.
+    pub(crate) fn report_exit(&mut self, program: &mut Program, pid: Option<u64>) {
+        let report = program.add_words(&[TAG_EXITED]);
+        let siginfo = program.add_bytes(&[0; 128]);
+        let id_type = if pid.is_some() {
+            libc::P_PID
+        } else {
+            libc::P_ALL
+        };
+        let arguments = [
+            id_type.into(),
+            pid.unwrap_or(0),
+            siginfo,
+            libc::WEXITED as u64,
+        ];
+        self.call("wait for the child", libc::SYS_waitid, &arguments);
+        self.send_report_and_return(report, 40);
+    }
+}
+
+pub(crate) struct ControlSocket(OwnedFd);
+
+impl AsFd for ControlSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl ControlSocket {
+    /// Returns the host's end and the launcher's end.
+    pub(crate) fn create_pair() -> Result<(Self, OwnedFd), SystemError> {
+        let (host_end, launcher_end) = socketpair(
+            AddressFamily::UNIX,
+            SocketType::SEQPACKET,
+            SocketFlags::CLOEXEC,
+            None,
+        )
+        .context("create a control socket")?;
+        set_socket_timeout(&host_end, Timeout::Recv, Some(SETUP_TIMEOUT))
+            .context("set the control socket's timeout")?;
+        Ok((Self(host_end), launcher_end))
+    }
+
+    /// Never blocks: the launcher has at most one command outstanding.
+    pub(crate) fn send_command(&self, entry: u64, fds: &[BorrowedFd]) -> Result<(), SystemError> {
+        let mut chunks = fds.chunks(MAX_FDS_PER_MESSAGE);
+        for chunk in std::iter::once(chunks.next().unwrap_or_default()).chain(chunks) {
+            let mut space = [MaybeUninit::uninit(); ANCILLARY_SIZE];
+            let mut ancillary = SendAncillaryBuffer::new(&mut space);
+            ancillary.push(SendAncillaryMessage::ScmRights(chunk));
+            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+            sendmsg(
+                &self.0,
+                &[IoSlice::new(&entry.to_le_bytes())],
+                &mut ancillary,
+                flags,
+            )
+            .context("send a command to the launcher")?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if no report arrives: at once with `DONTWAIT`, else within the setup timeout.
+    pub(crate) fn receive_report(
+        &self,
+        program: &Program,
+        flags: RecvFlags,
+    ) -> Result<Option<Report>, SandboxError> {
+        let mut bytes = [0; 40];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        let result = rustix::io::retry_on_intr(|| {
+            let flags = flags | RecvFlags::CMSG_CLOEXEC;
+            recvmsg(
+                &self.0,
+                &mut [IoSliceMut::new(&mut bytes)],
+                &mut ancillary,
+                flags,
+            )
+        });
+        match result {
+            Err(Errno::AGAIN) => return Ok(None),
+            Err(Errno::CONNRESET) => return Err(SandboxError::LauncherExited),
+            other => other.context("receive a report from the launcher")?,
+        };
+        let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        let get_integer = |offset: usize| i32::from_le_bytes(bytes.as_chunks().0[offset / 4]);
+        let report = match (get_word(0), ancillary.drain().next()) {
+            (0, _) => return Err(SandboxError::LauncherExited),
+            (TAG_FAILED, _) => {
+                return Err(SandboxError::Step(SystemError {
+                    operation: program.get_operation(get_word(1)).to_owned(),
+                    cause: io::Error::from_raw_os_error(get_integer(16)),
+                }));
+            }
+            (TAG_FINISHED, _) => Report::Finished,
+            (TAG_STARTED, Some(RecvAncillaryMessage::ScmRights(mut fds))) => Report::Started(
+                WorkerProcess(fds.next().ok_or(SandboxError::UnexpectedReport)?),
+            ),
+            // The tag is followed by a siginfo_t, with si_code at 8 and si_status at 24.
+            (TAG_EXITED, _) => Report::Exited(match get_integer(8 + 8) {
+                libc::CLD_EXITED => ExitStatus::Code(get_integer(8 + 24)),
+                _ => ExitStatus::Signal(get_integer(8 + 24)),
+            }),
+            _ => return Err(SandboxError::UnexpectedReport),
+        };
+        Ok(Some(report))
+    }
+}

@@ -1,0 +1,219 @@
+//! A slot's mount namespace: a read-only root, a few devices and a size-limited `/tmp`.
+
+use std::ffi::CString;
+use std::fs::{self, File, FileTimes};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::{fstat, fstatfs};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
+use rustix::process::{chdir, pivot_root};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space};
+
+use crate::error::{Context, SystemError};
+use crate::generation_page::{GENERATION_PAGE_PATH, GenerationPage};
+use crate::host::{Host, unshare_namespaces};
+
+/// The guest's root inside the mount namespace. The launcher enters it with `chroot`, and the
+/// kernel refuses new user namespaces to a process whose root is not its namespace's.
+pub const GUEST_ROOT: &str = "/guest";
+const GUEST_TMP: &str = "/guest/tmp";
+const DEVICE_PATHS: [&str; 4] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
+const BASE_FLAGS: MountFlags = MountFlags::NOSUID
+    .union(MountFlags::NODEV)
+    .union(MountFlags::NOATIME);
+
+/// Replaces `/dev`, `/proc` and `/tmp` of a root filesystem with mount points and static files.
+///
+/// A real `/proc` belongs to one PID namespace, so it would cost a mount for each worker.
+pub fn prepare_root(root: &Path, executable_path: &str) -> Result<(), SystemError> {
+    let prepare = || -> io::Result<()> {
+        for directory in ["dev", "proc", "tmp"].map(|name| root.join(name)) {
+            match fs::symlink_metadata(&directory) {
+                Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(&directory)?,
+                Ok(_) => fs::remove_file(&directory)?,
+                Err(_) => {}
+            }
+            fs::create_dir(&directory)?;
+        }
+        for path in DEVICE_PATHS.into_iter().chain([GENERATION_PAGE_PATH]) {
+            File::create(join_absolute(root, path))?;
+        }
+        for path in ["/proc/cpuinfo", "/proc/meminfo"] {
+            fs::write(join_absolute(root, path), fs::read(path)?)?;
+        }
+        fs::create_dir(root.join("proc/self"))?;
+        // For a script the real link would name its interpreter.
+        if is_elf_file(root, executable_path) {
+            symlink(
+                format!("../..{executable_path}"),
+                root.join("proc/self/exe"),
+            )?;
+        }
+        Ok(())
+    };
+    prepare().context("prepare the root filesystem")
+}
+
+fn is_elf_file(root: &Path, path: &str) -> bool {
+    let read_magic = || -> io::Result<[u8; 4]> {
+        let (flags, mode) = (rustix::fs::OFlags::CLOEXEC, rustix::fs::Mode::empty());
+        let resolve = rustix::fs::ResolveFlags::IN_ROOT;
+        let file = rustix::fs::openat2(File::open(root)?, path, flags, mode, resolve)?;
+        let mut magic = [0; 4];
+        File::from(file).read_exact(&mut magic)?;
+        Ok(magic)
+    };
+    read_magic().is_ok_and(|magic| &magic == b"\x7fELF")
+}
+
+fn join_absolute(root: &Path, path: &str) -> PathBuf {
+    root.join(path.trim_start_matches('/'))
+}
+
+/// Returns `path` below `root`, unless a symbolic link would redirect a mount on it.
+fn resolve_mount_point(root: &Path, path: &str) -> Result<PathBuf, SystemError> {
+    let mount_point = join_absolute(root, path);
+    let has_link = mount_point
+        .ancestors()
+        .take_while(|part| *part != root)
+        .any(Path::is_symlink);
+    let result = if has_link {
+        Err(rustix::io::Errno::LOOP)
+    } else {
+        Ok(mount_point)
+    };
+    result.with_context(|| format!("mount on {path}"))
+}
+
+fn bind_read_only(source: &Path, target: &Path) -> Result<(), SystemError> {
+    mount_bind(source, target)
+        .and_then(|()| {
+            mount_remount(
+                target,
+                BASE_FLAGS | MountFlags::BIND | MountFlags::RDONLY,
+                "",
+            )
+        })
+        .with_context(|| format!("bind {} read-only", source.display()))
+}
+
+/// Everything that a guest can change in an empty tmpfs.
+#[derive(PartialEq)]
+struct TmpState {
+    free_inode_count: u64,
+    mode: u32,
+    timestamps: [(i64, u64); 3],
+}
+
+struct TmpMount {
+    directory: File,
+    initial_state: TmpState,
+}
+
+impl TmpMount {
+    fn create(options: &CString) -> Result<Self, SystemError> {
+        mount("tmp", GUEST_TMP, "tmpfs", BASE_FLAGS, options.as_c_str()).context("mount /tmp")?;
+        let directory = File::open(GUEST_TMP).context("open /tmp")?;
+        // Any later change then shows, however coarse the kernel's timestamps are.
+        directory
+            .set_times(FileTimes::new().set_modified(UNIX_EPOCH))
+            .context("date /tmp")?;
+        Ok(Self {
+            initial_state: Self::read_state(&directory)?,
+            directory,
+        })
+    }
+
+    fn read_state(directory: &File) -> Result<TmpState, SystemError> {
+        let status = fstat(directory).context("inspect /tmp")?;
+        Ok(TmpState {
+            free_inode_count: fstatfs(directory).context("inspect /tmp")?.f_ffree,
+            mode: status.st_mode,
+            timestamps: [
+                (status.st_atime, status.st_atime_nsec),
+                (status.st_mtime, status.st_mtime_nsec),
+                (status.st_ctime, status.st_ctime_nsec),
+            ],
+        })
+    }
+}
+
+pub(crate) struct SlotFilesystem {
+    namespace: File,
+    tmp_options: CString,
+    tmp: TmpMount,
+}
+
+impl SlotFilesystem {
+    /// Moves the calling thread into a new mount namespace that holds nothing but the slot's mounts.
+    pub(crate) fn create(
+        host: &Host,
+        root: &Path,
+        tmp_bytes: u64,
+    ) -> Result<(Self, GenerationPage), SystemError> {
+        unshare_namespaces(UnshareFlags::NEWNS).context("create a mount namespace")?;
+        let namespace = File::open("/proc/thread-self/ns/mnt").context("open the namespace")?;
+        let scaffold = host.get_scaffold_path();
+        mount("slot", &scaffold, "tmpfs", BASE_FLAGS, c"mode=755,size=16k")
+            .context("mount the slot's tmpfs")?;
+        let guest_root = join_absolute(&scaffold, GUEST_ROOT);
+        fs::create_dir(&guest_root).context("create the guest's root")?;
+        bind_read_only(root, &guest_root)?;
+        for path in DEVICE_PATHS {
+            mount_bind(path, resolve_mount_point(&guest_root, path)?)
+                .with_context(|| format!("bind {path}"))?;
+        }
+        let page_path = scaffold.join("generation");
+        let page_file = File::create_new(&page_path).context("create the generation page")?;
+        let page = GenerationPage::map(&page_file)?;
+        bind_read_only(
+            &page_path,
+            &resolve_mount_point(&guest_root, GENERATION_PAGE_PATH)?,
+        )?;
+        resolve_mount_point(&guest_root, "/tmp")?;
+        chdir(&scaffold)
+            .and_then(|()| pivot_root(".", "."))
+            .and_then(|()| unmount(".", UnmountFlags::DETACH))
+            .and_then(|()| chdir("/"))
+            .context("detach the host's mounts")?;
+
+        // A size of 0 would mean no limit. Inodes use kernel memory, so they are limited too.
+        let size = tmp_bytes.max(1);
+        let (uid, gid) = (host.guest_owner.uid, host.guest_owner.gid);
+        let inode_count = 1024 + size / 4096;
+        let options = format!("mode=1777,uid={uid},gid={gid},size={size},nr_inodes={inode_count}");
+        let tmp_options = CString::new(options).context("format the options of /tmp")?;
+        Ok((
+            Self {
+                namespace,
+                tmp: TmpMount::create(&tmp_options)?,
+                tmp_options,
+            },
+            page,
+        ))
+    }
+
+    /// Replaces `/tmp` with an empty one unless it was never touched. The slot must be empty.
+    pub(crate) fn renew_tmp(&mut self, host: &Host) -> Result<(), SystemError> {
+        if TmpMount::read_state(&self.tmp.directory)? == self.tmp.initial_state
+            || clonesafe_faults::is_injected("keep_tmp")
+        {
+            return Ok(());
+        }
+        self.tmp = host.run_outside_mount_namespace(|| {
+            move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Mount))
+                .context("enter the slot's mount namespace")?;
+            unmount(GUEST_TMP, UnmountFlags::DETACH).context("unmount /tmp")?;
+            TmpMount::create(&self.tmp_options)
+        })?;
+        Ok(())
+    }
+
+    pub(crate) fn get_tmp_path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.tmp.directory.as_raw_fd()).into()
+    }
+}

@@ -1,0 +1,167 @@
+//! What all slots of one host process share.
+
+use std::fs::{self, File};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::Mode;
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
+use rustix::process::{Resource, Rlimit, getegid, geteuid, getrlimit, setrlimit, umask};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
+
+use crate::cgroup::CgroupParent;
+use crate::error::{Context, SandboxError, SystemError};
+use crate::seccomp;
+
+/// The ID that guests have outside the sandbox when the host is root. By convention no account has it.
+const UNPRIVILEGED_ID: u32 = 65533;
+
+/// Moves the process into its own mount namespace and, unless it is root, its own user namespace.
+/// Call it before any other thread exists.
+pub fn enter_host_namespaces() -> Result<(), SystemError> {
+    let (uid, gid) = (geteuid().as_raw(), getegid().as_raw());
+    if uid != 0 {
+        unshare_namespaces(UnshareFlags::NEWUSER).context(
+            "create a user namespace (run as root, or allow unprivileged user namespaces)",
+        )?;
+        write_setting("/proc/self/setgroups", "deny")?;
+        write_setting("/proc/self/uid_map", &format!("{uid} {uid} 1"))?;
+        write_setting("/proc/self/gid_map", &format!("{gid} {gid} 1"))?;
+    }
+    unshare_namespaces(UnshareFlags::NEWNS)
+        .context("create a mount namespace (the host needs CAP_SYS_ADMIN or a user namespace)")?;
+    mount_change(
+        "/",
+        MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
+    )
+    .context("stop mount propagation")?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .context("raise the descriptor limit")
+}
+
+pub(crate) fn unshare_namespaces(flags: UnshareFlags) -> rustix::io::Result<()> {
+    assert!(!flags.contains(UnshareFlags::FILES));
+    // SAFETY: without FILES, all threads keep sharing one descriptor table.
+    unsafe { unshare_unsafe(flags) }
+}
+
+pub(crate) fn write_setting(path: impl AsRef<Path>, value: &str) -> Result<(), SystemError> {
+    let path = path.as_ref();
+    fs::write(path, value).with_context(|| format!("write {value:?} to {}", path.display()))
+}
+
+/// The user and group of guests, as the host sees them.
+#[derive(Clone, Copy)]
+pub struct Owner {
+    pub uid: u32,
+    pub gid: u32,
+}
+
+pub struct Host {
+    mount_namespace: File,
+    memory_directory: PathBuf,
+    pub(crate) guest_owner: Owner,
+    pub(crate) can_switch_user: bool,
+    pub(crate) cgroup_parent: Option<CgroupParent>,
+    pub(crate) seccomp_filter: Vec<u64>,
+}
+
+impl Host {
+    /// Mounts a tmpfs on `memory_directory`, an absolute path. The mount ends with the process.
+    pub fn create(memory_directory: PathBuf, use_cgroups: bool) -> Result<Self, SandboxError> {
+        let path = memory_directory.display();
+        fs::create_dir_all(&memory_directory).with_context(|| format!("create {path}"))?;
+        let mount_tmpfs = |options| {
+            let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+            mount("clonesafe", &memory_directory, "tmpfs", flags, options)
+        };
+        // A kernel without transparent huge pages rejects the option.
+        mount_tmpfs(c"mode=700,size=90%,huge=within_size")
+            .or_else(|_| mount_tmpfs(c"mode=700,size=90%"))
+            .with_context(|| format!("mount a tmpfs on {path}"))?;
+
+        let can_switch_user =
+            fs::read_to_string("/proc/self/setgroups").is_ok_and(|policy| policy.trim() == "allow");
+        let guest_owner = if can_switch_user {
+            Owner {
+                uid: UNPRIVILEGED_ID,
+                gid: UNPRIVILEGED_ID,
+            }
+        } else {
+            Owner {
+                uid: geteuid().as_raw(),
+                gid: getegid().as_raw(),
+            }
+        };
+        let cgroup_parent = use_cgroups.then(CgroupParent::create).and_then(|result| {
+            result
+                .inspect_err(|error| tracing::info!(%error, "cgroups are unavailable"))
+                .ok()
+        });
+        let host = Self {
+            mount_namespace: File::open("/proc/thread-self/ns/mnt")
+                .context("open the mount namespace")?,
+            memory_directory,
+            guest_owner,
+            can_switch_user,
+            cgroup_parent,
+            seccomp_filter: seccomp::compile_filter()?,
+        };
+        fs::create_dir(host.get_scaffold_path()).context("create the slots' mount point")?;
+        Ok(host)
+    }
+
+    /// Returns the tmpfs in which files of 2 MiB and more get huge pages.
+    pub fn get_memory_directory(&self) -> &Path {
+        &self.memory_directory
+    }
+
+    pub fn uses_cgroups(&self) -> bool {
+        self.cgroup_parent.is_some()
+    }
+
+    /// Dedicates the calling thread to creating and renewing slots.
+    ///
+    /// The thread loses the host's network for good: without root it may not return to it. It must
+    /// outlive its slots, because a launcher is killed when the thread that started it exits.
+    pub fn initialize_slot_thread() -> Result<(), SystemError> {
+        unshare_namespaces(UnshareFlags::FS).context("unshare the thread's root directory")?;
+        umask(Mode::from_raw_mode(0o022));
+        let all_signals = u64::MAX;
+        // SAFETY: the kernel reads 8 bytes from `all_signals`. libc's wrapper would leave two
+        // signals unblocked, which only serve thread cancellation and setuid in the host.
+        unsafe {
+            libc::syscall(
+                libc::SYS_rt_sigprocmask,
+                libc::SIG_SETMASK,
+                &raw const all_signals,
+                0,
+                8,
+            )
+        };
+        Ok(())
+    }
+
+    /// The directory on which each slot mounts its own root, in its own mount namespace.
+    pub(crate) fn get_scaffold_path(&self) -> PathBuf {
+        self.memory_directory.join("scaffold")
+    }
+
+    /// Runs `operation`, which changes the thread's mount namespace, and changes it back.
+    pub(crate) fn run_outside_mount_namespace<T, E: From<SystemError>>(
+        &self,
+        operation: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let result = operation();
+        move_into_link_name_space(self.mount_namespace.as_fd(), Some(LinkNameSpaceType::Mount))
+            .context("return to the host's mount namespace")?;
+        result
+    }
+}

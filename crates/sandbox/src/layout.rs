@@ -1,0 +1,27 @@
+//! The addresses and descriptor numbers that the launcher reserves, in itself and in workers.
+
+use std::ops::Range;
+
+pub const PAGE_SIZE: u64 = 4096;
+
+/// Far from the ranges in which the kernel places executables, heaps, mappings and stacks.
+pub const RESERVED_ADDRESSES: Range<u64> = 0x4a00_0000_0000..0x4a00_0200_0000;
+
+pub(crate) const CODE_ADDRESS: u64 = RESERVED_ADDRESSES.start;
+pub(crate) const GENERATION_PAGE_ADDRESS: u64 = CODE_ADDRESS + PAGE_SIZE;
+/// Where the running kernel's vDSO and its data pages are moved.
+pub const VDSO_AREA_ADDRESS: u64 = CODE_ADDRESS + 2 * PAGE_SIZE;
+pub(crate) const PROGRAM_ADDRESS: u64 = CODE_ADDRESS + 128 * PAGE_SIZE;
+pub(crate) const PROGRAM_CAPACITY: u64 = RESERVED_ADDRESSES.end - PROGRAM_ADDRESS;
+
+/// A guest's `RLIMIT_NOFILE`. The launcher keeps its own descriptors above it.
+pub const GUEST_FD_LIMIT: u64 = 1024;
+pub(crate) const CONTROL_FD: u64 = GUEST_FD_LIMIT;
+pub(crate) const OWN_PIDFD: u64 = CONTROL_FD + 1;
+pub(crate) const FIRST_STAGED_FD: u64 = CONTROL_FD + 2;
+
+/// A guest's `RLIMIT_STACK`.
+pub const GUEST_STACK_BYTES: u64 = 8 << 20;
+
+/// The user and group ID of a guest, as the guest sees them.
+pub(crate) const GUEST_ID: u64 = 1000;

@@ -1,0 +1,33 @@
+//! Sandboxes for workers: namespaces, a seccomp filter and resource limits.
+//!
+//! A [`Slot`] is one sandbox. It holds a *launcher*: a process with no libc and a few pages of
+//! memory that executes lists of system calls ([`Routine`]s) for the host. A worker is a child of
+//! the launcher, so it inherits the namespaces, the filter and the cgroups at no cost.
+#![allow(unsafe_code)]
+
+mod cgroup;
+mod control;
+mod error;
+mod filesystem;
+mod generation_page;
+mod host;
+mod launch;
+mod launcher;
+mod network;
+mod program;
+mod seccomp;
+mod slot;
+mod usage;
+
+pub mod layout;
+
+pub use control::{ExitStatus, Report, WorkerProcess};
+pub use error::{Context, SandboxError, SystemError};
+pub use filesystem::{GUEST_ROOT, prepare_root};
+pub use generation_page::{GENERATION_PAGE_PATH, GenerationPage};
+pub use host::{Host, Owner, enter_host_namespaces};
+pub use launch::{ChildRoutine, Command, LaunchEntry};
+pub use network::{RUNTIME_API_ADDRESS, SlotNetwork};
+pub use program::{Program, Routine};
+pub use slot::{ClockOffsets, Limits, Slot};
+pub use usage::{LimitViolation, UsageMonitor, list_children, list_threads, read_proc_field};

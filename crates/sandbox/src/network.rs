@@ -1,0 +1,74 @@
+//! A slot's network namespace, which has only a loopback interface.
+
+use std::fs::File;
+use std::io;
+use std::marker::PhantomData;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd};
+
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space};
+
+use crate::error::{Context, SystemError};
+use crate::host::{unshare_namespaces, write_setting};
+
+/// The address is part of every image's memory, so it can never change.
+pub const RUNTIME_API_ADDRESS: SocketAddr =
+    SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 9001));
+
+pub(crate) struct NetworkNamespace(File);
+
+impl NetworkNamespace {
+    /// Moves the calling thread into a new network namespace.
+    pub(crate) fn create() -> Result<Self, SystemError> {
+        unshare_namespaces(UnshareFlags::NEWNET).context("create a network namespace")?;
+        enable_loopback().context("enable the loopback interface")?;
+        // Keeps a dead worker's connections out of TIME_WAIT. Where /proc/sys is read-only they
+        // linger for a minute, which costs memory only.
+        let _ = write_setting("/proc/sys/net/ipv4/tcp_max_tw_buckets", "0");
+        File::open("/proc/thread-self/ns/net")
+            .map(Self)
+            .context("open the network namespace")
+    }
+
+    pub(crate) fn enter(&self) -> Result<SlotNetwork, SystemError> {
+        move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Network))
+            .context("enter the slot's network namespace")?;
+        let listener = TcpListener::bind(RUNTIME_API_ADDRESS).context("bind the Runtime API")?;
+        Ok(SlotNetwork {
+            listener,
+            thread_bound: PhantomData,
+        })
+    }
+}
+
+fn enable_loopback() -> io::Result<()> {
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    // struct ifreq: the name, then the flags.
+    let mut request = [0u8; size_of::<libc::ifreq>()];
+    request[..2].copy_from_slice(b"lo");
+    request[libc::IFNAMSIZ..][..4].copy_from_slice(&libc::IFF_UP.to_le_bytes());
+    // SAFETY: SIOCSIFFLAGS reads one ifreq, which is the size of `request`.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS, request.as_ptr()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// One generation's Runtime API listener. While it exists, the calling thread's new sockets belong
+/// to the slot's namespace.
+pub struct SlotNetwork {
+    listener: TcpListener,
+    thread_bound: PhantomData<*const ()>,
+}
+
+impl SlotNetwork {
+    /// Returns the client's end and the server's end of a new connection to the listener.
+    pub fn connect(&self) -> io::Result<(TcpStream, TcpStream)> {
+        let client = TcpStream::connect(RUNTIME_API_ADDRESS)?;
+        Ok((client, self.listener.accept()?.0))
+    }
+
+    pub fn into_listener(self) -> TcpListener {
+        self.listener
+    }
+}

@@ -1,0 +1,214 @@
+//! The instruction set of the launcher: lists of system calls with their data.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use libc::c_long;
+
+use crate::layout::PROGRAM_ADDRESS;
+
+pub(crate) const STEP_SIZE: usize = 64;
+
+/// How the interpreter in `launcher.rs` executes a step.
+#[derive(Clone, Copy)]
+pub(crate) enum StepKind {
+    /// Makes the system call, again after `EINTR`. Any other error is reported and ends the process.
+    Call,
+    /// As `Call`. The new process or thread, which sees 0, continues at the operand.
+    Spawn,
+    /// As `Call`. A result of 0 (end of file) ends the process.
+    Receive,
+    /// Makes the system call until the 32-bit word at the first argument is not 0.
+    Wait,
+    /// Stores the second argument in the 32-bit word at the first.
+    Store,
+    /// Continues at the address that is stored at the operand.
+    Jump,
+}
+
+struct Step {
+    kind: StepKind,
+    number: c_long,
+    arguments: [u64; 6],
+    /// The interpreter holds it in the stack pointer, where `rt_sigreturn` expects its frame.
+    operand: u64,
+    operation: Cow<'static, str>,
+}
+
+/// Steps that run in order.
+#[derive(Default)]
+pub struct Routine {
+    steps: Vec<Step>,
+}
+
+impl Routine {
+    /// Adds a system call. `operation` completes the error message "cannot ...".
+    pub fn call(
+        &mut self,
+        operation: impl Into<Cow<'static, str>>,
+        number: c_long,
+        arguments: &[u64],
+    ) {
+        self.push(StepKind::Call, operation, number, arguments, 0);
+    }
+
+    /// Adds a `clone3` call with `clone_args`, whose child runs the routine at `child_entry`.
+    pub fn spawn(&mut self, program: &mut Program, clone_args: [u64; 11], child_entry: u64) {
+        let arguments = [
+            program.add_words(&clone_args),
+            size_of_val(&clone_args) as u64,
+        ];
+        self.push(
+            StepKind::Spawn,
+            "start a task",
+            libc::SYS_clone3,
+            &arguments,
+            child_entry,
+        );
+    }
+
+    /// Blocks until another thread has passed [`Self::set_flag`] for `address`.
+    pub fn wait_for_flag(&mut self, address: u64) {
+        self.wait_for_word(address, libc::FUTEX_WAIT | libc::FUTEX_PRIVATE_FLAG);
+    }
+
+    pub fn set_flag(&mut self, address: u64) {
+        let operation = (libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG).cast_unsigned();
+        self.store(address, 1);
+        self.call(
+            "wake threads",
+            libc::SYS_futex,
+            &[address, operation.into(), 0x7fff_ffff],
+        );
+    }
+
+    /// Loads all registers from the `ucontext` at `address`. No later step runs on this thread.
+    pub fn return_to_context(&mut self, address: u64) {
+        self.push(
+            StepKind::Call,
+            "load registers",
+            libc::SYS_rt_sigreturn,
+            &[],
+            address,
+        );
+    }
+
+    /// Removes all capabilities from the calling thread. Other threads keep theirs.
+    pub fn drop_capabilities(&mut self, program: &mut Program) {
+        const CAPABILITY_VERSION_3: u64 = 0x2008_0522;
+        let header = program.add_words(&[CAPABILITY_VERSION_3, 0, 0, 0]);
+        self.call("drop capabilities", libc::SYS_capset, &[header, header + 8]);
+    }
+
+    /// Opens `path` at the lowest free descriptor number.
+    pub fn open(&mut self, program: &mut Program, path: &str, flags: i32) {
+        let arguments = [program.add_string(path), flags.cast_unsigned().into()];
+        self.call(format!("open {path}"), libc::SYS_open, &arguments);
+    }
+
+    pub fn close_range(&mut self, first_fd: u64, last_fd: u64) {
+        self.call(
+            "close descriptors",
+            libc::SYS_close_range,
+            &[first_fd, last_fd],
+        );
+    }
+
+    pub(crate) fn set_resource_limit(&mut self, program: &mut Program, resource: u32, value: u64) {
+        let arguments = [resource.into(), program.add_words(&[value, value])];
+        let operation = format!("set resource limit {resource} to {value}");
+        self.call(operation, libc::SYS_setrlimit, &arguments);
+    }
+
+    pub(crate) fn wait_for_word(&mut self, address: u64, futex_operation: i32) {
+        let arguments = [address, futex_operation.cast_unsigned().into()];
+        self.push(StepKind::Wait, "wait", libc::SYS_futex, &arguments, 0);
+    }
+
+    pub(crate) fn store(&mut self, address: u64, value: u64) {
+        self.push(StepKind::Store, "store", 0, &[address, value], 0);
+    }
+
+    pub(crate) fn jump_through(&mut self, pointer_address: u64) {
+        self.push(StepKind::Jump, "jump", 0, &[], pointer_address);
+    }
+
+    pub(crate) fn push(
+        &mut self,
+        kind: StepKind,
+        operation: impl Into<Cow<'static, str>>,
+        number: c_long,
+        given_arguments: &[u64],
+        operand: u64,
+    ) {
+        let mut arguments = [0; 6];
+        arguments[..given_arguments.len()].copy_from_slice(given_arguments);
+        self.steps.push(Step {
+            kind,
+            number,
+            arguments,
+            operand,
+            operation: operation.into(),
+        });
+    }
+}
+
+/// The contents of a launcher's memory. Each `add_` method returns the address of what it added.
+#[derive(Default)]
+pub struct Program {
+    /// The bytes at `PROGRAM_ADDRESS + flushed_length` that the launcher has not received yet.
+    pending_bytes: Vec<u8>,
+    flushed_length: usize,
+    operations: BTreeMap<u64, Cow<'static, str>>,
+}
+
+impl Program {
+    pub fn add_aligned_bytes(&mut self, bytes: &[u8], alignment: usize) -> u64 {
+        let offset = (self.flushed_length + self.pending_bytes.len()).next_multiple_of(alignment);
+        self.pending_bytes.resize(offset - self.flushed_length, 0);
+        self.pending_bytes.extend_from_slice(bytes);
+        PROGRAM_ADDRESS + offset as u64
+    }
+
+    pub fn add_bytes(&mut self, bytes: &[u8]) -> u64 {
+        self.add_aligned_bytes(bytes, 8)
+    }
+
+    pub fn add_words(&mut self, words: &[u64]) -> u64 {
+        self.add_bytes(
+            &words
+                .iter()
+                .flat_map(|word| word.to_le_bytes())
+                .collect::<Vec<_>>(),
+        )
+    }
+
+    /// Adds `text` with a terminating NUL.
+    pub fn add_string(&mut self, text: &str) -> u64 {
+        self.add_bytes(&[text.as_bytes(), &[0]].concat())
+    }
+
+    pub fn add_routine(&mut self, routine: Routine) -> u64 {
+        let entry = self.add_aligned_bytes(&[], STEP_SIZE);
+        for step in routine.steps {
+            let address = self.add_words(&[step.kind as u64 | (step.number.cast_unsigned() << 32)]);
+            self.add_words(&step.arguments);
+            self.add_words(&[step.operand]);
+            self.operations.insert(address, step.operation);
+        }
+        entry
+    }
+
+    /// Returns what was added since the last call, and its offset from `PROGRAM_ADDRESS`.
+    pub(crate) fn take_pending_bytes(&mut self) -> (usize, Vec<u8>) {
+        let offset = self.flushed_length;
+        self.flushed_length += self.pending_bytes.len();
+        (offset, std::mem::take(&mut self.pending_bytes))
+    }
+
+    pub(crate) fn get_operation(&self, step_address: u64) -> &str {
+        self.operations
+            .get(&step_address)
+            .map_or("run a step", |operation| operation)
+    }
+}

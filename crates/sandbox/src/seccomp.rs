@@ -1,0 +1,115 @@
+//! The system calls that a slot's processes may make. All others fail with `ENOSYS`, which makes
+//! libraries use their fallbacks.
+//!
+//! Two denials keep restored memory correct. It is a private mapping of the image, so
+//! `MADV_DONTNEED` would bring back the image's bytes where allocators expect zeros, and `mremap`
+//! would grow into unrelated parts of the image. System V IPC, message queues, keyrings and
+//! `memfd_create` are denied because their objects outlive a process or escape its memory limit.
+
+use std::collections::BTreeMap;
+
+use libc::*;
+use seccompiler::{
+    BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition,
+    SeccompFilter, SeccompRule, TargetArch,
+};
+
+#[rustfmt::skip]
+const ALLOWED_CALLS: &[c_long] = &[
+    // Reading and writing.
+    SYS_read, SYS_write, SYS_readv, SYS_writev, SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev,
+    SYS_preadv2, SYS_pwritev2, SYS_lseek, SYS_sendfile, SYS_copy_file_range, SYS_fadvise64,
+    SYS_readahead, SYS_fsync, SYS_fdatasync, SYS_getrandom,
+    // Descriptors.
+    SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_close, SYS_close_range, SYS_dup, SYS_dup2,
+    SYS_dup3, SYS_fcntl, SYS_flock, SYS_pipe, SYS_pipe2, SYS_eventfd, SYS_eventfd2, SYS_signalfd,
+    SYS_signalfd4, SYS_timerfd_create, SYS_timerfd_settime, SYS_timerfd_gettime,
+    // Files. Only /tmp is writable.
+    SYS_stat, SYS_fstat, SYS_lstat, SYS_newfstatat, SYS_statx, SYS_statfs, SYS_fstatfs, SYS_access,
+    SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_getdents, SYS_getdents64,
+    SYS_getcwd, SYS_chdir, SYS_fchdir, SYS_mkdir, SYS_mkdirat, SYS_rmdir, SYS_unlink, SYS_unlinkat,
+    SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink, SYS_symlinkat,
+    SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_chown, SYS_fchown, SYS_lchown, SYS_fchownat, SYS_umask,
+    SYS_utime, SYS_utimes, SYS_utimensat, SYS_truncate, SYS_ftruncate, SYS_fallocate,
+    // Waiting.
+    SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_create, SYS_epoll_create1,
+    SYS_epoll_ctl, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_futex, SYS_nanosleep,
+    SYS_clock_nanosleep, SYS_pause, SYS_restart_syscall, SYS_sched_yield,
+    // Memory.
+    SYS_brk, SYS_mmap, SYS_munmap, SYS_mprotect, SYS_msync, SYS_mlock, SYS_munlock,
+    // Sockets. The namespace has only loopback.
+    SYS_socketpair, SYS_bind, SYS_listen, SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown,
+    SYS_sendto, SYS_recvfrom, SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg, SYS_getsockname,
+    SYS_getpeername, SYS_getsockopt, SYS_setsockopt,
+    // Signals and timers. The PID namespace hides all other processes.
+    SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigsuspend,
+    SYS_rt_sigtimedwait, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_sigaltstack, SYS_kill,
+    SYS_tkill, SYS_tgkill, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_alarm, SYS_getitimer,
+    SYS_setitimer, SYS_timer_create, SYS_timer_settime, SYS_timer_gettime, SYS_timer_getoverrun,
+    SYS_timer_delete,
+    // Processes and threads. New namespaces need a capability, or a root that is not a chroot.
+    SYS_clone, SYS_clone3, SYS_fork, SYS_vfork, SYS_execve, SYS_execveat, SYS_exit, SYS_exit_group,
+    SYS_wait4, SYS_waitid, SYS_set_tid_address, SYS_set_robust_list, SYS_get_robust_list, SYS_rseq,
+    SYS_setpgid, SYS_setsid, SYS_sched_setaffinity, SYS_setpriority, SYS_setrlimit, SYS_prlimit64,
+    // Queries.
+    SYS_getpid, SYS_getppid, SYS_gettid, SYS_getpgid, SYS_getpgrp, SYS_getsid, SYS_getuid,
+    SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget,
+    SYS_uname, SYS_sysinfo, SYS_getrlimit, SYS_getrusage, SYS_times, SYS_getcpu, SYS_getpriority,
+    SYS_sched_getaffinity, SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_get_priority_max,
+    SYS_sched_get_priority_min, SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_time,
+    // posix_spawn resets IDs. Only one ID is mapped, so nothing else can be set.
+    SYS_setuid, SYS_setgid, SYS_setresuid, SYS_setresgid,
+    // The restore needs these before it drops its capabilities. They are useless afterwards.
+    SYS_capset, SYS_sethostname,
+];
+
+/// Calls that are allowed for some values of one argument: the number, the index and the values.
+#[rustfmt::skip]
+const RESTRICTED_CALLS: &[(c_long, u8, &[u64])] = &[
+    (SYS_socket, 0, &[AF_UNIX as u64, AF_INET as u64, AF_INET6 as u64]),
+    // The terminal requests must fail with ENOTTY, which isatty expects.
+    (SYS_ioctl, 1, &[FIONBIO, FIONREAD, FIOCLEX, FIONCLEX, TCGETS, TCGETS2, TIOCGWINSZ, TIOCOUTQ]),
+    (SYS_madvise, 2, &[
+        MADV_NORMAL as u64, MADV_RANDOM as u64, MADV_SEQUENTIAL as u64, MADV_WILLNEED as u64,
+        MADV_FREE as u64, MADV_DONTFORK as u64, MADV_DOFORK as u64, MADV_HUGEPAGE as u64,
+        MADV_NOHUGEPAGE as u64, MADV_DONTDUMP as u64, MADV_DODUMP as u64, MADV_WIPEONFORK as u64,
+        MADV_KEEPONFORK as u64, MADV_POPULATE_READ as u64, MADV_POPULATE_WRITE as u64,
+    ]),
+    (SYS_prctl, 0, &[
+        PR_SET_NAME as u64, PR_GET_NAME as u64, PR_GET_TID_ADDRESS as u64, PR_GET_DUMPABLE as u64,
+        PR_GET_SECCOMP as u64, PR_GET_NO_NEW_PRIVS as u64, PR_CAPBSET_READ as u64,
+    ]),
+    // The FS and GS bases. AMX permission and shadow stacks would not survive a restore.
+    (SYS_arch_prctl, 0, &[0x1001, 0x1002, 0x1003, 0x1004]),
+];
+
+/// Returns the filter as `struct sock_filter` values.
+pub(crate) fn compile_filter() -> Result<Vec<u64>, BackendError> {
+    let mut rules: BTreeMap<_, _> = ALLOWED_CALLS
+        .iter()
+        .map(|call| (*call, Vec::new()))
+        .collect();
+    for (call, index, values) in RESTRICTED_CALLS {
+        let alternatives = values.iter().map(|value| {
+            let condition =
+                SeccompCondition::new(*index, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, *value)?;
+            SeccompRule::new(vec![condition])
+        });
+        rules.insert(*call, alternatives.collect::<Result<_, _>>()?);
+    }
+    let denial = if clonesafe_faults::is_injected("skip_seccomp") {
+        SeccompAction::Log
+    } else {
+        SeccompAction::Errno(ENOSYS as u32)
+    };
+    let filter = SeccompFilter::new(rules, denial, SeccompAction::Allow, TargetArch::x86_64)?;
+    let instructions = BpfProgram::try_from(filter)?
+        .into_iter()
+        .map(|instruction| {
+            u64::from(instruction.code)
+                | (u64::from(instruction.jt) << 16)
+                | (u64::from(instruction.jf) << 24)
+                | (u64::from(instruction.k) << 32)
+        });
+    Ok(instructions.collect())
+}

@@ -1,0 +1,325 @@
+//! A prepared sandbox that runs one worker at a time.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::net::RecvFlags;
+
+use crate::control::{ControlSocket, Report, create_program};
+use crate::error::{Context, SandboxError, SystemError};
+use crate::filesystem::{GUEST_ROOT, SlotFilesystem};
+use crate::generation_page::GenerationPage;
+use crate::host::{Host, Owner, write_setting};
+use crate::launch::LaunchEntry;
+use crate::launcher::Launcher;
+use crate::layout::{GUEST_ID, GUEST_STACK_BYTES, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
+use crate::network::{NetworkNamespace, SlotNetwork};
+use crate::program::{Program, Routine};
+use crate::usage::{OVERHEAD_TASK_COUNT, UsageMonitor, read_proc_field};
+
+const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Limits {
+    /// Private memory. Pages that are shared with the image do not count.
+    pub memory_bytes: u64,
+    pub tmp_bytes: u64,
+    /// Threads of all processes together.
+    pub thread_count: u32,
+    /// Enforced only with cgroups.
+    pub cpu_millicores: u32,
+}
+
+/// How far a guest's clocks are ahead of the host's.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ClockOffsets {
+    pub monotonic_ns: i64,
+    pub boottime_ns: i64,
+}
+
+/// Dropping a slot kills its processes and blocks until they are gone.
+///
+/// `create`, `run` and `renew` block, and need a thread that has called
+/// [`Host::initialize_slot_thread`].
+pub struct Slot {
+    monitor: Arc<UsageMonitor>,
+    host: Arc<Host>,
+    control: ControlSocket,
+    /// The launcher's memory, until the slot is sealed.
+    memory: Option<File>,
+    program: Program,
+    filesystem: SlotFilesystem,
+    network: NetworkNamespace,
+    page: GenerationPage,
+}
+
+impl AsRawFd for Slot {
+    /// Returns a descriptor that is readable when a report has arrived.
+    fn as_raw_fd(&self) -> RawFd {
+        self.control.as_fd().as_raw_fd()
+    }
+}
+
+impl Slot {
+    /// Creates a slot whose root filesystem is `root`, which `prepare_root` has prepared.
+    pub fn create(
+        host: &Arc<Host>,
+        root: &Path,
+        limits: Limits,
+        clock_offsets: ClockOffsets,
+    ) -> Result<Self, SandboxError> {
+        let cgroup = host
+            .cgroup_parent
+            .as_ref()
+            .map(|parent| parent.create_child(&limits));
+        let cgroup = cgroup.transpose()?;
+        let (program, initial_bytes) = create_program();
+        let (control, launcher_end) = ControlSocket::create_pair()?;
+        let network = NetworkNamespace::create()?;
+        let (filesystem, page, launcher) = host.run_outside_mount_namespace(|| {
+            let (filesystem, page) = SlotFilesystem::create(host, root, limits.tmp_bytes)?;
+            let launcher = Launcher::spawn(&initial_bytes, launcher_end.as_fd())?;
+            Ok::<_, SystemError>((filesystem, page, launcher))
+        })?;
+        drop(launcher_end);
+        let mut slot = Self {
+            monitor: Arc::new(UsageMonitor::new(launcher, cgroup, limits)),
+            host: host.clone(),
+            control,
+            memory: None,
+            program,
+            filesystem,
+            network,
+            page,
+        };
+        // `clone` returns as soon as exec has released the host's memory, which is before the
+        // launcher has its own. Its first report says that exec is complete.
+        slot.wait_until_finished()?;
+        let memory = File::options().write(true).open(slot.get_proc_path("mem"));
+        slot.memory = Some(memory.context("open the launcher's memory")?);
+        slot.create_user_namespace(clock_offsets)?;
+        slot.confine_launcher(&limits)?;
+        Ok(slot)
+    }
+
+    /// Leaves the launcher with capabilities over its own UTS, IPC and time namespaces, and with
+    /// none over the slot's mounts and network.
+    fn create_user_namespace(&mut self, clock_offsets: ClockOffsets) -> Result<(), SandboxError> {
+        let mut routine = Routine::default();
+        let cgroup_files = self
+            .monitor
+            .cgroup
+            .as_ref()
+            .map(|group| group.open_membership_files());
+        let cgroup_files = cgroup_files.transpose()?.unwrap_or_default();
+        let own_task = self.program.add_bytes(b"0");
+        for fd in 0..cgroup_files.len() as u64 {
+            routine.call("join the cgroup", libc::SYS_write, &[fd, own_task, 1]);
+        }
+        if self.host.can_switch_user {
+            routine.call("drop supplementary groups", libc::SYS_setgroups, &[0, 0]);
+        }
+        let flags =
+            libc::CLONE_NEWUSER | libc::CLONE_NEWUTS | libc::CLONE_NEWIPC | libc::CLONE_NEWTIME;
+        routine.call(
+            "create namespaces",
+            libc::SYS_unshare,
+            &[flags.cast_unsigned().into()],
+        );
+        self.run(
+            routine,
+            &cgroup_files.iter().map(File::as_fd).collect::<Vec<_>>(),
+        )?;
+
+        let Owner { uid, gid } = self.host.guest_owner;
+        write_setting(
+            self.get_proc_path("uid_map"),
+            &format!("{GUEST_ID} {uid} 1"),
+        )?;
+        write_setting(
+            self.get_proc_path("gid_map"),
+            &format!("{GUEST_ID} {gid} 1"),
+        )?;
+        // When the machine is out of memory, the kernel kills workers before any node.
+        write_setting(self.get_proc_path("oom_score_adj"), "1000")?;
+        let offsets_path = self.get_proc_path("timens_offsets");
+        let inherited = fs::read_to_string(&offsets_path).context("read the clock offsets")?;
+        let offsets = format_clock_offset("monotonic", &inherited, clock_offsets.monotonic_ns)
+            + &format_clock_offset("boottime", &inherited, clock_offsets.boottime_ns);
+        Ok(write_setting(offsets_path, &offsets)?)
+    }
+
+    fn confine_launcher(&mut self, limits: &Limits) -> Result<(), SandboxError> {
+        let (mut routine, program) = (Routine::default(), &mut self.program);
+        // The namespace maps no root, so the change of user keeps the capabilities.
+        routine.call("set the group", libc::SYS_setresgid, &[GUEST_ID; 3]);
+        routine.call("set the user", libc::SYS_setresuid, &[GUEST_ID; 3]);
+        for (operation, option, value) in [
+            (
+                "request SIGKILL on the host's exit",
+                libc::PR_SET_PDEATHSIG,
+                libc::SIGKILL as u64,
+            ),
+            ("disable core dumps", libc::PR_SET_DUMPABLE, 0),
+            ("disable privilege gains", libc::PR_SET_NO_NEW_PRIVS, 1),
+        ] {
+            routine.call(
+                operation,
+                libc::SYS_prctl,
+                &[option.cast_unsigned().into(), value],
+            );
+        }
+        routine.call("leave the host's process group", libc::SYS_setpgid, &[0, 0]);
+        let default_action = [libc::SIGPIPE as u64, program.add_words(&[0; 4]), 0, 8];
+        routine.call(
+            "stop ignoring SIGPIPE",
+            libc::SYS_rt_sigaction,
+            &default_action,
+        );
+        routine.call(
+            "change the root",
+            libc::SYS_chroot,
+            &[program.add_string(GUEST_ROOT)],
+        );
+        routine.call(
+            "enter the root",
+            libc::SYS_chdir,
+            &[program.add_string("/")],
+        );
+        routine.set_resource_limit(program, libc::RLIMIT_CORE, 0);
+        routine.set_resource_limit(program, libc::RLIMIT_STACK, GUEST_STACK_BYTES);
+        // The count is per user namespace. It stops a fork bomb between two polls, and is high
+        // enough for the poll to see that the limit is exceeded.
+        let task_limit = 2 * u64::from(limits.thread_count) + OVERHEAD_TASK_COUNT;
+        let host_limit = rustix::process::getrlimit(rustix::process::Resource::Nproc).maximum;
+        let task_limit = task_limit.min(host_limit.unwrap_or(u64::MAX));
+        routine.set_resource_limit(program, libc::RLIMIT_NPROC, task_limit);
+        routine.map_generation_page(program);
+        self.run(routine, &[])
+    }
+
+    pub fn get_program(&mut self) -> &mut Program {
+        &mut self.program
+    }
+
+    /// Runs `routine` in the launcher of a slot that is not sealed, with `fds` open at 0, 1 and so on.
+    pub fn run(&mut self, mut routine: Routine, fds: &[BorrowedFd]) -> Result<(), SandboxError> {
+        routine.report_finished(&mut self.program);
+        let entry = self.program.add_routine(routine);
+        let (offset, bytes) = self.program.take_pending_bytes();
+        if (offset + bytes.len()) as u64 > PROGRAM_CAPACITY {
+            return Err(SandboxError::ProgramTooLarge {
+                byte_count: offset + bytes.len(),
+            });
+        }
+        let memory = self
+            .memory
+            .as_ref()
+            .expect("run is not called on a sealed slot");
+        memory
+            .write_all_at(&bytes, PROGRAM_ADDRESS + offset as u64)
+            .context("write the program")?;
+        self.control.send_command(entry, fds)?;
+        self.wait_until_finished()
+    }
+
+    fn wait_until_finished(&self) -> Result<(), SandboxError> {
+        match self
+            .control
+            .receive_report(&self.program, RecvFlags::empty())?
+        {
+            Some(Report::Finished) => Ok(()),
+            Some(_) => Err(SandboxError::UnexpectedReport),
+            None => Ok(Err(io::ErrorKind::TimedOut).context("set up the launcher")?),
+        }
+    }
+
+    /// Installs the seccomp filter and ends all changes to the program.
+    pub fn seal(&mut self) -> Result<(), SandboxError> {
+        let filter = &self.host.seccomp_filter;
+        let instructions = self.program.add_words(filter);
+        let header = self.program.add_words(&[filter.len() as u64, instructions]);
+        let mut routine = Routine::default();
+        let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), 0, header];
+        routine.call("install the seccomp filter", libc::SYS_seccomp, &arguments);
+        self.run(routine, &[])?;
+        self.memory = None;
+        Ok(())
+    }
+
+    /// Destroys what the last worker left and binds a new listener. The last worker must have
+    /// exited. While the host still holds that worker's listener, this fails with `AddrInUse`.
+    pub fn renew(&mut self) -> Result<SlotNetwork, SystemError> {
+        self.page.clear();
+        self.filesystem.renew_tmp(&self.host)?;
+        self.network.enter()
+    }
+
+    /// Starts a child. [`Report::Started`] and [`Report::Exited`] follow.
+    pub fn launch(&self, entry: LaunchEntry, fds: &[BorrowedFd]) -> Result<(), SystemError> {
+        assert!(self.memory.is_none(), "a guest runs only in a sealed slot");
+        self.control.send_command(entry.0, fds)
+    }
+
+    /// Returns the next report, if one has arrived.
+    pub fn try_receive_report(&self) -> Result<Option<Report>, SandboxError> {
+        self.control
+            .receive_report(&self.program, RecvFlags::DONTWAIT)
+    }
+
+    /// Returns whether the launcher is neither stopped nor dead.
+    pub fn is_responsive(&self) -> bool {
+        self.monitor.launcher.is_running()
+    }
+
+    /// Kills every process of the slot, without waiting.
+    pub fn kill(&self) {
+        self.monitor.launcher.kill();
+    }
+
+    pub fn get_launcher_pid(&self) -> u32 {
+        self.monitor.launcher.pid
+    }
+
+    pub fn get_monitor(&self) -> &Arc<UsageMonitor> {
+        &self.monitor
+    }
+
+    pub fn get_generation_page(&self) -> &GenerationPage {
+        &self.page
+    }
+
+    pub fn get_guest_owner(&self) -> Owner {
+        self.host.guest_owner
+    }
+
+    /// Returns a path to the slot's current `/tmp` that works in the host's mount namespace.
+    pub fn get_tmp_path(&self) -> PathBuf {
+        self.filesystem.get_tmp_path()
+    }
+
+    fn get_proc_path(&self, name: &str) -> PathBuf {
+        format!("/proc/{}/{name}", self.get_launcher_pid()).into()
+    }
+}
+
+/// Returns a line for `timens_offsets`. The file's offsets are relative to the initial time
+/// namespace, so the host's own are added.
+fn format_clock_offset(clock_name: &str, inherited_offsets: &str, offset_ns: i64) -> String {
+    let fields = read_proc_field(inherited_offsets, clock_name).unwrap_or_default();
+    let mut numbers = fields
+        .split_whitespace()
+        .filter_map(|field| field.parse::<i64>().ok());
+    let inherited_ns =
+        numbers.next().unwrap_or(0) * NANOSECONDS_PER_SECOND + numbers.next().unwrap_or(0);
+    let total_ns = inherited_ns + offset_ns;
+    let seconds = total_ns.div_euclid(NANOSECONDS_PER_SECOND);
+    format!(
+        "{clock_name} {seconds} {}\n",
+        total_ns.rem_euclid(NANOSECONDS_PER_SECOND)
+    )
+}

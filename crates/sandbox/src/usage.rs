@@ -1,0 +1,186 @@
+//! Polling of a slot's memory and thread count.
+//!
+//! Resource limits do not bound the pages that a process copies from a private mapping, and a task
+//! limit only makes `clone` fail. Cgroups bound memory; without them it is polled too.
+
+use std::fs;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::cgroup::SlotCgroup;
+use crate::launcher::Launcher;
+use crate::slot::Limits;
+
+/// The launcher, and the idle leader of a worker's threads.
+pub(crate) const OVERHEAD_TASK_COUNT: u64 = 2;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum LimitViolation {
+    #[error("its memory limit of {} MiB", .0 >> 20)]
+    Memory(u64),
+    #[error("its limit of {0} threads")]
+    Threads(u32),
+}
+
+/// The part of a slot that a polling thread shares.
+pub struct UsageMonitor {
+    // The launcher is declared first, so it is dropped first: only an empty cgroup can be removed.
+    pub(crate) launcher: Launcher,
+    pub(crate) cgroup: Option<SlotCgroup>,
+    limits: Limits,
+    violation: OnceLock<LimitViolation>,
+    /// The worker's page faults and threads at the last poll, if it was a single process.
+    last_activity: AtomicU64,
+}
+
+#[derive(Default)]
+struct Usage {
+    thread_count: u64,
+    memory_bytes: u64,
+}
+
+impl UsageMonitor {
+    pub(crate) fn new(launcher: Launcher, cgroup: Option<SlotCgroup>, limits: Limits) -> Self {
+        Self {
+            launcher,
+            cgroup,
+            limits,
+            violation: OnceLock::new(),
+            last_activity: 0.into(),
+        }
+    }
+
+    /// Kills the slot's processes if they exceed a limit. Unless `is_thorough` is set, a worker
+    /// with no page fault and no new thread since the last call is not measured again.
+    pub fn enforce_limits(&self, is_thorough: bool) {
+        let usage = match &self.cgroup {
+            Some(cgroup) => Usage {
+                thread_count: cgroup.read_task_count().unwrap_or(0),
+                memory_bytes: 0,
+            },
+            None => self.measure_processes(is_thorough),
+        };
+        let violation = if usage.memory_bytes > self.limits.memory_bytes {
+            LimitViolation::Memory(self.limits.memory_bytes)
+        } else if usage.thread_count > u64::from(self.limits.thread_count) + OVERHEAD_TASK_COUNT {
+            LimitViolation::Threads(self.limits.thread_count)
+        } else {
+            return;
+        };
+        self.violation.get_or_init(|| violation);
+        self.launcher.kill();
+    }
+
+    /// Returns the limit for which a process of this slot was killed.
+    pub fn find_violation(&self) -> Option<LimitViolation> {
+        let is_out_of_memory = || {
+            self.cgroup
+                .as_ref()
+                .is_some_and(SlotCgroup::has_killed_for_memory)
+        };
+        let memory_violation = LimitViolation::Memory(self.limits.memory_bytes);
+        self.violation
+            .get()
+            .copied()
+            .or_else(|| is_out_of_memory().then_some(memory_violation))
+    }
+
+    fn measure_processes(&self, is_thorough: bool) -> Usage {
+        let mut pids = list_children(self.launcher.pid);
+        let activity = if let [pid] = pids[..] {
+            read_activity(pid).unwrap_or(0)
+        } else {
+            0
+        };
+        if activity != 0 && !is_thorough && activity == self.last_activity.load(Ordering::Relaxed) {
+            return Usage::default();
+        }
+        let mut usage = Usage {
+            thread_count: 1,
+            memory_bytes: 0,
+        };
+        let mut index = 0;
+        while let Some(&pid) = pids.get(index) {
+            let status = read_proc_file(pid, "status");
+            usage.thread_count += read_number(&status, "Threads:");
+            usage.memory_bytes += measure_memory(pid, &status, read_number(&status, "RssAnon:"));
+            pids.extend(list_children(pid));
+            index += 1;
+        }
+        self.last_activity.store(
+            if pids.len() == 1 { activity } else { 0 },
+            Ordering::Relaxed,
+        );
+        if usage.memory_bytes > self.limits.memory_bytes && pids.len() > 1 {
+            // The sum counts pages that a fork shares twice. Proportional sizes are slower to read.
+            let measure = |pid: &u32| {
+                let anonymous_kib = read_number(&read_proc_file(*pid, "smaps_rollup"), "Pss_Anon:");
+                measure_memory(*pid, &read_proc_file(*pid, "status"), anonymous_kib)
+            };
+            usage.memory_bytes = pids.iter().map(measure).sum();
+        }
+        usage
+    }
+}
+
+/// Adds page tables, swap and shared anonymous mappings to `anonymous_kib`.
+fn measure_memory(pid: u32, status: &str, anonymous_kib: u64) -> u64 {
+    // The kernel counts shared anonymous pages together with the image's, so their mappings count.
+    let get_mapping_size = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        Some(u64::from_str_radix(end, 16).ok()? - u64::from_str_radix(start, 16).ok()?)
+    };
+    let maps = read_proc_file(pid, "maps");
+    let shared_mappings = maps
+        .lines()
+        .filter(|line| line.ends_with("/dev/zero (deleted)"));
+    let private_kib =
+        anonymous_kib + read_number(status, "VmPTE:") + read_number(status, "VmSwap:");
+    private_kib * 1024 + shared_mappings.filter_map(get_mapping_size).sum::<u64>()
+}
+
+/// Returns a value that changes with the PID, the minor fault count and the thread count.
+fn read_activity(pid: u32) -> Option<u64> {
+    let stat = read_proc_file(pid, "stat");
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    let fault_count: u64 = fields.nth(7)?.parse().ok()?;
+    let thread_count: u64 = fields.nth(9)?.parse().ok()?;
+    Some((u64::from(pid) << 42) ^ (thread_count << 28) ^ fault_count)
+}
+
+/// Returns an empty text for a process that is gone. Names that a guest chose may be invalid UTF-8.
+fn read_proc_file(pid: u32, name: &str) -> String {
+    String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default()).into()
+}
+
+/// Returns the trimmed rest of the first line of `text` that starts with `prefix`.
+pub fn read_proc_field<'a>(text: &'a str, prefix: &str) -> Option<&'a str> {
+    text.lines()
+        .find_map(|line| line.strip_prefix(prefix))
+        .map(str::trim)
+}
+
+fn read_number(text: &str, prefix: &str) -> u64 {
+    let value = read_proc_field(text, prefix).unwrap_or_default();
+    value.trim_end_matches(" kB").parse().unwrap_or(0)
+}
+
+/// Returns the thread IDs of `pid`, or none if it is gone.
+pub fn list_threads(pid: u32) -> Vec<u32> {
+    let entries = fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten()
+        .flatten();
+    entries
+        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+        .collect()
+}
+
+/// Returns the child processes of all threads of `pid`.
+pub fn list_children(pid: u32) -> Vec<u32> {
+    let read_children = |tid: u32| read_proc_file(pid, &format!("task/{tid}/children"));
+    let text: String = list_threads(pid).into_iter().map(read_children).collect();
+    text.split_whitespace()
+        .filter_map(|child| child.parse().ok())
+        .collect()
+}
