@@ -48,6 +48,10 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> Result<()> {
     node::bind_lifetime_to_supervisor()?;
     raise_descriptor_limit()?;
+    if let Command::Host(_) = command {
+        // Only a process with a single thread can enter a user namespace.
+        clonesafe_host::enter_host_namespaces()?;
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(choose_thread_count())
         .enable_all()

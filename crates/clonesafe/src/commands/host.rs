@@ -1,9 +1,43 @@
 //! `clonesafe host`
 
-use clap::builder::RangedU64ValueParser;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
-const DEFAULT_MAX_WORKERS: usize = 1000;
-const DEFAULT_MAX_QUEUED_REQUESTS: usize = 10_000;
+use anyhow::{Result, ensure};
+use clap::builder::RangedU64ValueParser;
+use clonesafe_host::{DEFAULT_MAX_QUEUED_REQUESTS, DEFAULT_MAX_WORKERS, HostConfig};
+use clonesafe_transport::Role;
+
+use crate::node::{CredentialOptions, bind_listener, listen_for_shutdown};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    credentials: CredentialOptions,
+    /// The address of the host service
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9040")]
+    listen: SocketAddr,
+    /// The address at which gateways reach this host [default: the listen address]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The lease nodes, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:9020")]
+    lease: Vec<String>,
+    /// The ledger nodes, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:9030")]
+    ledger: Vec<String>,
+    /// The gateways' image store addresses, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:9010")]
+    store: Vec<String>,
+    /// A directory for this host alone. It holds no durable data
+    #[arg(long, value_name = "DIR")]
+    state_dir: PathBuf,
+    #[command(flatten)]
+    workers: WorkerOptions,
+}
 
 /// The host options that `up` has too.
 #[derive(clap::Args)]
@@ -31,6 +65,33 @@ impl WorkerOptions {
         arguments.extend(self.no_cgroups.then(|| "--no-cgroups".to_owned()));
         arguments
     }
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let identity = arguments.credentials.load_identity(Role::Host)?;
+    ensure!(
+        arguments.advertise.is_some() || !arguments.listen.ip().is_unspecified(),
+        "gateways cannot connect to --listen {}; also pass --advertise HOST:PORT",
+        arguments.listen
+    );
+    let listener = bind_listener(arguments.listen)?;
+    let listen_address = listener.local_addr()?.to_string();
+    let advertised_address = arguments.advertise.unwrap_or(listen_address);
+    // Gateways parse the address in the same way. This channel never connects.
+    clonesafe_transport::connect_lazily(&identity, Role::Host, &advertised_address)?;
+    let config = HostConfig {
+        identity,
+        listener,
+        advertised_address,
+        lease_addresses: arguments.lease,
+        ledger_addresses: arguments.ledger,
+        store_addresses: arguments.store,
+        state_directory: std::path::absolute(arguments.state_dir)?,
+        use_cgroups: !arguments.workers.no_cgroups,
+        max_workers: arguments.workers.max_workers,
+        max_queued_requests: arguments.workers.max_queued_requests,
+    };
+    Ok(clonesafe_host::run(config, listen_for_shutdown()?).await?)
 }
 
 fn parse_limit() -> RangedU64ValueParser<usize> {

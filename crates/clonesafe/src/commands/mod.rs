@@ -33,6 +33,8 @@ pub enum Command {
     Issue(issue::Arguments),
     /// Run one gateway
     Gateway(gateway::Arguments),
+    /// Run one host
+    Host(host::Arguments),
     /// Run one lease node
     Lease(lease::Arguments),
     /// Run one ledger node
@@ -53,6 +55,7 @@ impl Command {
             Self::Audit(arguments) => audit::run(arguments).await,
             Self::Issue(arguments) => issue::run(arguments),
             Self::Gateway(arguments) => gateway::run(arguments).await,
+            Self::Host(arguments) => host::run(arguments).await,
             Self::Lease(arguments) => lease::run(arguments).await,
             Self::Ledger(arguments) => ledger::run(arguments).await,
             Self::Database(arguments) => database::run(arguments).await,

@@ -1,0 +1,141 @@
+//! Runs a function's initialization under a generation of its own, and checkpoints it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_engine::{
+    CacheDirectory, CheckpointReport, Initializer, InitializerSpec, PendingCall,
+};
+use clonesafe_image::download_tree;
+use tokio::time::timeout;
+
+use super::{Build, BuildError, compute_grant_deadline};
+use crate::guest::{Call, FunctionLog, Response, ServerError, Session};
+use crate::version::{GuestState, PendingRoute, VersionError, create_engine_limits};
+
+/// The user's variables replace these.
+const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
+    ("PATH", "/usr/local/bin:/usr/bin:/bin"),
+    ("HOME", "/tmp"),
+    ("LANG", "C.UTF-8"),
+];
+
+#[derive(Debug, thiserror::Error)]
+enum InitializationError {
+    #[error("initialization failed: {0}")]
+    Reported(String),
+    #[error("the process ended before it called restore/next or invocation/next: {0}")]
+    Exited(String),
+    #[error(
+        "the process did not call restore/next or invocation/next within init_timeout ({0:?}); \
+         raise it in function.toml if initialization needs more time"
+    )]
+    Timeout(Duration),
+    #[error("initialization failed: {0}")]
+    Server(#[from] ServerError),
+}
+
+impl Build {
+    pub(super) async fn checkpoint_function(
+        &self,
+    ) -> Result<(CacheDirectory, CheckpointReport), BuildError> {
+        let (engine, grants) = (&self.images.engine, &self.pool.grants);
+        let directory = engine.create_cache_directory()?;
+        download_tree(&self.images.store, self.root_id, &directory.root_path()).await?;
+        let slot = self.pool.reserve_slot();
+        let grant = grants
+            .acquire_grant(slot.index, compute_grant_deadline())
+            .await?;
+        let spec = InitializerSpec {
+            command: self.settings.command.clone(),
+            environment: self.create_environment(),
+            limits: create_engine_limits(&self.config, self.settings.init_memory_mib),
+            identity: grant.create_identity(),
+        };
+        let (mut initializer, endpoints) = engine.start_initializer(directory, spec).await?;
+        let log = Arc::new(FunctionLog::new(&self.function_name));
+        let mut session = Session::new(endpoints, grant, log);
+
+        let init_timeout = Duration::from_millis(self.settings.init_timeout_ms.into());
+        let (pending_route, pending_call) = timeout(
+            init_timeout,
+            wait_for_pending_call(&mut initializer, &mut session),
+        )
+        .await
+        .unwrap_or(Err(InitializationError::Timeout(init_timeout)))
+        .map_err(|error| BuildError::describe_failure(error, &session.server.output.take_tail()))?;
+        // The session keeps all connections open during the checkpoint.
+        let (directory, report) = initializer.checkpoint(pending_call).await?;
+        grants
+            .revoke_grant(&session.credentials.grant, compute_grant_deadline())
+            .await?;
+        let saved = GuestState { pending_route }.save_to_image(&directory);
+        saved.map_err(VersionError::GuestState)?;
+        Ok((directory, report))
+    }
+
+    fn create_environment(&self) -> Vec<(String, String)> {
+        let (version, memory_size) = (
+            self.version_id.to_string(),
+            self.config.memory_mib.to_string(),
+        );
+        let protocol_variables = [
+            ("AWS_LAMBDA_RUNTIME_API", "127.0.0.1:9001"),
+            ("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start"),
+            ("AWS_LAMBDA_FUNCTION_NAME", &self.function_name),
+            ("AWS_LAMBDA_FUNCTION_VERSION", &version),
+            ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &memory_size),
+            (
+                "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+                "http://127.0.0.1:9001/2021-04-23/credentials",
+            ),
+            ("LAMBDA_TASK_ROOT", "/var/task"),
+        ];
+        let mut environment = BTreeMap::from(DEFAULT_ENVIRONMENT);
+        let user_variables = self.settings.environment.iter();
+        environment.extend(user_variables.map(|(name, value)| (name.as_str(), value.as_str())));
+        environment.extend(protocol_variables);
+        let variables = environment.into_iter();
+        variables
+            .map(|(name, value)| (name.to_owned(), value.to_owned()))
+            .collect()
+    }
+}
+
+/// Serves the Runtime API until the guest makes the call in which it is checkpointed.
+async fn wait_for_pending_call(
+    initializer: &mut Initializer,
+    session: &mut Session,
+) -> Result<(PendingRoute, PendingCall), InitializationError> {
+    loop {
+        let (connection, call) = tokio::select! {
+            biased;
+            call = session.receive_call() => call?,
+            reason = initializer.wait_for_exit() => {
+                return Err(InitializationError::Exited(reason.to_string()));
+            }
+        };
+        let (route, reseed_thread_id) = match call {
+            Call::NextRestore { reseed_thread_id } => (PendingRoute::NextRestore, reseed_thread_id),
+            Call::NextInvocation => (PendingRoute::NextInvocation, None),
+            Call::Failed(message) => return Err(InitializationError::Reported(message)),
+            Call::Closed => continue,
+            Call::Reseeded | Call::Finished { .. } | Call::StageEntries { .. } => {
+                session
+                    .server
+                    .send_response(connection, Response::create_not_running());
+                continue;
+            }
+        };
+        if let Some(client_port) = session.server.get_peer_port(connection) {
+            return Ok((
+                route,
+                PendingCall {
+                    client_port,
+                    reseed_thread_id,
+                },
+            ));
+        }
+    }
+}

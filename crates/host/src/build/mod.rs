@@ -1,0 +1,161 @@
+//! Builds, checks and stores the image of a new version.
+
+mod initialize;
+mod probe;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_engine::EngineError;
+use clonesafe_image::{ObjectId, TreeError, upload_directory};
+use clonesafe_protocol::rpc::build_image_event::Event;
+use clonesafe_protocol::rpc::{BuildConfig, BuildImageEvent, FunctionConfig};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tonic::Status;
+
+use crate::images::ImageCache;
+use crate::lease::GrantError;
+use crate::pool::Pool;
+use crate::version::{Version, VersionError};
+
+/// How long a build waits for the lease service.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+pub enum BuildError {
+    /// The message is for the deploying user.
+    #[error("{0}")]
+    Function(String),
+    #[error("{0}")]
+    Worker(crate::worker::WorkerError),
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error(transparent)]
+    Version(#[from] VersionError),
+    #[error(transparent)]
+    Grant(#[from] GrantError),
+    #[error(transparent)]
+    Transfer(#[from] TreeError),
+    #[error("the clone check did not finish: {0}")]
+    Comparison(#[from] tokio::task::JoinError),
+}
+
+impl BuildError {
+    /// Returns the function's failure, followed by the last lines that it wrote.
+    fn describe_failure(message: impl std::fmt::Display, output_tail: &str) -> Self {
+        Self::Function(match output_tail {
+            "" => message.to_string(),
+            _ => format!("{message}\nThe function's last output:\n{output_tail}"),
+        })
+    }
+}
+
+impl From<BuildError> for Status {
+    fn from(error: BuildError) -> Self {
+        let is_function_fault = match &error {
+            BuildError::Function(_) => true,
+            BuildError::Engine(error) | BuildError::Version(VersionError::Engine(error)) => {
+                error.is_function_fault()
+            }
+            _ => false,
+        };
+        match is_function_fault {
+            true => Self::failed_precondition(error.to_string()),
+            false => Self::unavailable(error.to_string()),
+        }
+    }
+}
+
+pub struct Build {
+    pub pool: Arc<Pool>,
+    pub images: Arc<ImageCache>,
+    pub function_name: String,
+    pub version_id: u64,
+    pub root_id: ObjectId,
+    pub config: FunctionConfig,
+    pub settings: BuildConfig,
+    pub events: mpsc::Sender<Result<BuildImageEvent, Status>>,
+}
+
+struct BuiltImage {
+    version: Arc<Version>,
+    /// Exists as long as `version`.
+    directory: PathBuf,
+    other_thread_names: Vec<String>,
+}
+
+impl Build {
+    /// Sends the image ID or an error as the last event. Stops if the caller goes away.
+    pub async fn run_to_end(self) {
+        let result = tokio::select! {
+            result = self.build_version() => result,
+            () = self.events.closed() => return,
+        };
+        match result {
+            Ok(image_id) => self.send_event(Event::ImageId(image_id.to_string())).await,
+            Err(error) => {
+                tracing::warn!(function = %self.function_name, ?error, "a build failed");
+                let _ = self.events.send(Err(error.into())).await;
+            }
+        }
+    }
+
+    async fn build_version(&self) -> Result<ObjectId, BuildError> {
+        let image = if self.settings.skip_clone_check {
+            self.report_progress("Initializing the function").await;
+            self.build_image().await?
+        } else {
+            self.report_progress("Initializing the function twice, for the clone check")
+                .await;
+            let (image_a, image_b) = tokio::try_join!(self.build_image(), self.build_image())?;
+            self.report_progress("Comparing the outputs of clones")
+                .await;
+            self.check_clones([&image_a.version, &image_b.version])
+                .await?;
+            image_a
+        };
+        if !image.other_thread_names.is_empty() {
+            self.send_event(Event::Notice(describe_threads(&image.other_thread_names)))
+                .await;
+        }
+        self.report_progress("Storing the image").await;
+        let image_id = upload_directory(&self.images.store, &image.directory, |_| {}).await?;
+        self.images.insert_built_version(image.version);
+        Ok(image_id)
+    }
+
+    async fn build_image(&self) -> Result<BuiltImage, BuildError> {
+        let (directory, report) = self.checkpoint_function().await?;
+        let (engine, name) = (&self.images.engine, &self.function_name);
+        Ok(BuiltImage {
+            directory: directory.path().to_owned(),
+            version: Version::load_image(engine, directory, self.version_id, name, &self.config)
+                .await?,
+            other_thread_names: report.other_thread_names,
+        })
+    }
+
+    async fn report_progress(&self, step: &str) {
+        self.send_event(Event::Progress(step.to_owned())).await;
+    }
+
+    async fn send_event(&self, event: Event) {
+        let event = Some(event);
+        let _ = self.events.send(Ok(BuildImageEvent { event })).await;
+    }
+}
+
+fn compute_grant_deadline() -> Instant {
+    Instant::now() + GRANT_TIMEOUT
+}
+
+fn describe_threads(names: &[String]) -> String {
+    let distinct_names: std::collections::BTreeSet<_> = names.iter().collect();
+    format!(
+        "{} other thread(s) survive in the image: {distinct_names:?}. Every worker gets a copy of \
+         their thread-local state, and the clone check sees it only if a probe reaches it.",
+        names.len()
+    )
+}

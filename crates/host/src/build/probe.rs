@@ -1,0 +1,145 @@
+//! Sends the probes to clones of two images, in the schedule that the clone check requires.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use clonesafe_clone_check::{CLONE_COUNT, CheckRules, ProbeOutput, ROUND_COUNT, compare_outputs};
+use tokio::time::Instant;
+
+use super::{Build, BuildError, compute_grant_deadline};
+use crate::guest::{HandlerResult, describe_error_document};
+use crate::version::Version;
+use crate::worker::{HandlerOutput, Worker, WorkerError};
+
+/// The outputs of all clones are in memory together.
+const MAX_OUTPUT_BYTES_PER_CLONE: usize = 64 * 1024 * 1024;
+
+impl Build {
+    /// Clones get real grants, but their results are never committed.
+    pub(super) async fn check_clones(&self, images: [&Arc<Version>; 2]) -> Result<(), BuildError> {
+        let mut outputs = [Vec::new(), Vec::new()];
+        for clone_index in 0..CLONE_COUNT {
+            for (image, outputs) in images.into_iter().zip(&mut outputs) {
+                outputs.extend(self.probe_clone(image, clone_index).await?);
+            }
+        }
+        self.check_probes_succeed(&outputs[0])?;
+        let rules = CheckRules {
+            unique_fields: self.config.unique_fields.clone(),
+            intended_repeats: self.settings.intended_repeats.clone(),
+        };
+        let compare = move || compare_outputs(&outputs[0], &outputs[1], &rules);
+        let result = tokio::task::spawn_blocking(compare).await?;
+        result.map_err(|error| BuildError::Function(error.to_string()))
+    }
+
+    /// A worker that terminates after a result, as `max_invocations_per_worker` can require, is
+    /// replaced for the remaining probes.
+    async fn probe_clone(
+        &self,
+        image: &Arc<Version>,
+        clone_index: usize,
+    ) -> Result<Vec<ProbeOutput>, BuildError> {
+        let slot = self.pool.reserve_slot();
+        let (mut outputs, mut output_bytes, mut ready_worker) = (Vec::new(), 0, None);
+        for round in 0..ROUND_COUNT {
+            for (probe_index, payload) in self.settings.probes.iter().enumerate() {
+                let mut worker = match ready_worker.take() {
+                    Some(worker) => worker,
+                    None => self.resume_clone(image, slot.index).await?,
+                };
+                let result = run_probe(&mut worker, image, payload).await;
+                let step = format!("probe {} failed", probe_index + 1);
+                let output = result.map_err(|error| describe_error(&mut worker, step, error))?;
+                let (body, is_error) = match output.result {
+                    HandlerResult::Response(body) => (body.to_vec(), false),
+                    HandlerResult::Error(body) => (body.to_vec(), true),
+                };
+                let entries = output.entries;
+                output_bytes += body.len() + entries.iter().map(String::len).sum::<usize>();
+                if output_bytes > MAX_OUTPUT_BYTES_PER_CLONE {
+                    return Err(BuildError::Function(format!(
+                        "the probes' outputs exceed {MAX_OUTPUT_BYTES_PER_CLONE} bytes in \
+                         {ROUND_COUNT} rounds; use fewer probes or ones with smaller responses"
+                    )));
+                }
+                outputs.push(ProbeOutput {
+                    clone_index,
+                    probe_index,
+                    round,
+                    body,
+                    is_error,
+                    entries,
+                });
+                ready_worker = worker.wait_until_ready().await.is_ok().then_some(worker);
+            }
+        }
+        Ok(outputs)
+    }
+
+    async fn resume_clone(
+        &self,
+        image: &Arc<Version>,
+        slot_index: u32,
+    ) -> Result<Worker, BuildError> {
+        let grant = self
+            .pool
+            .grants
+            .acquire_grant(slot_index, compute_grant_deadline());
+        let (mut worker, _) = Worker::resume(image, grant)
+            .await
+            .map_err(BuildError::Worker)?;
+        match worker.wait_until_ready().await {
+            Ok(()) => Ok(worker),
+            Err(error) => Err(describe_error(
+                &mut worker,
+                "a clone did not become ready",
+                error,
+            )),
+        }
+    }
+
+    fn check_probes_succeed(&self, outputs: &[ProbeOutput]) -> Result<(), BuildError> {
+        for index in 0..self.settings.probes.len() {
+            let mut results = outputs.iter().filter(|output| output.probe_index == index);
+            if let Some(first) = results.next()
+                && first.is_error
+                && results.all(|output| output.is_error)
+            {
+                return Err(BuildError::Function(format!(
+                    "probe {} got a function error from every clone, so the clone check saw no \
+                     real output; correct its payload or the handler. The error: {}",
+                    index + 1,
+                    describe_error_document(&first.body)
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn run_probe(
+    worker: &mut Worker,
+    image: &Version,
+    payload: &str,
+) -> Result<HandlerOutput, WorkerError> {
+    // Handlers may copy the request ID into a field that must be unique.
+    let request_id = format!("{:032x}", fastrand::u128(..));
+    let payload = Bytes::copy_from_slice(payload.as_bytes());
+    // A probe has no deadline apart from the handler's timeout.
+    let deadline = Instant::now() + 2 * image.limits.handler_timeout;
+    worker.deliver_request(&request_id, payload, deadline)?;
+    worker.wait_for_output().await
+}
+
+fn describe_error(
+    worker: &mut Worker,
+    step: impl std::fmt::Display,
+    error: WorkerError,
+) -> BuildError {
+    if matches!(error, WorkerError::LeaseEnded) {
+        return BuildError::Worker(error);
+    }
+    let output_tail = worker.session.server.output.take_tail();
+    BuildError::describe_failure(format_args!("{step}: {error}"), &output_tail)
+}

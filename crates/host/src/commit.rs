@@ -1,0 +1,126 @@
+//! Sends commits to the ledger service in batches, and resends them until their deadline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::ledger_client::LedgerClient;
+use clonesafe_protocol::rpc::{
+    CommitItem, CommitRequest, CommitResult, CommitStatus, StoredResponse,
+};
+use clonesafe_transport::{Backoff, BatchError, BatchLimits, Batcher, ReplicaSet};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+const BATCH_LIMITS: BatchLimits = BatchLimits {
+    max_items: 256,
+    max_bytes: 8 * 1024 * 1024,
+    max_in_flight: 4,
+    queue_capacity: 65_536,
+};
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, PartialEq)]
+pub enum CommitOutcome {
+    Committed,
+    /// Another execution has committed this response for the request.
+    Replayed(StoredResponse),
+    Conflict,
+    InvalidEntry(String),
+    /// No copy of the item has committed, and none can.
+    Rejected(Rejection),
+    /// The deadline passed while a copy of the item had no result.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the database fenced the worker's generation")]
+    Fenced,
+    #[error("the ledger service rejected the worker's credential")]
+    InvalidCredential,
+    #[error("the commit did not finish before the request's deadline")]
+    Deadline,
+}
+
+pub struct CommitClient {
+    batcher: Batcher<Arc<CommitItem>, CommitOutcome>,
+}
+
+impl CommitClient {
+    pub fn new(service: ReplicaSet) -> Self {
+        let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(400));
+        let sender = Arc::new(BatchSender {
+            service,
+            backoff: Mutex::new(backoff),
+        });
+        let send_batch = move |items| sender.clone().send_batch(items);
+        Self {
+            batcher: Batcher::spawn(BATCH_LIMITS, send_batch),
+        }
+    }
+
+    pub async fn commit_item(&self, item: CommitItem, deadline: Instant) -> CommitOutcome {
+        let body_bytes = item.response.as_ref().map_or(0, |stored| stored.body.len());
+        let byte_count = body_bytes + item.entries.iter().map(String::len).sum::<usize>();
+        let (item, mut was_sent) = (Arc::new(item), false);
+        loop {
+            match self.batcher.submit(item.clone(), byte_count, deadline).await {
+                Ok(CommitOutcome::Unknown) => was_sent = true,
+                Ok(outcome) => return outcome,
+                Err(BatchError::Expired | BatchError::QueueFull) if !was_sent => {
+                    return CommitOutcome::Rejected(Rejection::Deadline);
+                }
+                Err(_) => return CommitOutcome::Unknown,
+            }
+        }
+    }
+}
+
+impl From<CommitResult> for CommitOutcome {
+    fn from(result: CommitResult) -> Self {
+        match result.status() {
+            CommitStatus::Committed => Self::Committed,
+            CommitStatus::Duplicate => result.stored_response.map_or(Self::Unknown, Self::Replayed),
+            CommitStatus::Conflict => Self::Conflict,
+            CommitStatus::InvalidEntry => Self::InvalidEntry(result.message),
+            CommitStatus::Fenced => Self::Rejected(Rejection::Fenced),
+            CommitStatus::InvalidCredential => Self::Rejected(Rejection::InvalidCredential),
+            CommitStatus::DeadlineExceeded => Self::Rejected(Rejection::Deadline),
+            CommitStatus::Unspecified => Self::Unknown,
+        }
+    }
+}
+
+struct BatchSender {
+    service: ReplicaSet,
+    backoff: Mutex<Backoff>,
+}
+
+impl BatchSender {
+    /// After a failure, the delay occupies an in-flight batch, which paces all waiters.
+    async fn send_batch(self: Arc<Self>, items: Vec<Arc<CommitItem>>) -> Vec<CommitOutcome> {
+        let call = self.service.call(CALL_TIMEOUT, |channel| {
+            let items = items.iter().map(|item| CommitItem::clone(item)).collect();
+            let mut client =
+                LedgerClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
+            async move { client.commit(CommitRequest { items }).await }
+        });
+        let results = match call.await {
+            Ok(response) => response.into_inner().results,
+            Err(status) => {
+                let (item_count, cause) = (items.len(), status.message());
+                tracing::warn!(item_count, cause, "a commit batch has no result");
+                vec![CommitResult::default(); item_count]
+            }
+        };
+        let outcomes: Vec<_> = results.into_iter().map(CommitOutcome::from).collect();
+        if outcomes.iter().all(|outcome| *outcome == CommitOutcome::Unknown) {
+            let delay = self.backoff.lock().next_delay();
+            tokio::time::sleep(delay).await;
+        } else {
+            self.backoff.lock().reset();
+        }
+        outcomes
+    }
+}

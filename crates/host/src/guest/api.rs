@@ -1,0 +1,208 @@
+//! The routes of the Runtime API. Calls that do not depend on the guest's state are answered here.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use clonesafe_engine::GuestEndpoints;
+use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use serde_json::json;
+
+use super::credentials::Credentials;
+use super::logs::{FunctionLog, GuestOutput, sanitize_text};
+use super::parser::Request;
+use super::response::Response;
+use super::server::{ConnectionId, GuestServer, Message, ServerError};
+use crate::lease::Grant;
+
+pub enum HandlerResult {
+    Response(Bytes),
+    /// The error document for the client.
+    Error(Bytes),
+}
+
+/// A call that the owner of the guest must answer, or the end of a connection.
+pub enum Call {
+    NextRestore {
+        reseed_thread_id: Option<u32>,
+    },
+    NextInvocation,
+    Reseeded,
+    /// `init/error` or `restore/error`, with the sanitized message. It is already answered.
+    Failed(String),
+    Finished {
+        execution_id: String,
+        result: HandlerResult,
+    },
+    /// The credential is already verified.
+    StageEntries {
+        execution_id: String,
+        body: Bytes,
+    },
+    Closed,
+}
+
+/// The Runtime API of one generation.
+pub struct Session {
+    pub server: GuestServer,
+    pub credentials: Credentials,
+}
+
+impl Session {
+    pub fn new(endpoints: GuestEndpoints, grant: Grant, log: Arc<FunctionLog>) -> Self {
+        let output = GuestOutput::new(endpoints.output, log, grant.claims.generation);
+        Self {
+            server: GuestServer::new(endpoints.listener, output),
+            credentials: Credentials::new(grant),
+        }
+    }
+
+    /// Cancel-safe.
+    pub async fn receive_call(&mut self) -> Result<(ConnectionId, Call), ServerError> {
+        loop {
+            let (id, message) = self.server.receive_message().await?;
+            let Message::Request(request) = message else {
+                return Ok((id, Call::Closed));
+            };
+            match self.route_request(request) {
+                Ok(call) => {
+                    if matches!(call, Call::Failed(_)) {
+                        self.server.send_response(id, Response::create_accepted());
+                    }
+                    return Ok((id, call));
+                }
+                Err(response) => self.server.send_response(id, response),
+            }
+        }
+    }
+
+    /// Returns the call, or the response to a request that needs no more than that.
+    fn route_request(&mut self, request: Request) -> Result<Call, Response> {
+        let path = request.path.split('?').next().unwrap_or_default();
+        let mut segments = [""; 6];
+        let count = segments
+            .iter_mut()
+            .zip(path.splitn(7, '/').skip(1))
+            .map(|(slot, segment)| *slot = segment)
+            .count();
+        const RUNTIME: &str = "2018-06-01";
+        match (request.method.as_str(), &segments[..count]) {
+            ("GET", [RUNTIME, "runtime", "invocation", "next"]) => Ok(Call::NextInvocation),
+            (
+                "POST",
+                [
+                    RUNTIME,
+                    "runtime",
+                    "invocation",
+                    id,
+                    kind @ ("response" | "error"),
+                ],
+            ) => Ok(Call::Finished {
+                execution_id: (*id).to_owned(),
+                result: read_handler_result(&request, *kind == "error"),
+            }),
+            ("GET", [RUNTIME, "runtime", "restore", "next"]) => Ok(Call::NextRestore {
+                reseed_thread_id: request.reseed_thread_id,
+            }),
+            ("POST", [RUNTIME, "runtime", "init" | "restore", "error"]) => {
+                Ok(Call::Failed(describe_error_document(&request.body)))
+            }
+            ("POST", ["clonesafe", "v1", "reseeded"]) => Ok(Call::Reseeded),
+            ("POST", ["clonesafe", "v1", "invocation", id, "entries"]) => {
+                self.check_entries_request(&request)?;
+                Ok(Call::StageEntries {
+                    execution_id: (*id).to_owned(),
+                    body: request.body,
+                })
+            }
+            ("GET", ["clonesafe", "v1", "ping"]) => Err(Response::create_no_content()),
+            ("GET", ["clonesafe", "v1", "credential"]) => Err(self.describe_credential()),
+            ("GET", ["2021-04-23", "credentials"]) => Err(self.describe_container_credentials()),
+            _ => Err(Response::create_error(
+                "404 Not Found",
+                "UnknownRoute",
+                "the Runtime API has no route for this method and path",
+            )),
+        }
+    }
+
+    fn check_entries_request(&self, request: &Request) -> Result<(), Response> {
+        let authorization = request.authorization.as_deref();
+        if !self.credentials.is_authorized(authorization) {
+            let message = "the credential is expired or belongs to another generation; \
+                           fetch the current one from /clonesafe/v1/credential";
+            return Err(Response::create_error(
+                "403 Forbidden",
+                "InvalidCredential",
+                message,
+            ));
+        }
+        if request.is_oversized {
+            let message = format_args!("the body exceeds {MAX_PAYLOAD_BYTES} bytes");
+            let status = "413 Content Too Large";
+            return Err(Response::create_error(status, "EntriesTooLarge", message));
+        }
+        Ok(())
+    }
+
+    fn describe_credential(&mut self) -> Response {
+        let credential = self.credentials.issue_credential();
+        let document = json!({
+            "credential": credential.text,
+            "expires_at_unix_ms": credential.expires_at_unix_ms,
+        });
+        Response::new("200 OK", document.to_string())
+    }
+
+    /// The expiry is always within botocore's mandatory refresh period, so it fetches the
+    /// credentials for every use and never signs with those from the image.
+    fn describe_container_credentials(&mut self) -> Response {
+        let generation = self.credentials.grant.claims.generation;
+        let credential = self.credentials.issue_credential();
+        let expiry = UNIX_EPOCH + Duration::from_millis(credential.expires_at_unix_ms);
+        let document = json!({
+            "AccessKeyId": format!("ASIA{generation:016X}"),
+            "SecretAccessKey": blake3::hash(credential.text.as_bytes()).to_hex()[..40],
+            "Token": credential.text,
+            "Expiration": humantime::format_rfc3339_seconds(expiry).to_string(),
+        });
+        Response::new("200 OK", document.to_string())
+    }
+}
+
+/// Returns an error in the format of the Lambda APIs.
+pub fn encode_error_document(error_type: &str, message: impl Display) -> Bytes {
+    let document = json!({"errorType": error_type, "errorMessage": message.to_string()});
+    document.to_string().into()
+}
+
+/// Returns a guest's error as text that is safe for a log or an error message.
+pub fn describe_error_document(body: &[u8]) -> String {
+    let document: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+    let error_type = document["errorType"].as_str().unwrap_or("Error");
+    match document["errorMessage"].as_str() {
+        Some(message) => sanitize_text(format!("{error_type}: {message}").as_bytes()),
+        None => sanitize_text(body),
+    }
+}
+
+fn read_handler_result(request: &Request, is_error: bool) -> HandlerResult {
+    if request.is_oversized {
+        let message = format_args!("the response exceeds the limit of {MAX_PAYLOAD_BYTES} bytes");
+        HandlerResult::Error(encode_error_document(
+            "Function.ResponseSizeTooLarge",
+            message,
+        ))
+    } else if request.has_error_trailer {
+        let message = "the handler failed while it streamed its response";
+        HandlerResult::Error(encode_error_document(
+            "Function.ResponseStreamError",
+            message,
+        ))
+    } else if is_error {
+        HandlerResult::Error(request.body.clone())
+    } else {
+        HandlerResult::Response(request.body.clone())
+    }
+}

@@ -1,0 +1,234 @@
+//! Copies a guest's stdout and stderr to the host's log, as bounded and redacted text.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use clonesafe_protocol::identifiers::format_worker_id;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::unix::pipe;
+use tokio::time::Instant;
+
+use super::rate_limit::RateLimit;
+
+const MAX_LINE_BYTES: usize = 2048;
+/// The log volume of all workers of one version on one host.
+const LOG_BYTES_PER_SECOND: usize = 256 * 1024;
+/// The cost of a record's timestamp and fields.
+const RECORD_OVERHEAD_BYTES: usize = 128;
+const READ_BYTES: usize = 16 * 1024;
+/// The default capacity of a pipe.
+const PIPE_BYTES: usize = 64 * 1024;
+/// The tail travels in a gRPC status, whose size the HTTP/2 header limit bounds.
+const MAX_TAIL_BYTES: usize = 2048;
+const MIN_CARD_DIGIT_COUNT: usize = 13;
+
+/// The log budget that the workers of one version share.
+pub struct FunctionLog {
+    function_name: String,
+    /// The limit, and the number of lines dropped since the last logged one.
+    budget: Mutex<(RateLimit, u64)>,
+}
+
+impl FunctionLog {
+    pub fn new(function_name: &str) -> Self {
+        let limit = RateLimit::new(LOG_BYTES_PER_SECOND, Duration::from_secs(1));
+        Self {
+            function_name: function_name.to_owned(),
+            budget: Mutex::new((limit, 0)),
+        }
+    }
+
+    fn write_line(&self, generation: u64, line: &[u8]) {
+        let dropped_line_count = {
+            let (limit, dropped_line_count) = &mut *self.budget.lock();
+            if !limit.try_spend(line.len() + RECORD_OVERHEAD_BYTES, Instant::now()) {
+                *dropped_line_count += 1;
+                return;
+            }
+            std::mem::take(dropped_line_count)
+        };
+        let function = &self.function_name;
+        if dropped_line_count > 0 {
+            tracing::warn!(%function, dropped_line_count, "guest output exceeded its rate limit");
+        }
+        let (worker, text) = (format_worker_id(generation), sanitize_text(line));
+        tracing::info!(target: "guest", %function, %worker, "{text}");
+    }
+}
+
+/// The output of one guest.
+pub struct GuestOutput {
+    /// `None` after the end of the output.
+    pipe: Option<pipe::Receiver>,
+    log: Arc<FunctionLog>,
+    generation: u64,
+    /// Holds at most one byte more than `MAX_LINE_BYTES`, which marks it as truncated.
+    line: Vec<u8>,
+    /// The last lines with their line feeds, for deploy errors.
+    tail: VecDeque<u8>,
+}
+
+impl GuestOutput {
+    pub fn new(pipe: pipe::Receiver, log: Arc<FunctionLog>, generation: u64) -> Self {
+        Self {
+            pipe: Some(pipe),
+            log,
+            generation,
+            line: Vec::new(),
+            tail: VecDeque::new(),
+        }
+    }
+
+    /// Is ready after each read.
+    pub(super) fn poll_lines(&mut self, context: &mut Context) -> Poll<()> {
+        let Some(pipe) = &mut self.pipe else {
+            return Poll::Pending;
+        };
+        let mut storage = [std::mem::MaybeUninit::uninit(); READ_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut storage);
+        match ready!(Pin::new(pipe).poll_read(context, &mut buffer)) {
+            Ok(()) if !buffer.filled().is_empty() => self.append_bytes(buffer.filled()),
+            _ => self.pipe = None,
+        }
+        Poll::Ready(())
+    }
+
+    /// Closes the output and returns its last lines.
+    pub fn take_tail(&mut self) -> String {
+        self.close_pipe();
+        let lines = self.tail.make_contiguous().split(|byte| *byte == b'\n');
+        let lines: Vec<_> = lines.map(sanitize_text).collect();
+        lines.join("\n").trim_end().to_owned()
+    }
+
+    /// Logs what the pipe still holds, which Tokio may not have noticed yet.
+    fn close_pipe(&mut self) {
+        if let Some(pipe) = self.pipe.take() {
+            let mut buffer = Vec::with_capacity(PIPE_BYTES);
+            if rustix::io::read(&pipe, rustix::buffer::spare_capacity(&mut buffer)).is_ok() {
+                self.append_bytes(&buffer);
+            }
+        }
+        self.finish_line();
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) {
+        for (index, segment) in bytes.split(|byte| *byte == b'\n').enumerate() {
+            if index > 0 {
+                self.finish_line();
+            }
+            let free_bytes = MAX_LINE_BYTES + 1 - self.line.len();
+            self.line.extend(&segment[..segment.len().min(free_bytes)]);
+        }
+    }
+
+    fn finish_line(&mut self) {
+        let line = self.line.trim_ascii_end();
+        if !line.is_empty() {
+            self.log.write_line(self.generation, line);
+            // Whole lines are removed, so that no part of a card number escapes redaction.
+            while !self.tail.is_empty() && self.tail.len() + line.len() > MAX_TAIL_BYTES {
+                while self.tail.pop_front().is_some_and(|byte| byte != b'\n') {}
+            }
+            self.tail.extend(line.iter().chain(b"\n"));
+        }
+        self.line.clear();
+    }
+}
+
+impl Drop for GuestOutput {
+    fn drop(&mut self) {
+        self.close_pipe();
+    }
+}
+
+/// Returns guest text as one line of bounded length, without control characters or card numbers.
+///
+/// A card number is any run of 13 or more digits, with at most one space or hyphen between two of
+/// them. The check digit is ignored, because a mistyped number is as sensitive as a valid one.
+pub fn sanitize_text(bytes: &[u8]) -> String {
+    let is_truncated = bytes.len() > MAX_LINE_BYTES;
+    let text = String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_LINE_BYTES)]);
+    let mut rest = &*text;
+    if is_truncated {
+        rest = rest.trim_end_matches(|last: char| matches!(last, '0'..='9' | ' ' | '-'));
+    }
+    let mut sanitized = String::with_capacity(rest.len());
+    while let Some(character) = rest.chars().next() {
+        let (run_bytes, digit_count) = measure_digit_run(rest.as_bytes());
+        match digit_count {
+            MIN_CARD_DIGIT_COUNT.. => sanitized.push_str("[redacted]"),
+            1.. => sanitized.push_str(&rest[..run_bytes]),
+            0 if matches!(character, '"' | '\'' | '\\') => sanitized.push(character),
+            0 => sanitized.extend(character.escape_debug()),
+        }
+        rest = &rest[run_bytes.max(character.len_utf8())..];
+    }
+    if is_truncated {
+        sanitized.push_str(" [truncated]");
+    }
+    sanitized
+}
+
+/// Returns the length and the digit count of the run of digits at the start of `text`.
+fn measure_digit_run(text: &[u8]) -> (usize, usize) {
+    let (mut length, mut digit_count) = (0, 0);
+    loop {
+        length += match text[length..] {
+            [b'0'..=b'9', ..] => 1,
+            [b' ' | b'-', b'0'..=b'9', ..] if digit_count > 0 => 2,
+            _ => return (length, digit_count),
+        };
+        digit_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::create_proptest_config;
+
+    proptest! {
+        #![proptest_config(create_proptest_config())]
+
+        #[test]
+        fn card_number_leaves_no_digit_at_any_offset(
+            card in "[0-9]([ -]?[0-9]){12,18}",
+            offset in prop_oneof![0..20usize, MAX_LINE_BYTES - 40..MAX_LINE_BYTES + 5],
+        ) {
+            let text = sanitize_text(format!("{}{card} end", "x".repeat(offset)).as_bytes());
+            assert!(!text.contains(|character: char| character.is_ascii_digit()), "{text}");
+        }
+
+        #[test]
+        fn output_has_no_control_character(bytes: Vec<u8>) {
+            assert!(!sanitize_text(&bytes).contains(char::is_control));
+        }
+    }
+
+    #[test]
+    fn ordinary_text_is_unchanged() {
+        let text = r#"2027-01-07 03:31:44 {"amount": 1250, "name": "Zoë's"}"#;
+        assert_eq!(sanitize_text(text.as_bytes()), text);
+    }
+
+    #[tokio::test]
+    async fn tail_holds_the_last_lines_and_the_rate_is_limited() {
+        let (mut sender, receiver) = pipe::pipe().unwrap();
+        let log = Arc::new(FunctionLog::new("function"));
+        let mut output = GuestOutput::new(receiver, log.clone(), 1);
+        let text = "line\n".repeat(10_000) + "pan=4111 1111 1111 1111\r\nunterminated";
+        sender.write_all(text.as_bytes()).await.unwrap();
+        let tail = output.take_tail();
+        assert!(tail.ends_with("line\npan=[redacted]\nunterminated"));
+        assert!(tail.len() <= MAX_TAIL_BYTES);
+        assert!(log.budget.lock().1 > 0);
+    }
+}

@@ -1,0 +1,14 @@
+//! The host's side of `docs/guest-protocol.md`. Everything that a guest sends is untrusted.
+
+mod api;
+mod credentials;
+mod logs;
+mod parser;
+mod rate_limit;
+mod response;
+mod server;
+
+pub use api::{Call, HandlerResult, Session, describe_error_document, encode_error_document};
+pub use logs::FunctionLog;
+pub use response::Response;
+pub use server::{ConnectionId, ServerError};

@@ -1,0 +1,189 @@
+//! Requests generations from the lease service, in one batched call at a time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use clonesafe_engine::WorkerIdentity;
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::credential::Claims;
+use clonesafe_protocol::identifiers::format_worker_id;
+use clonesafe_protocol::rpc::lease_client::LeaseClient;
+use clonesafe_protocol::rpc::{self, GrantSlotsRequest, RevokeSlotRequest, SlotRequest};
+use clonesafe_transport::{Backoff, BatchLimits, Batcher, ReplicaSet};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use super::{CALL_TIMEOUT, Epoch, create_backoff};
+
+const BATCH_LIMITS: BatchLimits = BatchLimits {
+    max_items: 512,
+    max_bytes: usize::MAX,
+    max_in_flight: 1,
+    queue_capacity: 65_536,
+};
+
+/// A committed assignment of a generation to a slot.
+#[derive(Clone)]
+pub struct Grant {
+    pub claims: Claims,
+    pub proof: Bytes,
+    pub epoch: Arc<Epoch>,
+}
+
+impl Grant {
+    pub fn create_identity(&self) -> WorkerIdentity {
+        WorkerIdentity {
+            generation: self.claims.generation,
+            worker_id: format_worker_id(self.claims.generation),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the lease service did not answer in time")]
+pub struct GrantError;
+
+pub struct GrantClient {
+    host_id: String,
+    service: ReplicaSet,
+    current_epoch: watch::Receiver<Option<Arc<Epoch>>>,
+    /// Items carry their epoch number. `None` means that the item can be submitted again.
+    batcher: Batcher<(u64, SlotRequest), Option<rpc::Grant>>,
+    /// One counter for all slots, which increases for each of them.
+    next_sequence: AtomicU64,
+    /// Set only under the fault `serve_without_grant`.
+    reusable_grant: Mutex<Option<Grant>>,
+}
+
+impl GrantClient {
+    pub fn new(
+        host_id: &str,
+        service: ReplicaSet,
+        current_epoch: watch::Receiver<Option<Arc<Epoch>>>,
+    ) -> Self {
+        let sender = Arc::new(BatchSender {
+            service: service.clone(),
+            highest_generation: AtomicU64::new(0),
+            backoff: Mutex::new(create_backoff()),
+        });
+        Self {
+            host_id: host_id.to_owned(),
+            service,
+            current_epoch,
+            batcher: Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items)),
+            next_sequence: AtomicU64::new(1),
+            reusable_grant: Mutex::new(None),
+        }
+    }
+
+    /// The caller must hold `slot_index`, because the grant fences the slot's previous generation.
+    pub async fn acquire_grant(
+        &self,
+        slot_index: u32,
+        deadline: Instant,
+    ) -> Result<Grant, GrantError> {
+        loop {
+            let epoch = self.wait_for_epoch(deadline).await?;
+            let request = SlotRequest {
+                slot_index,
+                sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed),
+            };
+            let answer = self.batcher.submit((epoch.number, request), 0, deadline);
+            if let Some(granted) = answer.await.or(Err(GrantError))? {
+                let claims = Claims {
+                    host_id: self.host_id.clone(),
+                    epoch: epoch.number,
+                    slot_index,
+                    generation: granted.generation,
+                };
+                let proof = granted.proof;
+                let grant = Grant {
+                    claims,
+                    proof,
+                    epoch,
+                };
+                if is_injected("serve_without_grant") {
+                    *self.reusable_grant.lock() = Some(grant.clone());
+                }
+                return Ok(grant);
+            }
+            if let Some(grant) = self.reusable_grant.lock().clone() {
+                return Ok(grant);
+            }
+        }
+    }
+
+    pub async fn revoke_grant(&self, grant: &Grant, deadline: Instant) -> Result<(), GrantError> {
+        let request = RevokeSlotRequest {
+            slot_index: grant.claims.slot_index,
+            generation: grant.claims.generation,
+        };
+        let send = |channel| async move { LeaseClient::new(channel).revoke_slot(request).await };
+        let mut backoff = create_backoff();
+        let retry = async {
+            while self.service.call(CALL_TIMEOUT, send).await.is_err() {
+                backoff.wait().await;
+            }
+        };
+        timeout_at(deadline, retry).await.or(Err(GrantError))
+    }
+
+    async fn wait_for_epoch(&self, deadline: Instant) -> Result<Arc<Epoch>, GrantError> {
+        let mut receiver = self.current_epoch.clone();
+        match timeout_at(deadline, receiver.wait_for(Option::is_some)).await {
+            Ok(Ok(epoch)) => epoch.clone().ok_or(GrantError),
+            _ => Err(GrantError),
+        }
+    }
+}
+
+struct BatchSender {
+    service: ReplicaSet,
+    highest_generation: AtomicU64,
+    backoff: Mutex<Backoff>,
+}
+
+impl BatchSender {
+    /// After a failure, the delay occupies the only in-flight batch, which paces all waiters.
+    async fn send_batch(
+        self: Arc<Self>,
+        items: Vec<(u64, SlotRequest)>,
+    ) -> Vec<Option<rpc::Grant>> {
+        let epoch = items.iter().map(|item| item.0).max().unwrap_or_default();
+        let current_items = items.iter().filter(|item| item.0 == epoch);
+        // Hedged copies have the same sequences, so the slower one cannot fence the faster one.
+        let request = &GrantSlotsRequest {
+            epoch,
+            highest_seen_generation: self.highest_generation.load(Ordering::Relaxed),
+            slots: current_items.map(|item| item.1).collect(),
+        };
+        let send =
+            |channel| async move { LeaseClient::new(channel).grant_slots(request.clone()).await };
+        let grants = match self.service.call(CALL_TIMEOUT, send).await {
+            Ok(response) => response.into_inner().grants,
+            Err(status) => {
+                tracing::warn!(cause = status.message(), "cannot obtain grants");
+                Vec::new()
+            }
+        };
+        match grants.iter().map(|grant| grant.generation).max() {
+            Some(generation @ 1..) => {
+                self.highest_generation
+                    .fetch_max(generation, Ordering::Relaxed);
+                self.backoff.lock().reset();
+            }
+            _ => {
+                let delay = self.backoff.lock().next_delay();
+                tokio::time::sleep(delay).await;
+            }
+        }
+        let mut grants = grants.into_iter();
+        let outputs = items.iter().map(|item| {
+            let grant = (item.0 == epoch).then(|| grants.next())??;
+            (grant.generation != 0).then_some(grant)
+        });
+        outputs.collect()
+    }
+}

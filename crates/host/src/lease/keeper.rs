@@ -1,0 +1,135 @@
+//! Registers the host and renews its lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::lease_client::LeaseClient;
+use clonesafe_protocol::rpc::{HostLease, RegisterHostRequest, RenewHostRequest};
+use clonesafe_transport::ReplicaSet;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use super::epoch::{Epoch, Renewal};
+use super::{CALL_TIMEOUT, create_backoff};
+use crate::images::ImageCache;
+use crate::pool::Pool;
+
+/// The mean time between renewals. Jitter spreads the hosts that registered together.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct LeaseKeeper {
+    pub service: ReplicaSet,
+    pub advertised_address: String,
+    pub current_epoch: watch::Sender<Option<Arc<Epoch>>>,
+    pub pool: Arc<Pool>,
+    pub images: Arc<ImageCache>,
+}
+
+impl LeaseKeeper {
+    /// Never returns.
+    pub async fn keep_lease(&self) {
+        let mut request = RegisterHostRequest {
+            instance_id: format!("{:032x}", fastrand::u128(..)),
+            previous_epoch: 0,
+            address: self.advertised_address.clone(),
+        };
+        loop {
+            let epoch = self.register_host(&request).await;
+            request.previous_epoch = epoch.number;
+            tracing::info!(epoch = epoch.number, "registered with the lease service");
+            self.current_epoch.send_replace(Some(epoch.clone()));
+            self.pool.allow_starts(true);
+            let reason = tokio::select! {
+                biased;
+                () = wait_for_expiry(&epoch) => "it expired".to_owned(),
+                status = self.renew_until_refused(&epoch) => status.message().to_owned(),
+            };
+            tracing::warn!(
+                epoch = epoch.number,
+                reason,
+                "the lease ended; terminating all workers"
+            );
+            self.end_epoch();
+        }
+    }
+
+    pub fn end_epoch(&self) {
+        self.pool.allow_starts(false);
+        if let Some(epoch) = self.current_epoch.send_replace(None) {
+            epoch.record_end();
+        }
+    }
+
+    async fn register_host(&self, request: &RegisterHostRequest) -> Arc<Epoch> {
+        let mut backoff = create_backoff();
+        loop {
+            let send = |mut client: LeaseClient<_>| async move {
+                client.register_host(request.clone()).await
+            };
+            match self.request_lease(send).await {
+                Ok((number, renewal)) => return Arc::new(Epoch::new(number, renewal)),
+                Err(status) => tracing::warn!(cause = status.message(), "cannot register the host"),
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn renew_until_refused(&self, epoch: &Epoch) -> Status {
+        let mut backoff = create_backoff();
+        loop {
+            let request = &RenewHostRequest {
+                epoch: epoch.number,
+                ready_version_ids: self.images.list_ready_versions(),
+            };
+            let send = |mut client: LeaseClient<_>| async move {
+                client.renew_host(request.clone()).await
+            };
+            match self.request_lease(send).await {
+                Ok((_, renewal)) => {
+                    epoch.record_renewal(renewal);
+                    self.pool.allow_starts(true);
+                    backoff.reset();
+                    let interval = RENEWAL_INTERVAL.mul_f64(0.9 + fastrand::f64() / 5.0);
+                    let _ = timeout(interval, self.images.wait_for_change()).await;
+                }
+                Err(status) if status.code() == Code::FailedPrecondition => return status,
+                Err(status) => {
+                    tracing::warn!(cause = status.message(), "cannot renew the host's lease");
+                    self.pool.allow_starts(is_injected("serve_without_grant"));
+                    backoff.wait().await;
+                }
+            }
+        }
+    }
+
+    /// Returns the epoch number and the renewal, and passes the versions to the image cache.
+    async fn request_lease<Call>(
+        &self,
+        send: impl Fn(LeaseClient<Channel>) -> Call,
+    ) -> Result<(u64, Renewal), Status>
+    where
+        Call: Future<Output = Result<tonic::Response<HostLease>, Status>>,
+    {
+        let sent_at = Instant::now();
+        let call = self.service.call(CALL_TIMEOUT, |channel| {
+            send(LeaseClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES))
+        });
+        let lease = call.await?.into_inner();
+        self.images.apply_published_versions(lease.versions);
+        let renewal = Renewal {
+            expires_at: sent_at + Duration::from_millis(lease.ttl_ms.into()),
+            credential_key: lease.credential_key.unwrap_or_default(),
+        };
+        Ok((lease.epoch, renewal))
+    }
+}
+
+async fn wait_for_expiry(epoch: &Epoch) {
+    while Instant::now() < epoch.get_expiry() {
+        sleep_until(epoch.get_expiry()).await;
+    }
+}

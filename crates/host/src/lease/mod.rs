@@ -1,0 +1,19 @@
+//! The host's lease, and the grants that it covers.
+
+mod epoch;
+mod grants;
+mod keeper;
+
+use std::time::Duration;
+
+use clonesafe_transport::Backoff;
+pub use epoch::Epoch;
+pub use grants::{Grant, GrantClient, GrantError};
+pub use keeper::LeaseKeeper;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The limit keeps a host's call rate during an outage near that of its renewals.
+fn create_backoff() -> Backoff {
+    Backoff::new(Duration::from_millis(50), Duration::from_millis(1500))
+}

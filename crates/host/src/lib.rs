@@ -1,0 +1,137 @@
+//! The host role: builds and caches images, resumes workers from them, serves each worker's
+//! Runtime API, and commits the results.
+
+mod build;
+mod commit;
+mod guest;
+mod images;
+mod lease;
+mod pool;
+mod service;
+mod version;
+mod worker;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub use clonesafe_engine::enter_host_namespaces;
+use clonesafe_engine::{Engine, EngineConfig, EngineError};
+use clonesafe_image::RemoteStore;
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::host_server::HostServer;
+use clonesafe_protocol::time::get_unix_time_ms;
+use clonesafe_transport::{
+    NodeIdentity, ReplicaSet, Role, TransportError, accept_connections, build_server,
+};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::commit::CommitClient;
+use crate::images::ImageCache;
+use crate::lease::{GrantClient, LeaseKeeper};
+use crate::pool::{Pool, PoolLimits};
+use crate::service::HostService;
+
+pub const DEFAULT_MAX_WORKERS: usize = 1000;
+pub const DEFAULT_MAX_QUEUED_REQUESTS: usize = 10_000;
+
+const MAX_QUEUED_BYTES: usize = 1024 * 1024 * 1024;
+/// A start spends most of its time waiting for its grant, so one for each core would leave the
+/// cores idle.
+const STARTS_PER_CORE: usize = 4;
+
+pub struct HostConfig {
+    /// Its node name is the host ID.
+    pub identity: NodeIdentity,
+    pub listener: TcpListener,
+    /// The HOST:PORT at which gateways reach `listener`.
+    pub advertised_address: String,
+    pub lease_addresses: Vec<String>,
+    pub ledger_addresses: Vec<String>,
+    /// The gateways' Store services.
+    pub store_addresses: Vec<String>,
+    pub state_directory: PathBuf,
+    pub use_cgroups: bool,
+    /// Live workers of all functions. At least 1.
+    pub max_workers: usize,
+    /// Requests of one version that wait for a worker. At least 1.
+    pub max_queued_requests: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    #[error("max_workers and max_queued_requests must be at least 1")]
+    ZeroLimit,
+    #[error("cannot start the engine: {0}")]
+    Engine(#[from] EngineError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("cannot serve the Host service: {0}")]
+    Server(#[from] tonic::transport::Error),
+}
+
+/// Runs the host until `shutdown`. The process must have called [`enter_host_namespaces`].
+pub async fn run(config: HostConfig, shutdown: CancellationToken) -> Result<(), HostError> {
+    if config.max_workers == 0 || config.max_queued_requests == 0 {
+        return Err(HostError::ZeroLimit);
+    }
+    let identity = &config.identity;
+    let lease_service = ReplicaSet::new(identity, Role::Lease, &config.lease_addresses)?;
+    let ledger_service = ReplicaSet::new(identity, Role::Ledger, &config.ledger_addresses)?;
+    let store = RemoteStore::new(ReplicaSet::new(
+        identity,
+        Role::Gateway,
+        &config.store_addresses,
+    )?);
+    let engine = Engine::start(EngineConfig {
+        state_directory: config.state_directory,
+        use_cgroups: config.use_cgroups,
+    })?;
+
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let limits = PoolLimits {
+        max_workers: config.max_workers,
+        max_starts: STARTS_PER_CORE * core_count,
+        max_queued_requests: config.max_queued_requests,
+        max_queued_bytes: MAX_QUEUED_BYTES,
+    };
+    let (current_epoch, epoch_receiver) = watch::channel(None);
+    let grants = GrantClient::new(identity.name(), lease_service.clone(), epoch_receiver);
+    let pool = Arc::new(Pool::new(limits, grants, CommitClient::new(ledger_service)));
+    let images = Arc::new(ImageCache::new(engine, store, pool.clone()));
+    let service = HostServer::new(HostService::new(pool.clone(), images.clone()))
+        .max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
+    let server =
+        build_server(identity)?.serve_with_incoming(service, accept_connections(config.listener));
+    let keeper = LeaseKeeper {
+        service: lease_service,
+        advertised_address: config.advertised_address,
+        current_epoch,
+        pool,
+        images,
+    };
+    let result = tokio::select! {
+        result = server => result,
+        () = keeper.keep_lease() => Ok(()),
+        () = shutdown.cancelled() => Ok(()),
+    };
+    keeper.end_epoch();
+    Ok(result?)
+}
+
+fn convert_to_unix_ms(deadline: Instant) -> u64 {
+    let now_unix_ms = get_unix_time_ms();
+    let remaining = deadline.saturating_duration_since(Instant::now());
+    now_unix_ms.saturating_add(u64::try_from(remaining.as_millis()).unwrap_or(u64::MAX))
+}
+
+#[cfg(test)]
+fn create_proptest_config() -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Default::default()
+    }
+}

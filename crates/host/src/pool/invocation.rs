@@ -1,0 +1,65 @@
+//! One dispatch of a request, on its way from the Invoke call to a worker's task.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::rpc::RequestKey;
+use clonesafe_protocol::rpc::invoke_response::Outcome;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::version::{DISABLED_TIMEOUT, Version};
+
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(5);
+
+pub struct Request {
+    pub version: Arc<Version>,
+    pub key: RequestKey,
+    pub payload: Bytes,
+    pub requires_new_worker: bool,
+    pub received_at: Instant,
+    pub timeout: Duration,
+}
+
+impl Request {
+    /// Leaves time for a resume, the handler and the commit.
+    pub(super) fn get_queue_deadline(&self) -> Instant {
+        self.received_at + MAX_QUEUE_WAIT.min(self.timeout * 7 / 10)
+    }
+
+    /// A handler that started later would rarely finish, and would turn a refusal into an abort.
+    pub(super) fn get_resume_deadline(&self) -> Instant {
+        self.get_deadline() - self.timeout / 10
+    }
+
+    pub(super) fn get_deadline(&self) -> Instant {
+        match is_injected("skip_local_fence") {
+            true => self.received_at + self.timeout + DISABLED_TIMEOUT,
+            false => self.received_at + self.timeout,
+        }
+    }
+}
+
+pub(super) enum Reply {
+    Finished(Outcome),
+    /// The worker terminated before it delivered the request, which another worker can serve.
+    Declined(Request),
+}
+
+pub(super) struct Invocation {
+    pub request: Request,
+    /// Closed once the Invoke call is cancelled.
+    pub reply: oneshot::Sender<Reply>,
+}
+
+impl Invocation {
+    pub fn send_outcome(self, outcome: Outcome) {
+        let _ = self.reply.send(Reply::Finished(outcome));
+    }
+
+    pub fn decline_request(self) {
+        let _ = self.reply.send(Reply::Declined(self.request));
+    }
+}

@@ -1,0 +1,323 @@
+//! Decides which request gets which worker. It does no I/O and reads no clock.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::slots::SlotAllocator;
+
+/// A queue's service rate is measured for this long before it is used to refuse requests.
+const MIN_MEASURED_BACKLOG: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct PoolLimits {
+    pub max_workers: usize,
+    /// Concurrent cold starts.
+    pub max_starts: usize,
+    /// For each version.
+    pub max_queued_requests: usize,
+    /// For all versions. Each may hold no more than remains free, so one cannot exclude the rest.
+    pub max_queued_bytes: usize,
+}
+
+/// Names a queued request or an idle worker. Later ones have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the host's queue is full")]
+    QueueFull,
+    #[error("the host's queue is too long to serve the request in time")]
+    WaitTooLong,
+    #[error("no worker became available in time")]
+    Expired,
+    #[error("no worker can be resumed while the lease service is unreachable")]
+    StartsSuspended,
+}
+
+pub struct Demand {
+    pub version_id: u64,
+    pub byte_count: usize,
+    pub max_wait: Duration,
+    pub skips_idle_workers: bool,
+}
+
+pub enum Admission<Request, Worker> {
+    Assigned(Request, Worker),
+    Queued(Ticket),
+    Refused(Refusal),
+}
+
+pub enum Placement<Request, Worker> {
+    Assigned(Request, Worker),
+    Idle(Ticket),
+    /// The worker was dropped in favor of another version.
+    Evicted,
+}
+
+struct VersionState<Request, Worker> {
+    /// Requests with their sizes.
+    queue: BTreeMap<Ticket, (Request, usize)>,
+    queued_bytes: usize,
+    /// Workers with their slot indexes.
+    idle: BTreeMap<Ticket, (Worker, u32)>,
+    worker_count: usize,
+    start_count: usize,
+    backlog_start: Instant,
+    served_since_backlog_start: u32,
+}
+
+impl<Request, Worker> VersionState<Request, Worker> {
+    fn restart_measurement(&mut self, now: Instant) {
+        self.backlog_start = now;
+        self.served_since_backlog_start = 0;
+    }
+
+    /// A queue that is not served at all has no estimate: a stall can end at any moment.
+    fn estimate_wait(&self, now: Instant) -> Option<Duration> {
+        let elapsed = now.saturating_duration_since(self.backlog_start);
+        let interval = elapsed.checked_div(self.served_since_backlog_start)?;
+        let length = u32::try_from(self.queue.len()).ok()?;
+        (elapsed >= MIN_MEASURED_BACKLOG).then(|| interval.saturating_mul(length))
+    }
+}
+
+pub struct Scheduler<Request, Worker> {
+    limits: PoolLimits,
+    versions: HashMap<u64, VersionState<Request, Worker>>,
+    slots: SlotAllocator,
+    /// The version in each slot that counts toward `max_workers`. An evicted worker keeps its slot
+    /// until it has terminated, but no longer counts.
+    counted_slots: HashMap<u32, u64>,
+    start_count: usize,
+    queued_count: usize,
+    queued_bytes: usize,
+    last_ticket: u64,
+    are_starts_allowed: bool,
+}
+
+impl<Request, Worker> Scheduler<Request, Worker> {
+    /// Starts are suspended at first.
+    pub fn new(limits: PoolLimits) -> Self {
+        Self {
+            limits,
+            versions: HashMap::new(),
+            slots: SlotAllocator::default(),
+            counted_slots: HashMap::new(),
+            start_count: 0,
+            queued_count: 0,
+            queued_bytes: 0,
+            last_ticket: 0,
+            are_starts_allowed: false,
+        }
+    }
+
+    pub fn allow_starts(&mut self, are_allowed: bool, now: Instant) {
+        if std::mem::replace(&mut self.are_starts_allowed, are_allowed) != are_allowed {
+            let versions = self.versions.values_mut();
+            versions.for_each(|version| version.restart_measurement(now));
+        }
+    }
+
+    /// Gives the request the most recently used idle worker, so that surplus workers time out.
+    pub fn submit_request(
+        &mut self,
+        request: Request,
+        demand: &Demand,
+        now: Instant,
+    ) -> Admission<Request, Worker> {
+        let ticket = self.issue_ticket();
+        let entry = self.versions.entry(demand.version_id);
+        let version = entry.or_insert_with(|| VersionState {
+            queue: BTreeMap::new(),
+            queued_bytes: 0,
+            idle: BTreeMap::new(),
+            worker_count: 0,
+            start_count: 0,
+            backlog_start: now,
+            served_since_backlog_start: 0,
+        });
+        if !demand.skips_idle_workers
+            && let Some((_, (worker, _))) = version.idle.pop_last()
+        {
+            return Admission::Assigned(request, worker);
+        }
+        if version.queue.is_empty() {
+            version.restart_measurement(now);
+        }
+        let free_bytes = self.limits.max_queued_bytes - self.queued_bytes;
+        if version.queue.len() >= self.limits.max_queued_requests
+            || version.queued_bytes + demand.byte_count > free_bytes
+        {
+            self.forget_unused_version(demand.version_id);
+            return Admission::Refused(Refusal::QueueFull);
+        }
+        if version.estimate_wait(now) > Some(demand.max_wait) {
+            return Admission::Refused(Refusal::WaitTooLong);
+        }
+        version.queue.insert(ticket, (request, demand.byte_count));
+        version.queued_bytes += demand.byte_count;
+        self.queued_bytes += demand.byte_count;
+        self.queued_count += 1;
+        Admission::Queued(ticket)
+    }
+
+    /// Returns why the request was not served, or `None` if it has already left the queue.
+    pub fn withdraw_request(&mut self, version_id: u64, ticket: Ticket) -> Option<Refusal> {
+        self.remove_request(version_id, ticket)?;
+        self.forget_unused_version(version_id);
+        Some(match self.are_starts_allowed {
+            true => Refusal::Expired,
+            false => Refusal::StartsSuspended,
+        })
+    }
+
+    /// Returns a request that may resume a worker now, and the worker's slot index. The caller
+    /// calls this after every other change, and later `finish_start` and `release_slot`.
+    ///
+    /// The version with the fewest starts goes first, so slow starts do not delay other versions.
+    pub fn take_start(&mut self) -> Option<(Request, u32)> {
+        if self.start_count >= self.limits.max_starts || !self.has_startable_requests() {
+            return None;
+        }
+        let candidates = self.versions.iter().filter_map(|(id, version)| {
+            let oldest = *version.queue.first_key_value()?.0;
+            Some((version.start_count, version.worker_count, oldest, *id))
+        });
+        let (.., version_id) = candidates.min()?;
+        if self.is_full() {
+            self.evict_oldest_idle_worker()?;
+        }
+        let request = self.take_oldest_request(version_id)?;
+        let version = self.versions.get_mut(&version_id)?;
+        version.worker_count += 1;
+        version.start_count += 1;
+        self.start_count += 1;
+        let slot_index = self.slots.allocate_index();
+        self.counted_slots.insert(slot_index, version_id);
+        Some((request, slot_index))
+    }
+
+    pub fn finish_start(&mut self, version_id: u64) {
+        self.start_count -= 1;
+        if let Some(version) = self.versions.get_mut(&version_id) {
+            version.start_count -= 1;
+        }
+        self.forget_unused_version(version_id);
+    }
+
+    /// Returns a slot index that does not count toward `max_workers`.
+    pub fn reserve_slot(&mut self) -> u32 {
+        self.slots.allocate_index()
+    }
+
+    pub fn release_slot(&mut self, slot_index: u32) {
+        self.uncount_slot(slot_index);
+        self.slots.release_index(slot_index);
+    }
+
+    /// Takes a worker that is ready for a request.
+    pub fn offer_worker(&mut self, worker: Worker, slot_index: u32) -> Placement<Request, Worker> {
+        let Some(&version_id) = self.counted_slots.get(&slot_index) else {
+            return Placement::Evicted;
+        };
+        if self.exceeds_fair_share(version_id) {
+            self.uncount_slot(slot_index);
+            return Placement::Evicted;
+        }
+        if let Some(request) = self.take_oldest_request(version_id) {
+            return Placement::Assigned(request, worker);
+        }
+        let ticket = self.issue_ticket();
+        if let Some(version) = self.versions.get_mut(&version_id) {
+            version.idle.insert(ticket, (worker, slot_index));
+        }
+        Placement::Idle(ticket)
+    }
+
+    pub fn withdraw_worker(&mut self, version_id: u64, ticket: Ticket) {
+        if let Some(version) = self.versions.get_mut(&version_id) {
+            version.idle.remove(&ticket);
+        }
+    }
+
+    pub fn drop_idle_workers(&mut self, version_id: u64) {
+        if let Some(version) = self.versions.get_mut(&version_id) {
+            version.idle.clear();
+        }
+    }
+
+    pub fn count_idle_workers(&self, version_id: u64) -> usize {
+        let version = self.versions.get(&version_id);
+        version.map_or(0, |version| version.idle.len())
+    }
+
+    fn issue_ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        Ticket(self.last_ticket)
+    }
+
+    fn is_full(&self) -> bool {
+        self.counted_slots.len() >= self.limits.max_workers
+    }
+
+    fn has_startable_requests(&self) -> bool {
+        self.queued_count > 0 && self.are_starts_allowed
+    }
+
+    /// Workers of a version with a standing queue never become idle. Without this rule, such a
+    /// version would keep a full host to itself.
+    fn exceeds_fair_share(&self, version_id: u64) -> bool {
+        if !self.is_full() || !self.has_startable_requests() {
+            return false;
+        }
+        let own_count = self.versions[&version_id].worker_count;
+        self.versions.values().any(|other| {
+            let has_fewer = other.worker_count == 0 || other.worker_count + 1 < own_count;
+            has_fewer && !other.queue.is_empty()
+        })
+    }
+
+    fn evict_oldest_idle_worker(&mut self) -> Option<()> {
+        let idle_sets = self.versions.values_mut().map(|version| &mut version.idle);
+        let oldest_entries = idle_sets.filter_map(BTreeMap::first_entry);
+        let (_, slot_index) = oldest_entries.min_by_key(|entry| *entry.key())?.remove();
+        self.uncount_slot(slot_index);
+        Some(())
+    }
+
+    fn take_oldest_request(&mut self, version_id: u64) -> Option<Request> {
+        let version = self.versions.get_mut(&version_id)?;
+        let ticket = *version.queue.first_key_value()?.0;
+        version.served_since_backlog_start = version.served_since_backlog_start.saturating_add(1);
+        self.remove_request(version_id, ticket)
+    }
+
+    fn remove_request(&mut self, version_id: u64, ticket: Ticket) -> Option<Request> {
+        let version = self.versions.get_mut(&version_id)?;
+        let (request, byte_count) = version.queue.remove(&ticket)?;
+        version.queued_bytes -= byte_count;
+        self.queued_bytes -= byte_count;
+        self.queued_count -= 1;
+        Some(request)
+    }
+
+    fn uncount_slot(&mut self, slot_index: u32) {
+        if let Some(version_id) = self.counted_slots.remove(&slot_index)
+            && let Some(version) = self.versions.get_mut(&version_id)
+        {
+            version.worker_count -= 1;
+            self.forget_unused_version(version_id);
+        }
+    }
+
+    fn forget_unused_version(&mut self, version_id: u64) {
+        if let Some(version) = self.versions.get(&version_id)
+            && version.worker_count + version.start_count + version.queue.len() == 0
+        {
+            self.versions.remove(&version_id);
+        }
+    }
+}

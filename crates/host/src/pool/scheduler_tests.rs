@@ -1,0 +1,237 @@
+use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tokio::time::Instant;
+
+use super::scheduler::{Admission, Demand, Placement, PoolLimits, Refusal, Scheduler};
+use crate::create_proptest_config;
+
+/// A request is its version ID and a serial number. A worker is its slot index.
+type TestScheduler = Scheduler<(u64, usize), u32>;
+
+const LIMITS: PoolLimits = PoolLimits {
+    max_workers: 4,
+    max_starts: 2,
+    max_queued_requests: 100,
+    max_queued_bytes: 1000,
+};
+
+fn create_scheduler(limits: PoolLimits) -> TestScheduler {
+    let mut scheduler = Scheduler::new(limits);
+    scheduler.allow_starts(true, Instant::now());
+    scheduler
+}
+
+fn create_demand(version_id: u64) -> Demand {
+    Demand {
+        version_id,
+        byte_count: 1,
+        max_wait: Duration::from_secs(5),
+        skips_idle_workers: false,
+    }
+}
+
+fn submit_demand(scheduler: &mut TestScheduler, demand: &Demand) -> Admission<(u64, usize), u32> {
+    scheduler.submit_request((demand.version_id, 0), demand, Instant::now())
+}
+
+fn submit_requests(scheduler: &mut TestScheduler, version_id: u64, count: usize) {
+    for _ in 0..count {
+        let admission = submit_demand(scheduler, &create_demand(version_id));
+        assert!(matches!(admission, Admission::Queued(_)));
+    }
+}
+
+/// Starts all workers that can start, and returns their version IDs.
+fn complete_starts(scheduler: &mut TestScheduler) -> Vec<u64> {
+    let complete_start = || {
+        let ((version_id, _), _) = scheduler.take_start()?;
+        scheduler.finish_start(version_id);
+        Some(version_id)
+    };
+    std::iter::from_fn(complete_start).collect()
+}
+
+fn create_full_scheduler(idle_order: &[u32]) -> TestScheduler {
+    let mut scheduler = create_scheduler(LIMITS);
+    submit_requests(&mut scheduler, 1, LIMITS.max_workers);
+    assert_eq!(complete_starts(&mut scheduler).len(), LIMITS.max_workers);
+    for &slot in idle_order {
+        assert!(matches!(
+            scheduler.offer_worker(slot, slot),
+            Placement::Idle(_)
+        ));
+    }
+    scheduler
+}
+
+#[test]
+fn most_recently_used_worker_is_assigned_unless_a_new_one_is_required() {
+    let mut scheduler = create_full_scheduler(&[2, 0, 1]);
+    let mut demand = create_demand(1);
+    assert!(matches!(
+        submit_demand(&mut scheduler, &demand),
+        Admission::Assigned(_, 1)
+    ));
+    demand.skips_idle_workers = true;
+    assert!(matches!(
+        submit_demand(&mut scheduler, &demand),
+        Admission::Queued(_)
+    ));
+}
+
+#[test]
+fn full_host_evicts_one_least_recently_used_worker_and_keeps_its_slot() {
+    let mut scheduler = create_full_scheduler(&[2, 0]);
+    submit_requests(&mut scheduler, 2, 1);
+    assert_eq!(scheduler.take_start(), Some(((2, 0), 4)));
+    assert_eq!(scheduler.count_idle_workers(1), 1);
+    let admission = submit_demand(&mut scheduler, &create_demand(1));
+    assert!(matches!(admission, Admission::Assigned(_, 0)));
+}
+
+#[test]
+fn busy_version_yields_its_share_of_a_full_host() {
+    let mut scheduler = create_full_scheduler(&[]);
+    submit_requests(&mut scheduler, 1, 10);
+    submit_requests(&mut scheduler, 2, 10);
+    for slot in 0..2 {
+        assert!(matches!(
+            scheduler.offer_worker(slot, slot),
+            Placement::Evicted
+        ));
+        assert_eq!(complete_starts(&mut scheduler), [2]);
+    }
+    assert!(matches!(
+        scheduler.offer_worker(2, 2),
+        Placement::Assigned((1, _), 2)
+    ));
+}
+
+#[test]
+fn version_with_stalled_starts_does_not_get_the_free_permit() {
+    let mut scheduler = create_scheduler(PoolLimits {
+        max_workers: 100,
+        ..LIMITS
+    });
+    submit_requests(&mut scheduler, 1, 10);
+    assert!(scheduler.take_start().is_some());
+    submit_requests(&mut scheduler, 2, 3);
+    assert_eq!(complete_starts(&mut scheduler)[..3], [2, 2, 2]);
+}
+
+#[test]
+fn one_version_cannot_fill_the_queue_of_another() {
+    let mut scheduler = create_scheduler(LIMITS);
+    let mut fill_queue = |version_id, byte_count| {
+        let demand = Demand {
+            byte_count,
+            ..create_demand(version_id)
+        };
+        let is_queued =
+            |_: &_| matches!(submit_demand(&mut scheduler, &demand), Admission::Queued(_));
+        (0..).take_while(is_queued).count()
+    };
+    assert_eq!(fill_queue(1, 100), 5);
+    assert_eq!(fill_queue(2, 1), LIMITS.max_queued_requests);
+}
+
+#[test]
+fn slow_queue_refuses_at_once_and_stalled_queue_does_not() {
+    let mut scheduler = create_scheduler(LIMITS);
+    submit_requests(&mut scheduler, 1, 20);
+    let later = Instant::now() + Duration::from_secs(2);
+    let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
+    assert!(matches!(admission, Admission::Queued(_)));
+    complete_starts(&mut scheduler);
+    let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
+    assert!(matches!(
+        admission,
+        Admission::Refused(Refusal::WaitTooLong)
+    ));
+}
+
+#[test]
+fn suspension_stops_starts_but_not_warm_workers() {
+    let mut scheduler = create_full_scheduler(&[]);
+    scheduler.release_slot(3);
+    scheduler.allow_starts(false, Instant::now());
+    submit_requests(&mut scheduler, 1, 2);
+    assert_eq!(scheduler.take_start(), None);
+    assert!(matches!(
+        scheduler.offer_worker(0, 0),
+        Placement::Assigned(..)
+    ));
+    scheduler.allow_starts(true, Instant::now());
+    assert_eq!(scheduler.take_start(), Some(((1, 0), 3)));
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config())]
+
+    #[test]
+    fn each_request_leaves_once_and_limits_hold(
+        steps in vec((0..8, 0..3u64, any::<prop::sample::Index>()), 0..200),
+    ) {
+        let mut scheduler = create_scheduler(LIMITS);
+        let (mut waiting, mut tickets) = (HashSet::new(), Vec::new());
+        // Version IDs and slot indexes.
+        let (mut starting, mut busy) = (Vec::<(u64, u32)>::new(), Vec::new());
+        let mut taken_slots = BTreeSet::new();
+        for (serial, (action, version_id, index)) in steps.into_iter().enumerate() {
+            match action {
+                0..=2 => {
+                    let (request, demand) = ((version_id, serial), create_demand(version_id));
+                    match scheduler.submit_request(request, &demand, Instant::now()) {
+                        Admission::Assigned(_, slot) => busy.push((version_id, slot)),
+                        Admission::Queued(ticket) => {
+                            waiting.insert(request);
+                            tickets.push((request, ticket));
+                        }
+                        Admission::Refused(_) => {}
+                    }
+                }
+                3 if !tickets.is_empty() => {
+                    let (request, ticket) = *index.get(&tickets);
+                    let was_queued = scheduler.withdraw_request(request.0, ticket).is_some();
+                    assert_eq!(was_queued, waiting.remove(&request));
+                }
+                4 | 5 if !starting.is_empty() => {
+                    let worker = starting.swap_remove(index.index(starting.len()));
+                    scheduler.finish_start(worker.0);
+                    busy.push(worker);
+                }
+                6 | 7 if !busy.is_empty() => {
+                    let (version_id, slot) = busy.swap_remove(index.index(busy.len()));
+                    match (action == 6).then(|| scheduler.offer_worker(slot, slot)) {
+                        Some(Placement::Assigned(request, _)) => {
+                            assert!(request.0 == version_id && waiting.remove(&request));
+                            busy.push((version_id, slot));
+                        }
+                        Some(Placement::Idle(_)) => {}
+                        Some(Placement::Evicted) | None => {
+                            scheduler.release_slot(slot);
+                            taken_slots.remove(&slot);
+                        }
+                    }
+                }
+                _ => {}
+            }
+            while let Some((request, slot)) = scheduler.take_start() {
+                assert!(waiting.remove(&request));
+                assert_eq!((0..).find(|free| !taken_slots.contains(free)), Some(slot));
+                taken_slots.insert(slot);
+                starting.push((request.0, slot));
+            }
+            let idle_count: usize = (0..3).map(|id| scheduler.count_idle_workers(id)).sum();
+            let active_count = starting.len() + busy.len();
+            assert!(starting.len() <= LIMITS.max_starts);
+            assert!(active_count + idle_count <= LIMITS.max_workers);
+            let is_at_limit =
+                starting.len() == LIMITS.max_starts || active_count == LIMITS.max_workers;
+            assert!(waiting.is_empty() || is_at_limit, "a request waits without a reason");
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The task of a pooled worker: resume, then serve and commit one request at a time.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::rpc::invoke_response::Outcome;
+use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::invocation::{Invocation, Request};
+use super::scheduler::Ticket;
+use super::{Pool, Slot};
+use crate::commit::{CommitOutcome, Rejection};
+use crate::convert_to_unix_ms;
+use crate::guest::{HandlerResult, encode_error_document};
+use crate::version::Version;
+use crate::worker::{Worker, WorkerError};
+
+/// A start that takes longer is presumably blocked, and stops counting toward `max_starts`.
+const START_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// How long an outcome waits for the guest's next `invocation/next`. A worker that is idle before
+/// its client has the response is the one that serves that client's next request.
+const READY_GRACE_PERIOD: Duration = Duration::from_millis(50);
+
+/// Under the fault `crash_before_response`, the host exits after it commits such a request ID.
+const CRASH_REQUEST_ID_PREFIX: &str = "crash-";
+
+pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u32) {
+    let version = invocation.request.version.clone();
+    let slot = Slot { pool, index };
+    let mut task = WorkerTask {
+        slot,
+        version,
+        worker: None,
+        timings: Vec::new(),
+    };
+    let last_reply = match task.resume_worker(&invocation.request).await {
+        Ok(()) => task.serve_requests(invocation).await,
+        Err(cause) => {
+            tracing::warn!(function = %task.version.function_name, cause, "a resume failed");
+            Some((invocation, Outcome::Refused(cause)))
+        }
+    };
+    // The slot is free before the client can send its next request.
+    drop(task);
+    if let Some((invocation, outcome)) = last_reply {
+        invocation.send_outcome(outcome);
+    }
+}
+
+struct WorkerTask {
+    /// `None` once the worker is terminated.
+    worker: Option<Worker>,
+    /// Outlives the worker until its last commit is resolved.
+    slot: Slot,
+    version: Arc<Version>,
+    /// The phases of the current request.
+    timings: Vec<PhaseTiming>,
+}
+
+/// The worker's entry in the pool.
+struct Offer {
+    receiver: oneshot::Receiver<Invocation>,
+    ticket: Option<Ticket>,
+}
+
+impl WorkerTask {
+    /// Returns once the hooks have finished, or the cause of the refusal.
+    async fn resume_worker(&mut self, request: &Request) -> Result<(), String> {
+        let (pool, version) = (&self.slot.pool, &self.version);
+        let (admitted_at, deadline) = (Instant::now(), request.get_resume_deadline());
+        let (worker, start) = {
+            let mut resume = pin!(async {
+                let grant = pool.grants.acquire_grant(self.slot.index, deadline);
+                let (mut worker, start) = Worker::resume(version, grant).await?;
+                worker.wait_until_ready().await?;
+                Ok::<_, WorkerError>((worker, start))
+            });
+            let early_result = timeout(START_PERMIT_TIMEOUT, &mut resume).await;
+            pool.update_scheduler(|scheduler| scheduler.finish_start(version.id));
+            let result = match early_result {
+                Ok(result) => result,
+                Err(_) => timeout_at(deadline, resume).await.or(Err(
+                    "the resume did not finish before the request's deadline".to_owned(),
+                ))?,
+            };
+            result.map_err(|error| error.to_string())?
+        };
+        self.worker = Some(worker);
+        self.record_phase("queue", admitted_at - request.received_at);
+        self.record_phase("restore", start.restore);
+        self.record_phase("lease", start.lease);
+        self.record_phase("hooks", start.started_at.elapsed());
+        self.record_phase("resume", request.received_at.elapsed());
+        Ok(())
+    }
+
+    /// Returns when the worker is terminated, with the reply that is still to be sent.
+    async fn serve_requests(
+        &mut self,
+        mut invocation: Invocation,
+    ) -> Option<(Invocation, Outcome)> {
+        let mut is_cold_start = true;
+        loop {
+            let outcome = if invocation.reply.is_closed() {
+                if self.version.limits.max_invocations == 1 {
+                    return None;
+                }
+                Outcome::Refused("the call was cancelled".to_owned())
+            } else if let Some(outcome) =
+                self.serve_request(&invocation.request, is_cold_start).await
+            {
+                outcome
+            } else {
+                invocation.decline_request();
+                return None;
+            };
+            let offer = match timeout(READY_GRACE_PERIOD, self.offer_worker()).await {
+                Ok(None) => return Some((invocation, outcome)),
+                Ok(Some(offer)) => {
+                    invocation.send_outcome(outcome);
+                    offer
+                }
+                Err(_) => {
+                    invocation.send_outcome(outcome);
+                    self.offer_worker().await?
+                }
+            };
+            invocation = self.wait_for_invocation(offer).await?;
+            is_cold_start = false;
+            self.timings.clear();
+            self.record_phase("queue", invocation.request.received_at.elapsed());
+        }
+    }
+
+    /// Returns `None` if the worker terminated before it delivered the request.
+    async fn serve_request(&mut self, request: &Request, is_cold_start: bool) -> Option<Outcome> {
+        let worker = self.worker.as_mut()?;
+        let (delivered_at, deadline) = (Instant::now(), request.get_deadline());
+        let delivery =
+            worker.deliver_request(&request.key.request_id, request.payload.clone(), deadline);
+        delivery.ok()?;
+        let output = match worker.wait_for_output().await {
+            Ok(output) => output,
+            Err(error) => {
+                let (function, id) = (
+                    &self.version.function_name,
+                    worker.get_grant().create_identity(),
+                );
+                tracing::warn!(%function, worker = %id.worker_id, %error, "a request was aborted");
+                self.worker = None;
+                return Some(Outcome::Aborted(error.to_string()));
+            }
+        };
+        let response = StoredResponse {
+            generation: worker.get_grant().claims.generation,
+            version_id: self.version.id,
+            is_cold_start,
+            body: match output.result {
+                HandlerResult::Response(body) => body,
+                HandlerResult::Error(document) => return Some(Outcome::FunctionError(document)),
+            },
+        };
+        let item = CommitItem {
+            key: Some(request.key.clone()),
+            response: Some(response.clone()),
+            credential: worker.session.credentials.issue_credential().text.clone(),
+            entries: output.entries,
+            deadline_unix_ms: convert_to_unix_ms(deadline),
+        };
+        self.record_phase("handler", delivered_at.elapsed());
+        let submitted_at = Instant::now();
+        let outcome = self.commit_item(item, deadline).await;
+        self.record_phase("commit", submitted_at.elapsed());
+        Some(self.conclude_request(request, response, outcome))
+    }
+
+    /// Serves the guest meanwhile. A worker that terminates is killed at once; its commit goes on.
+    async fn commit_item(&mut self, item: CommitItem, deadline: Instant) -> CommitOutcome {
+        let mut commit = pin!(self.slot.pool.commits.commit_item(item, deadline));
+        if let Some(worker) = &mut self.worker
+            && let Ok(outcome) = worker.serve_until(&mut commit).await
+        {
+            return outcome;
+        }
+        self.worker = None;
+        commit.await
+    }
+
+    fn conclude_request(
+        &mut self,
+        request: &Request,
+        response: StoredResponse,
+        outcome: CommitOutcome,
+    ) -> Outcome {
+        let request_id = &request.key.request_id;
+        if let CommitOutcome::Rejected(cause) = outcome {
+            let (function, generation) = (&self.version.function_name, response.generation);
+            tracing::warn!(%function, generation, %cause, "a commit was rejected");
+            if cause != Rejection::Deadline && !is_injected("skip_local_fence") {
+                self.worker = None;
+            }
+        }
+        let (response, is_replayed) = match outcome {
+            CommitOutcome::Committed => (response, false),
+            CommitOutcome::Replayed(stored) => (stored, true),
+            CommitOutcome::Conflict => return Outcome::Conflict(true),
+            CommitOutcome::InvalidEntry(message) => {
+                let document = encode_error_document("Function.InvalidLedgerEntry", message);
+                return Outcome::FunctionError(document);
+            }
+            CommitOutcome::Rejected(cause) => return Outcome::Aborted(cause.to_string()),
+            CommitOutcome::Unknown => return Outcome::Unknown(Rejection::Deadline.to_string()),
+        };
+        if is_injected("crash_before_response")
+            && !is_replayed
+            && request_id.starts_with(CRASH_REQUEST_ID_PREFIX)
+        {
+            std::process::exit(1);
+        }
+        Outcome::Acknowledgement(Acknowledgement {
+            response: Some(response),
+            is_replayed,
+            timings: std::mem::take(&mut self.timings),
+        })
+    }
+
+    /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
+    async fn offer_worker(&mut self) -> Option<Offer> {
+        self.worker.as_mut()?.wait_until_ready().await.ok()?;
+        let (sender, receiver) = oneshot::channel();
+        let ticket = self.slot.pool.offer_worker(sender, self.slot.index);
+        // The flag is read after the offer, so that either this task or the cache sees both.
+        if self.version.is_retired.load(Ordering::SeqCst) {
+            self.slot.pool.terminate_idle_workers(self.version.id);
+        }
+        Some(Offer { receiver, ticket })
+    }
+
+    async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {
+        let error = match self.worker.as_mut()?.serve_until(&mut offer.receiver).await {
+            Ok(invocation) => return invocation.ok(),
+            Err(error) => error,
+        };
+        tracing::debug!(function = %self.version.function_name, %error, "an idle worker ended");
+        if let Some(ticket) = offer.ticket {
+            let mut scheduler = self.slot.pool.scheduler.lock();
+            scheduler.withdraw_worker(self.version.id, ticket);
+        }
+        offer.receiver.close();
+        offer.receiver.try_recv().ok()?.decline_request();
+        None
+    }
+
+    fn record_phase(&mut self, name: &str, duration: Duration) {
+        self.timings.push(PhaseTiming {
+            name: name.to_owned(),
+            duration_us: u32::try_from(duration.as_micros()).unwrap_or(u32::MAX),
+        });
+    }
+}

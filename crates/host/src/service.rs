@@ -1,0 +1,130 @@
+//! The gRPC service that gateways call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
+use clonesafe_protocol::rpc::host_server::Host;
+use clonesafe_protocol::rpc::invoke_response::Outcome;
+use clonesafe_protocol::rpc::{
+    BuildImageEvent, BuildImageRequest, FunctionVersion, InvokeRequest, InvokeResponse,
+    LoadImageResponse, PingRequest, PingResponse,
+};
+use clonesafe_transport::{Role, authorize_peer};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Request, Response, Status};
+
+use crate::build::Build;
+use crate::images::ImageCache;
+use crate::pool::{self, Pool};
+
+const MAX_CONCURRENT_BUILDS: usize = 8;
+
+pub struct HostService {
+    pool: Arc<Pool>,
+    images: Arc<ImageCache>,
+    build_permits: Arc<Semaphore>,
+}
+
+impl HostService {
+    pub fn new(pool: Arc<Pool>, images: Arc<ImageCache>) -> Self {
+        let build_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BUILDS));
+        Self {
+            pool,
+            images,
+            build_permits,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Host for HostService {
+    type BuildImageStream = ReceiverStream<Result<BuildImageEvent, Status>>;
+
+    async fn invoke(
+        &self,
+        call: Request<InvokeRequest>,
+    ) -> Result<Response<InvokeResponse>, Status> {
+        let received_at = Instant::now();
+        let message = accept_call(call)?;
+        let version_id = message.version_id;
+        // The request ID becomes a header value.
+        let key = message
+            .key
+            .filter(|key| is_valid_request_id(&key.request_id));
+        let key = key.ok_or_else(|| Status::invalid_argument("the request ID is invalid"))?;
+        let outcome = match self.images.get_version(version_id) {
+            Some(version) if version.function_name == key.function_name => {
+                let request = pool::Request {
+                    version,
+                    key,
+                    payload: message.payload,
+                    requires_new_worker: message.requires_new_worker,
+                    received_at,
+                    timeout: Duration::from_millis(message.timeout_ms.into()),
+                };
+                self.pool.run_request(request).await
+            }
+            _ => Outcome::Refused(format!("the host has not loaded version {version_id}")),
+        };
+        let idle_worker_count = self.pool.count_idle_workers(version_id);
+        Ok(Response::new(InvokeResponse {
+            outcome: Some(outcome),
+            idle_worker_count: u32::try_from(idle_worker_count).unwrap_or(u32::MAX),
+        }))
+    }
+
+    async fn ping(&self, call: Request<PingRequest>) -> Result<Response<PingResponse>, Status> {
+        accept_call(call)?;
+        Ok(Response::new(PingResponse {}))
+    }
+
+    async fn build_image(
+        &self,
+        call: Request<BuildImageRequest>,
+    ) -> Result<Response<Self::BuildImageStream>, Status> {
+        let message = accept_call(call)?;
+        let (true, Ok(root_id), Some(config), Some(settings)) = (
+            is_valid_function_name(&message.function_name),
+            message.root_id.parse(),
+            message.config,
+            message.build,
+        ) else {
+            let expected = "a build needs a valid function_name and root_id, config and build";
+            return Err(Status::invalid_argument(expected));
+        };
+        let permit = self.build_permits.clone().acquire_owned().await;
+        let (events, receiver) = mpsc::channel(1);
+        let build = Build {
+            pool: self.pool.clone(),
+            images: self.images.clone(),
+            function_name: message.function_name,
+            version_id: message.version_id,
+            root_id,
+            config,
+            settings,
+            events,
+        };
+        tokio::spawn(async move {
+            build.run_to_end().await;
+            drop(permit);
+        });
+        Ok(Response::new(receiver.into()))
+    }
+
+    async fn load_image(
+        &self,
+        call: Request<FunctionVersion>,
+    ) -> Result<Response<LoadImageResponse>, Status> {
+        let result = self.images.load_version(accept_call(call)?).await;
+        result.map_err(Status::failed_precondition)?;
+        Ok(Response::new(LoadImageResponse {}))
+    }
+}
+
+fn accept_call<Message>(call: Request<Message>) -> Result<Message, Status> {
+    authorize_peer(&call, Role::Gateway)?;
+    Ok(call.into_inner())
+}

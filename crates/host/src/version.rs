@@ -1,0 +1,110 @@
+//! A version whose image is loaded, and what the host stores in an image.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use clonesafe_engine::{CacheDirectory, Engine, EngineError, Limits, LoadedImage};
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::rpc::FunctionConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::guest::FunctionLog;
+use crate::worker::LifecycleLimits;
+
+const GUEST_STATE_FILE_NAME: &str = "guest.json";
+
+/// Replaces each timeout that an injected fault removes.
+pub const DISABLED_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The call in which the guest was checkpointed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PendingRoute {
+    NextRestore,
+    NextInvocation,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GuestState {
+    pub pending_route: PendingRoute,
+}
+
+impl GuestState {
+    pub fn save_to_image(&self, directory: &CacheDirectory) -> io::Result<()> {
+        let path = directory.path().join(GUEST_STATE_FILE_NAME);
+        std::fs::write(path, serde_json::to_vec(self)?)
+    }
+
+    fn load_from_image(directory: &CacheDirectory) -> io::Result<Self> {
+        let content = std::fs::read(directory.path().join(GUEST_STATE_FILE_NAME))?;
+        Ok(serde_json::from_slice(&content)?)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum VersionError {
+    #[error("cannot read {GUEST_STATE_FILE_NAME} in the image: {0}")]
+    GuestState(#[from] io::Error),
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+}
+
+pub struct Version {
+    pub id: u64,
+    pub function_name: String,
+    pub image: LoadedImage,
+    pub pending_route: PendingRoute,
+    pub limits: LifecycleLimits,
+    pub log: Arc<FunctionLog>,
+    /// The cache has dropped the version. Its workers terminate instead of becoming idle.
+    pub is_retired: AtomicBool,
+}
+
+impl Version {
+    pub async fn load_image(
+        engine: &Engine,
+        directory: CacheDirectory,
+        id: u64,
+        function_name: &str,
+        config: &FunctionConfig,
+    ) -> Result<Arc<Self>, VersionError> {
+        let pending_route = GuestState::load_from_image(&directory)?.pending_route;
+        let limits = create_engine_limits(config, config.memory_mib);
+        Ok(Arc::new(Self {
+            id,
+            function_name: function_name.to_owned(),
+            image: engine.load_image(directory, limits).await?,
+            pending_route,
+            limits: create_lifecycle_limits(config),
+            log: Arc::new(FunctionLog::new(function_name)),
+            is_retired: AtomicBool::new(false),
+        }))
+    }
+}
+
+pub fn create_engine_limits(config: &FunctionConfig, memory_mib: u32) -> Limits {
+    Limits {
+        memory_bytes: u64::from(memory_mib) << 20,
+        tmp_bytes: u64::from(config.tmp_mib) << 20,
+        thread_count: config.max_threads,
+        cpu_millicores: config.cpu_millicores,
+    }
+}
+
+fn create_lifecycle_limits(config: &FunctionConfig) -> LifecycleLimits {
+    let mut limits = LifecycleLimits {
+        hook_timeout: Duration::from_millis(config.hook_timeout_ms.into()),
+        handler_timeout: Duration::from_millis(config.handler_timeout_ms.into()),
+        idle_timeout: Duration::from_millis(config.idle_timeout_ms.into()),
+        max_invocations: config.max_invocations_per_worker,
+    };
+    if is_injected("skip_hook_gate") || is_injected("skip_local_fence") {
+        limits.hook_timeout = DISABLED_TIMEOUT;
+    }
+    if is_injected("skip_local_fence") {
+        limits.handler_timeout = DISABLED_TIMEOUT;
+    }
+    limits
+}

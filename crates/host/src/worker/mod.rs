@@ -1,0 +1,307 @@
+//! One worker: its process, its Runtime API and its state machine, all owned by one task.
+//!
+//! Dropping a [`Worker`] kills the process and closes its listener and connections, so nothing that
+//! it sent can be credited to another generation.
+
+mod execution;
+mod lifecycle;
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clonesafe_engine::EngineError;
+use clonesafe_faults::is_injected;
+use execution::{Execution, StagingError};
+pub use lifecycle::LifecycleLimits;
+use lifecycle::{Input, Lifecycle, State, Termination};
+use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
+use tokio_util::sync::WaitForCancellationFutureOwned;
+
+use crate::convert_to_unix_ms;
+use crate::guest::{Call, ConnectionId, HandlerResult, Response, ServerError, Session};
+use crate::lease::{Grant, GrantError};
+use crate::version::{PendingRoute, Version};
+
+/// Why a worker is terminated. The messages contain no unsanitized guest text.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error("cannot restore the worker: {0}")]
+    Restore(#[from] EngineError),
+    #[error("the restore did not finish within hook_timeout")]
+    RestoreTimeout,
+    #[error("cannot obtain a generation: {0}")]
+    Grant(#[from] GrantError),
+    #[error("the host's lease has ended")]
+    LeaseEnded,
+    #[error("a restore hook failed: {0}")]
+    HookFailed(String),
+    #[error("the worker's process ended: {0}")]
+    Exited(String),
+    #[error("the guest closed the connection of its invocation/next call")]
+    PollAbandoned,
+    #[error(transparent)]
+    Server(#[from] ServerError),
+    #[error(transparent)]
+    Lifecycle(#[from] Termination),
+}
+
+/// The durations of the two concurrent steps before the guest runs.
+#[derive(Clone, Copy)]
+pub struct StartTimings {
+    pub restore: Duration,
+    pub lease: Duration,
+    pub started_at: Instant,
+}
+
+pub struct HandlerOutput {
+    pub result: HandlerResult,
+    pub entries: Vec<String>,
+}
+
+pub struct Worker {
+    process: clonesafe_engine::Worker,
+    pub session: Session,
+    version: Arc<Version>,
+    lifecycle: Lifecycle,
+    /// The connection that waits in `invocation/next`.
+    pending_poll: Option<ConnectionId>,
+    execution: Option<Execution>,
+    are_threads_held: bool,
+    /// Fires no later than the lifecycle's deadline. A warm invocation does not have to move it.
+    timer: Pin<Box<Sleep>>,
+    epoch_end: Pin<Box<WaitForCancellationFutureOwned>>,
+}
+
+impl Worker {
+    /// Restores the image while it waits for `grant`, and then lets the guest run its hooks.
+    pub async fn resume(
+        version: &Arc<Version>,
+        grant: impl Future<Output = Result<Grant, GrantError>>,
+    ) -> Result<(Self, StartTimings), WorkerError> {
+        let begun_at = Instant::now();
+        let lifecycle = Lifecycle::new(version.limits, begun_at);
+        let timed_grant = async { Ok::<_, WorkerError>((grant.await?, begun_at.elapsed())) };
+        let timed_restore = async {
+            let restore = timeout_at(lifecycle.get_deadline(), version.image.restore());
+            let restored = restore.await.or(Err(WorkerError::RestoreTimeout))??;
+            Ok((restored, begun_at.elapsed()))
+        };
+        let ((grant, lease), ((process, endpoints, stream), restore)) =
+            tokio::try_join!(biased; timed_grant, timed_restore)?;
+        let mut worker = Self {
+            process,
+            epoch_end: Box::pin(grant.epoch.wait_for_end()),
+            session: Session::new(endpoints, grant, version.log.clone()),
+            version: version.clone(),
+            timer: Box::pin(sleep_until(lifecycle.get_deadline())),
+            lifecycle,
+            pending_poll: None,
+            execution: None,
+            are_threads_held: version.image.holds_threads(),
+        };
+        let started_at = Instant::now();
+        let pending_call = worker.session.server.adopt_pending_call(stream);
+        worker.start_guest(pending_call)?;
+        Ok((
+            worker,
+            StartTimings {
+                restore,
+                lease,
+                started_at,
+            },
+        ))
+    }
+
+    /// Returns once the guest waits in `invocation/next`. Cancel-safe.
+    pub async fn wait_until_ready(&mut self) -> Result<(), WorkerError> {
+        while self.lifecycle.get_state() != State::Ready {
+            self.handle_next_event().await?;
+        }
+        Ok(())
+    }
+
+    /// Hands a request to the guest. After an error, no handler has seen it.
+    pub fn deliver_request(
+        &mut self,
+        request_id: &str,
+        payload: Bytes,
+        deadline: Instant,
+    ) -> Result<(), WorkerError> {
+        self.check_lease()?;
+        self.apply_input(Input::Assigned { deadline })?;
+        let connection = self.pending_poll.take().ok_or(WorkerError::PollAbandoned)?;
+        let generation = self.get_grant().claims.generation;
+        let execution = Execution::new(generation, self.lifecycle.get_invocation_count());
+        let deadline_unix_ms = convert_to_unix_ms(self.lifecycle.get_deadline());
+        let name = &self.version.function_name;
+        let response = Response::new("200 OK", payload)
+            .add_header("Lambda-Runtime-Aws-Request-Id", &execution.id)
+            .add_header("Lambda-Runtime-Deadline-Ms", deadline_unix_ms)
+            .add_header(
+                "Lambda-Runtime-Invoked-Function-Arn",
+                format_args!("arn:aws:lambda:local:000000000000:function:{name}"),
+            )
+            .add_header("Clonesafe-Request-Id", request_id);
+        self.send_with_credential(connection, response);
+        self.session.server.reset_event_budget();
+        self.execution = Some(execution);
+        Ok(())
+    }
+
+    pub async fn wait_for_output(&mut self) -> Result<HandlerOutput, WorkerError> {
+        loop {
+            if let Some(output) = self.handle_next_event().await? {
+                return self.check_lease().map(|()| output);
+            }
+        }
+    }
+
+    /// Serves the guest until `future` completes. Cancel-safe.
+    pub async fn serve_until<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Result<T, WorkerError> {
+        let mut future = pin!(future);
+        loop {
+            tokio::select! {
+                biased;
+                output = &mut future => return Ok(output),
+                result = self.handle_next_event() => result?,
+            };
+        }
+    }
+
+    pub fn is_terminated(&self) -> bool {
+        matches!(self.lifecycle.get_state(), State::Terminated(_))
+    }
+
+    pub fn get_grant(&self) -> &Grant {
+        &self.session.credentials.grant
+    }
+
+    fn start_guest(&mut self, pending_call: ConnectionId) -> Result<(), WorkerError> {
+        self.check_lease()?;
+        self.apply_input(Input::Started)?;
+        // The guest finds the response in its socket and does not block again.
+        if self.version.pending_route == PendingRoute::NextRestore {
+            let mut response = Response::new("200 OK", "");
+            if self.are_threads_held {
+                response = response.add_header("Clonesafe-Report-Reseed", true);
+            }
+            self.send_with_credential(pending_call, response);
+        }
+        let identity = self.get_grant().create_identity();
+        self.process.start(&identity)?;
+        if self.version.pending_route == PendingRoute::NextInvocation {
+            self.handle_call(pending_call, Call::NextInvocation)?;
+        }
+        Ok(())
+    }
+
+    /// Cancel-safe. A call goes before the process's exit, so that a last result is not lost.
+    async fn handle_next_event(&mut self) -> Result<Option<HandlerOutput>, WorkerError> {
+        if let State::Terminated(reason) = self.lifecycle.get_state() {
+            return Err(reason.into());
+        }
+        let deadline = self.lifecycle.get_deadline();
+        if deadline < self.timer.deadline() || self.timer.is_elapsed() {
+            self.timer.as_mut().reset(deadline);
+        }
+        tokio::select! {
+            biased;
+            () = &mut self.epoch_end => Err(WorkerError::LeaseEnded),
+            () = &mut self.timer => self.apply_input(Input::ClockAdvanced).map(|()| None),
+            call = self.session.receive_call() => {
+                let (connection, call) = call?;
+                self.handle_call(connection, call)
+            }
+            reason = self.process.wait_for_exit() => Err(WorkerError::Exited(reason.to_string())),
+        }
+    }
+
+    fn handle_call(
+        &mut self,
+        connection: ConnectionId,
+        call: Call,
+    ) -> Result<Option<HandlerOutput>, WorkerError> {
+        let mut output = None;
+        let response = match call {
+            Call::NextInvocation => {
+                self.apply_input(Input::Polled)?;
+                self.release_threads();
+                self.pending_poll = Some(connection);
+                return Ok(None);
+            }
+            Call::Closed if self.pending_poll == Some(connection) => {
+                return Err(WorkerError::PollAbandoned);
+            }
+            Call::Closed => return Ok(None),
+            Call::Failed(_) if is_injected("skip_hook_gate") => return Ok(None),
+            Call::Failed(message) => return Err(WorkerError::HookFailed(message)),
+            Call::NextRestore { .. } => return Err(Termination::OutOfOrder.into()),
+            Call::Reseeded => {
+                self.release_threads();
+                Response::create_no_content()
+            }
+            Call::StageEntries { execution_id, body } => match &mut self.execution {
+                Some(execution) if execution.id == execution_id => {
+                    describe_staging_result(execution.stage_entries(&body))
+                }
+                _ => Response::create_not_running(),
+            },
+            Call::Finished {
+                execution_id,
+                result,
+            } => match self.execution.take_if(|running| running.id == execution_id) {
+                Some(Execution { entries, .. }) => {
+                    self.apply_input(Input::Finished)?;
+                    output = Some(HandlerOutput { result, entries });
+                    Response::create_accepted()
+                }
+                None => Response::create_not_running(),
+            },
+        };
+        // A guest that is about to be killed is not woken.
+        if !self.is_terminated() {
+            self.session.server.send_response(connection, response);
+        }
+        Ok(output)
+    }
+
+    fn apply_input(&mut self, input: Input) -> Result<(), WorkerError> {
+        Ok(self.lifecycle.apply_input(input, Instant::now())?)
+    }
+
+    fn check_lease(&self) -> Result<(), WorkerError> {
+        match self.get_grant().epoch.is_live() {
+            true => Ok(()),
+            false => Err(WorkerError::LeaseEnded),
+        }
+    }
+
+    fn release_threads(&mut self) {
+        if std::mem::take(&mut self.are_threads_held) {
+            self.process.release_threads();
+        }
+    }
+
+    fn send_with_credential(&mut self, connection: ConnectionId, response: Response) {
+        let credential = &self.session.credentials.issue_credential().text;
+        let response = response.add_header("Clonesafe-Credential", credential);
+        self.session.server.send_response(connection, response);
+    }
+}
+
+fn describe_staging_result(result: Result<(), StagingError>) -> Response {
+    match result {
+        Ok(()) => Response::create_accepted(),
+        Err(error @ StagingError::NotAnArray(..)) => {
+            Response::create_error("400 Bad Request", "InvalidEntries", error)
+        }
+        Err(error @ StagingError::TooLarge) => {
+            Response::create_error("413 Content Too Large", "EntriesTooLarge", error)
+        }
+    }
+}
