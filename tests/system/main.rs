@@ -13,3 +13,4 @@ mod rust_libraries;
 mod rust_sdk;
 mod tokenize;
 mod tokenize_python;
+mod workers;

@@ -1,0 +1,174 @@
+//! Each payload is a JSON string that names an action.
+//!
+//! `STARTUP` selects a failure before the first request, or `no-restore-call`.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+use std::{env, process, thread};
+
+const RUNTIME: &str = "/2018-06-01/runtime";
+const ERROR: &str = r#"{"errorType": "Rejected", "errorMessage": "card 4111111111111111"}"#;
+
+struct Response {
+    head: String,
+    body: String,
+}
+
+impl Response {
+    fn get_status(&self) -> &str {
+        &self.head[9..12]
+    }
+
+    fn get_header(&self, name: &str) -> &str {
+        let mut headers = self.head.lines().filter_map(|line| line.split_once(": "));
+        headers
+            .find(|header| header.0 == name)
+            .map_or("", |header| header.1)
+    }
+}
+
+struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    fn open() -> Self {
+        let address = env::var("AWS_LAMBDA_RUNTIME_API").unwrap();
+        Self(BufReader::new(TcpStream::connect(address).unwrap()))
+    }
+
+    fn get(&mut self, path: &str) -> Response {
+        self.exchange(&format!("GET {path} HTTP/1.1\r\n\r\n"))
+    }
+
+    fn post(&mut self, path: &str, credential: &str, body: &str) -> Response {
+        self.exchange(&format!(
+            "POST {path} HTTP/1.1\r\nAuthorization: Bearer {credential}\r\n\
+             Content-Length: {}\r\n\r\n{body}",
+            body.len()
+        ))
+    }
+
+    fn exchange(&mut self, request: &str) -> Response {
+        self.0.get_mut().write_all(request.as_bytes()).unwrap();
+        let (head, body) = (String::new(), String::new());
+        let mut response = Response { head, body };
+        while !response.head.ends_with("\r\n\r\n") {
+            assert_ne!(self.0.read_line(&mut response.head).unwrap(), 0);
+        }
+        let length = response.get_header("Content-Length").parse().unwrap_or(0);
+        let mut body = self.0.by_ref().take(length);
+        body.read_to_string(&mut response.body).unwrap();
+        response
+    }
+}
+
+fn main() {
+    let startup = env::var("STARTUP").unwrap_or_default();
+    let mut connection = Connection::open();
+    println!("initializing with {startup}");
+    match startup.as_str() {
+        "init-error" => drop(connection.post(&format!("{RUNTIME}/init/error"), "", ERROR)),
+        "init-exit" => process::exit(7),
+        "init-hang" => sleep_forever(),
+        _ => {}
+    }
+    if startup != "no-restore-call" {
+        connection.get(&format!("{RUNTIME}/restore/next"));
+    }
+    match startup.as_str() {
+        "hook-error" => drop(connection.post(&format!("{RUNTIME}/restore/error"), "", ERROR)),
+        "hook-hang" => sleep_forever(),
+        _ => {}
+    }
+    loop {
+        let invocation = connection.get(&format!("{RUNTIME}/invocation/next"));
+        let (kind, body) = match run_action(&invocation) {
+            Ok(body) => ("response", body),
+            Err(document) => ("error", document.to_owned()),
+        };
+        let id = invocation.get_header("Lambda-Runtime-Aws-Request-Id");
+        connection.post(&format!("{RUNTIME}/invocation/{id}/{kind}"), "", &body);
+    }
+}
+
+fn run_action(invocation: &Response) -> Result<String, &'static str> {
+    let action = invocation.body.trim_matches('"');
+    match action {
+        "fail" => return Err(ERROR),
+        "exit" => process::exit(3),
+        "hang" => sleep_forever(),
+        "sleep" => {
+            println!(
+                "sleeping in {}",
+                invocation.get_header("Clonesafe-Request-Id")
+            );
+            thread::sleep(Duration::from_secs(1));
+        }
+        "print" => {
+            println!("pan=4111 1111 1111 1111 \x1b[31m\rred");
+            eprintln!("{}", "x".repeat(100_000));
+        }
+        "stage-entries" => return Ok(stage_entries(invocation)),
+        "read-credentials" => return Ok(Connection::open().get("/2021-04-23/credentials").body),
+        "read-environment" => {
+            return Ok(format!(
+                "{:?}",
+                env::vars().map(|pair| pair.0).collect::<Vec<_>>()
+            ));
+        }
+        "exceed-response-limit" => return Ok("x".repeat(6 * 1024 * 1024 + 1)),
+        "poll-while-busy" => drop(Connection::open().get(&format!("{RUNTIME}/invocation/next"))),
+        "send-garbage" => {
+            return Ok(Connection::open()
+                .exchange("\0\0\0\0")
+                .get_status()
+                .to_owned());
+        }
+        "flood" => start_floods(),
+        _ => {}
+    }
+    Ok(invocation.body.clone())
+}
+
+/// Returns the status of each attempt. Only the last is valid.
+fn stage_entries(invocation: &Response) -> String {
+    let id = invocation.get_header("Lambda-Runtime-Aws-Request-Id");
+    let credential = invocation.get_header("Clonesafe-Credential");
+    let too_many = format!("[{}0]", "0,".repeat(1000));
+    let attempts = [
+        (id, "wrong", "[0]"),
+        ("wrong", credential, "[0]"),
+        (id, credential, "{}"),
+        (id, credential, &too_many),
+        (id, credential, "[1, 2]"),
+    ];
+    let mut connection = Connection::open();
+    let statuses = attempts.map(|(id, credential, body)| {
+        let path = format!("/clonesafe/v1/invocation/{id}/entries");
+        connection
+            .post(&path, credential, body)
+            .get_status()
+            .to_owned()
+    });
+    format!("[{}]", statuses.join(","))
+}
+
+fn start_floods() {
+    thread::spawn(|| {
+        loop {
+            println!("{}", "flood ".repeat(100));
+        }
+    });
+    thread::spawn(|| {
+        let mut connection = Connection::open();
+        loop {
+            connection.get("/clonesafe/v1/ping");
+        }
+    });
+}
+
+fn sleep_forever() -> ! {
+    loop {
+        thread::park();
+    }
+}

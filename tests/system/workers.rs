@@ -1,0 +1,301 @@
+//! The life of workers on one host.
+//!
+//! These tests call the Host service in the role of a gateway, so that no hedge or retry hides an
+//! outcome or resumes a second worker.
+
+use std::fs;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use clonesafe_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RPC_MESSAGE_BYTES};
+use clonesafe_protocol::identifiers::format_worker_id;
+use clonesafe_protocol::rpc::host_client::HostClient;
+use clonesafe_protocol::rpc::invoke_response::Outcome;
+use clonesafe_protocol::rpc::{InvokeRequest, RequestKey, StoredResponse};
+use clonesafe_transport::{CertificateAuthority, Role, connect_lazily};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde_json::Value;
+use tonic::transport::Channel;
+
+use crate::harness::{Cluster, CommandOutput, Signal, find_repository_path, send_signal, wait_until};
+
+const NO_CLONE_CHECK: &str = "[clone_check]\nenabled = false";
+
+/// A deployment of `tests/functions/raw-client`.
+struct Function {
+    host: HostClient<Channel>,
+    name: String,
+    version_id: u64,
+    request_count: AtomicU64,
+}
+
+/// `settings` is the end of the manifest.
+async fn try_deploy(cluster: &Cluster, name: &str, settings: &str) -> CommandOutput {
+    let package = find_repository_path("tests/functions/raw-client/Cargo.toml");
+    let manifest = format!(
+        r#"name = "{name}"
+        build = ["cargo", "build", "--locked", "--target-dir=target", "--manifest-path", {package:?}]
+        command = ["./target/debug/raw-client"]
+        {settings}"#
+    );
+    let directory = cluster.create_directory(name);
+    fs::write(directory.join("function.toml"), manifest).unwrap();
+    cluster.try_deploy(directory, &[]).await
+}
+
+fn connect_host(cluster: &Cluster, role: Role) -> HostClient<Channel> {
+    let authority = CertificateAuthority::load(&cluster.data_directory().join("secrets")).unwrap();
+    let identity = authority.issue(role, "test").unwrap();
+    let address = cluster.get_node("host-0").address.unwrap();
+    let channel = connect_lazily(&identity, Role::Host, &address).unwrap();
+    HostClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES)
+}
+
+impl Function {
+    async fn deploy(cluster: &Cluster, name: &str, settings: &str) -> Self {
+        let settings = format!("{settings}\n{NO_CLONE_CHECK}");
+        try_deploy(cluster, name, &settings).await.assert_success();
+        let query = "SELECT max(version_id) FROM clonesafe.function_versions";
+        Self {
+            host: connect_host(cluster, Role::Gateway),
+            name: name.to_owned(),
+            version_id: cluster.query_count(query).await.cast_unsigned(),
+            request_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Request IDs are `request-0`, `request-1` and so on.
+    async fn invoke(&self, action: &str) -> Outcome {
+        let index = self.request_count.fetch_add(1, Ordering::Relaxed);
+        let request = InvokeRequest {
+            key: Some(RequestKey {
+                function_name: self.name.clone(),
+                request_id: format!("request-{index}"),
+                payload_digest: vec![0; 32].into(),
+            }),
+            version_id: self.version_id,
+            payload: action.to_owned().into(),
+            timeout_ms: 30_000,
+            requires_new_worker: false,
+        };
+        let response = self.host.clone().invoke(request).await.unwrap();
+        response.into_inner().outcome.unwrap()
+    }
+
+    async fn commit_action(&self, action: &str) -> StoredResponse {
+        match self.invoke(action).await {
+            Outcome::Acknowledgement(acknowledgement) => acknowledgement.response.unwrap(),
+            outcome => panic!("expected an acknowledgement, got {outcome:?}"),
+        }
+    }
+
+    async fn assert_aborted(&self, action: &str, expected_cause: &str) {
+        match self.invoke(action).await {
+            Outcome::Aborted(cause) => assert!(cause.contains(expected_cause), "{cause}"),
+            outcome => panic!("expected an abort, got {outcome:?}"),
+        }
+    }
+}
+
+fn parse_body(response: &StoredResponse) -> Value {
+    serde_json::from_slice(&response.body).unwrap()
+}
+
+async fn wait_for_termination(cluster: &Cluster, generation: u64) {
+    wait_until("the worker has terminated", async || {
+        let workers = cluster.list_workers();
+        workers.iter().all(|worker| worker.generation != generation)
+    })
+    .await;
+}
+
+async fn wait_for_log(cluster: &Cluster, text: &str) {
+    let description = format!("the host logs {text}");
+    wait_until(&description, async || cluster.read_log("host-0").contains(text)).await;
+}
+
+#[tokio::test]
+async fn sequential_requests_reuse_one_worker() {
+    let cluster = Cluster::start().await;
+    for startup in ["restore-call", "no-restore-call"] {
+        let settings = format!("env.STARTUP = '{startup}'");
+        let function = Function::deploy(&cluster, startup, &settings).await;
+        let first = function.commit_action("first").await;
+        assert!(first.is_cold_start);
+        assert!(matches!(function.invoke("fail").await, Outcome::FunctionError(_)));
+        let largest = "x".repeat(MAX_PAYLOAD_BYTES);
+        assert!(function.commit_action(&largest).await.body == largest);
+        for _ in 0..50 {
+            let response = function.commit_action("next").await;
+            assert_eq!((response.generation, response.is_cold_start), (first.generation, false));
+        }
+    }
+}
+
+#[tokio::test]
+async fn worker_ends_at_its_idle_timeout_or_invocation_limit() {
+    let cluster = Cluster::start().await;
+    let function = Function::deploy(&cluster, "idle", "idle_timeout = '200ms'").await;
+    wait_for_termination(&cluster, function.commit_action("").await.generation).await;
+    assert!(function.commit_action("").await.is_cold_start);
+
+    let function = Function::deploy(&cluster, "three", "max_invocations_per_worker = 3").await;
+    for index in 0..7 {
+        assert_eq!(function.commit_action("").await.is_cold_start, index % 3 == 0);
+    }
+
+    let function = Function::deploy(&cluster, "one", "max_invocations_per_worker = 1").await;
+    assert!(matches!(function.invoke("fail").await, Outcome::FunctionError(_)));
+    let requests: FuturesUnordered<_> = (0..100).map(|_| function.commit_action("")).collect();
+    let responses: Vec<_> = requests.collect().await;
+    assert!(responses.iter().all(|response| response.is_cold_start));
+    wait_until("no worker is left", async || cluster.list_workers().is_empty()).await;
+}
+
+#[tokio::test]
+async fn timeout_or_death_is_an_abort_and_the_worker_is_replaced() {
+    let cluster = Cluster::start().await;
+    let function = Function::deploy(&cluster, "dying", "handler_timeout = '1s'").await;
+    for (action, expected_cause) in [
+        ("hang", "handler_timeout"),
+        ("exit", "process ended"),
+        ("poll-while-busy", "its state does not allow"),
+    ] {
+        let response = function.commit_action("").await;
+        assert!(response.is_cold_start);
+        function.assert_aborted(action, expected_cause).await;
+        wait_for_termination(&cluster, response.generation).await;
+    }
+
+    let generation = function.commit_action("").await.generation;
+    let workers = cluster.list_workers();
+    let idle_worker = workers.iter().find(|worker| worker.generation == generation);
+    send_signal(idle_worker.unwrap().pid, Signal::KILL);
+    wait_for_termination(&cluster, generation).await;
+    assert!(function.commit_action("").await.is_cold_start);
+
+    let response = cluster.client().invoke("dying", "through-gateway", r#""exit""#).await;
+    assert!(matches!(response.status, 503 | 504), "{response:?}");
+}
+
+#[tokio::test]
+async fn queue_is_bounded_and_a_cancelled_call_leaves_the_worker_usable() {
+    let limits = ["--max-workers=1", "--max-queued-requests=2"];
+    let cluster = Cluster::builder().arguments(&limits).start().await;
+    let other = Function::deploy(&cluster, "other", "").await;
+    let function = Function::deploy(&cluster, "queued", "").await;
+    let evicted_generation = other.commit_action("").await.generation;
+    let generation = function.commit_action("").await.generation;
+    wait_for_termination(&cluster, evicted_generation).await;
+
+    // While the ledger service is paused, the worker stays busy with the first request.
+    cluster.signal_node("ledger-0", Signal::STOP);
+    tokio::select! {
+        outcome = function.invoke("sleep") => panic!("expected no answer, got {outcome:?}"),
+        () = wait_for_log(&cluster, "sleeping in request-1") => {}
+    }
+    let mut requests: FuturesUnordered<_> = (0..5).map(|_| function.invoke("")).collect();
+    for _ in 0..3 {
+        let expected = Outcome::Refused("the host's queue is full".to_owned());
+        assert_eq!(requests.next().await, Some(expected));
+    }
+    cluster.signal_node("ledger-0", Signal::CONT);
+    while let Some(outcome) = requests.next().await {
+        let Outcome::Acknowledgement(acknowledgement) = outcome else {
+            panic!("expected an acknowledgement, got {outcome:?}");
+        };
+        assert_eq!(acknowledgement.response.unwrap().generation, generation);
+    }
+    let query = "SELECT count(*) FROM clonesafe.requests WHERE request_id = 'request-1'";
+    assert_eq!(cluster.query_count(query).await, 1);
+}
+
+#[tokio::test]
+async fn guest_calls_get_the_documented_results() {
+    let cluster = Cluster::start().await;
+    let function = Function::deploy(&cluster, "calls", "max_invocations_per_worker = 1\nenv.OWN = '1'").await;
+    assert_eq!(function.commit_action("stage-entries").await.body, "[403,409,400,413,202]");
+    let query = "SELECT sum(entry::bigint + 10)::bigint FROM clonesafe.ledger_entries";
+    assert_eq!(cluster.query_count(query).await, 11 + 12);
+
+    let first = parse_body(&function.commit_action("read-credentials").await);
+    let second = parse_body(&function.commit_action("read-credentials").await);
+    for field in ["AccessKeyId", "SecretAccessKey", "Token"] {
+        assert!(first[field].is_string() && first[field] != second[field], "{field}");
+    }
+
+    let environment = parse_body(&function.commit_action("read-environment").await);
+    let names = environment.as_array().unwrap().iter().filter_map(Value::as_str);
+    let other_names: Vec<_> = names.filter(|name| !name.starts_with("AWS_")).collect();
+    assert_eq!(other_names, ["HOME", "LAMBDA_TASK_ROOT", "LANG", "OWN", "PATH"]);
+
+    let mut other_host = connect_host(&cluster, Role::Host);
+    let status = other_host.invoke(InvokeRequest::default()).await.unwrap_err();
+    assert_eq!(status.code(), tonic::Code::PermissionDenied);
+}
+
+#[tokio::test]
+async fn misbehaving_guest_harms_only_itself_and_its_output_is_sanitized() {
+    let cluster = Cluster::start().await;
+    let function = Function::deploy(&cluster, "noisy", "").await;
+    let worker_id = format_worker_id(function.commit_action("print").await.generation);
+    wait_for_log(&cluster, "xxx [truncated]").await;
+    let log = cluster.read_log("host-0");
+    let line = log.lines().find(|line| line.contains("pan=")).unwrap();
+    let expected_parts = [r"pan=[redacted] \u{1b}[31m\rred", "function=noisy", &worker_id];
+    assert!(expected_parts.iter().all(|part| line.contains(part)), "{line}");
+
+    assert_eq!(function.commit_action("send-garbage").await.body, "400");
+    let Outcome::FunctionError(document) = function.invoke("exceed-response-limit").await else {
+        panic!("an oversized response must be a function error");
+    };
+    assert!(String::from_utf8_lossy(&document).contains("Function.ResponseSizeTooLarge"));
+
+    let flooding = Function::deploy(&cluster, "flooding", "").await;
+    let hanging = Function::deploy(&cluster, "hanging", "env.STARTUP = 'hook-hang'").await;
+    flooding.commit_action("flood").await;
+    wait_for_log(&cluster, "guest output exceeded its rate limit").await;
+    let refused: FuturesUnordered<_> = (0..20).map(|_| hanging.invoke("")).collect();
+    let served: FuturesUnordered<_> = (0..20).map(|_| function.commit_action("")).collect();
+    let (outcomes, _) = tokio::join!(refused.collect::<Vec<_>>(), served.count());
+    for outcome in outcomes {
+        assert!(matches!(&outcome, Outcome::Refused(cause) if cause.contains("hook_timeout")), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn superseded_version_is_drained() {
+    let cluster = Cluster::start().await;
+    let old = Function::deploy(&cluster, "replaced", "idle_timeout = '1h'").await;
+    let generation = old.commit_action("").await.generation;
+    let new = Function::deploy(&cluster, "replaced", "").await;
+    assert_eq!(old.commit_action("").await.generation, generation);
+    wait_for_termination(&cluster, generation).await;
+    assert!(matches!(old.invoke("").await, Outcome::Refused(_)));
+    new.request_count.store(10, Ordering::Relaxed);
+    assert_eq!(new.commit_action("").await.version_id, new.version_id);
+}
+
+#[tokio::test]
+async fn failed_deployment_shows_the_guests_error_and_output() {
+    let cluster = Cluster::start().await;
+    for (startup, probe, expected_message) in [
+        ("init-error", "", "initialization failed: Rejected: card [redacted]"),
+        ("init-exit", "", "initializing with init-exit"),
+        ("init-hang", "", "init_timeout (3s)"),
+        ("hook-error", "", "a restore hook failed: Rejected: card [redacted]"),
+        ("hook-hang", "", "hook_timeout"),
+        ("normal", "exit", "probe 1 failed: the worker's process ended"),
+        ("normal", "fail", "probe 1 got a function error from every clone"),
+    ] {
+        let settings = format!(
+            "init_timeout = '3s'\nenv.STARTUP = '{startup}'\nprobes = [{{payload = '\"{probe}\"'}}]"
+        );
+        try_deploy(&cluster, "failing", &settings).await.assert_failure(expected_message);
+    }
+    let settings = r#"probes = [{payload = '"stage-entries"'}]"#;
+    try_deploy(&cluster, "probed", settings).await.assert_success();
+    let query = "SELECT count(*) FROM clonesafe.ledger_entries";
+    assert_eq!(cluster.query_count(query).await, 0);
+    wait_until("no worker is left", async || cluster.list_workers().is_empty()).await;
+}
