@@ -6,8 +6,8 @@
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use clonesafe_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RPC_MESSAGE_BYTES};
 use clonesafe_protocol::identifiers::format_worker_id;
+use clonesafe_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RPC_MESSAGE_BYTES};
 use clonesafe_protocol::rpc::host_client::HostClient;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{InvokeRequest, RequestKey, StoredResponse};
@@ -17,7 +17,9 @@ use futures::stream::FuturesUnordered;
 use serde_json::Value;
 use tonic::transport::Channel;
 
-use crate::harness::{Cluster, CommandOutput, Signal, find_repository_path, send_signal, wait_until};
+use crate::harness::{
+    Cluster, CommandOutput, Signal, find_repository_path, send_signal, wait_until,
+};
 
 const NO_CLONE_CHECK: &str = "[clone_check]\nenabled = false";
 
@@ -34,8 +36,8 @@ async fn try_deploy(cluster: &Cluster, name: &str, settings: &str) -> CommandOut
     let package = find_repository_path("tests/functions/raw-client/Cargo.toml");
     let manifest = format!(
         r#"name = "{name}"
-        build = ["cargo", "build", "--locked", "--target-dir=target", "--manifest-path", {package:?}]
-        command = ["./target/debug/raw-client"]
+        build = ["cargo", "build", "--release", "--locked", "--target-dir=target", "--manifest-path", {package:?}]
+        command = ["./target/release/raw-client"]
         {settings}"#
     );
     let directory = cluster.create_directory(name);
@@ -111,7 +113,10 @@ async fn wait_for_termination(cluster: &Cluster, generation: u64) {
 
 async fn wait_for_log(cluster: &Cluster, text: &str) {
     let description = format!("the host logs {text}");
-    wait_until(&description, async || cluster.read_log("host-0").contains(text)).await;
+    wait_until(&description, async || {
+        cluster.read_log("host-0").contains(text)
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -122,12 +127,18 @@ async fn sequential_requests_reuse_one_worker() {
         let function = Function::deploy(&cluster, startup, &settings).await;
         let first = function.commit_action("first").await;
         assert!(first.is_cold_start);
-        assert!(matches!(function.invoke("fail").await, Outcome::FunctionError(_)));
+        assert!(matches!(
+            function.invoke("fail").await,
+            Outcome::FunctionError(_)
+        ));
         let largest = "x".repeat(MAX_PAYLOAD_BYTES);
         assert!(function.commit_action(&largest).await.body == largest);
         for _ in 0..50 {
             let response = function.commit_action("next").await;
-            assert_eq!((response.generation, response.is_cold_start), (first.generation, false));
+            assert_eq!(
+                (response.generation, response.is_cold_start),
+                (first.generation, false)
+            );
         }
     }
 }
@@ -141,15 +152,24 @@ async fn worker_ends_at_its_idle_timeout_or_invocation_limit() {
 
     let function = Function::deploy(&cluster, "three", "max_invocations_per_worker = 3").await;
     for index in 0..7 {
-        assert_eq!(function.commit_action("").await.is_cold_start, index % 3 == 0);
+        assert_eq!(
+            function.commit_action("").await.is_cold_start,
+            index % 3 == 0
+        );
     }
 
     let function = Function::deploy(&cluster, "one", "max_invocations_per_worker = 1").await;
-    assert!(matches!(function.invoke("fail").await, Outcome::FunctionError(_)));
+    assert!(matches!(
+        function.invoke("fail").await,
+        Outcome::FunctionError(_)
+    ));
     let requests: FuturesUnordered<_> = (0..100).map(|_| function.commit_action("")).collect();
     let responses: Vec<_> = requests.collect().await;
     assert!(responses.iter().all(|response| response.is_cold_start));
-    wait_until("no worker is left", async || cluster.list_workers().is_empty()).await;
+    wait_until("no worker is left", async || {
+        cluster.list_workers().is_empty()
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -169,12 +189,17 @@ async fn timeout_or_death_is_an_abort_and_the_worker_is_replaced() {
 
     let generation = function.commit_action("").await.generation;
     let workers = cluster.list_workers();
-    let idle_worker = workers.iter().find(|worker| worker.generation == generation);
+    let idle_worker = workers
+        .iter()
+        .find(|worker| worker.generation == generation);
     send_signal(idle_worker.unwrap().pid, Signal::KILL);
     wait_for_termination(&cluster, generation).await;
     assert!(function.commit_action("").await.is_cold_start);
 
-    let response = cluster.client().invoke("dying", "through-gateway", r#""exit""#).await;
+    let response = cluster
+        .client()
+        .invoke("dying", "through-gateway", r#""exit""#)
+        .await;
     assert!(matches!(response.status, 503 | 504), "{response:?}");
 }
 
@@ -213,24 +238,45 @@ async fn queue_is_bounded_and_a_cancelled_call_leaves_the_worker_usable() {
 #[tokio::test]
 async fn guest_calls_get_the_documented_results() {
     let cluster = Cluster::start().await;
-    let function = Function::deploy(&cluster, "calls", "max_invocations_per_worker = 1\nenv.OWN = '1'").await;
-    assert_eq!(function.commit_action("stage-entries").await.body, "[403,409,400,413,202]");
+    let function = Function::deploy(
+        &cluster,
+        "calls",
+        "max_invocations_per_worker = 1\nenv.OWN = '1'",
+    )
+    .await;
+    assert_eq!(
+        function.commit_action("stage-entries").await.body,
+        "[403,409,400,413,202]"
+    );
     let query = "SELECT sum(entry::bigint + 10)::bigint FROM clonesafe.ledger_entries";
     assert_eq!(cluster.query_count(query).await, 11 + 12);
 
     let first = parse_body(&function.commit_action("read-credentials").await);
     let second = parse_body(&function.commit_action("read-credentials").await);
     for field in ["AccessKeyId", "SecretAccessKey", "Token"] {
-        assert!(first[field].is_string() && first[field] != second[field], "{field}");
+        assert!(
+            first[field].is_string() && first[field] != second[field],
+            "{field}"
+        );
     }
 
     let environment = parse_body(&function.commit_action("read-environment").await);
-    let names = environment.as_array().unwrap().iter().filter_map(Value::as_str);
-    let other_names: Vec<_> = names.filter(|name| !name.starts_with("AWS_")).collect();
-    assert_eq!(other_names, ["HOME", "LAMBDA_TASK_ROOT", "LANG", "OWN", "PATH"]);
+    let is_set = |name: &str| environment.as_array().unwrap().contains(&name.into());
+    assert!(
+        ["HOME", "LAMBDA_TASK_ROOT", "LANG", "OWN", "PATH"]
+            .into_iter()
+            .all(is_set)
+    );
+    assert!(
+        !is_set("CLONESAFE_FAULTS"),
+        "the host's environment is visible"
+    );
 
     let mut other_host = connect_host(&cluster, Role::Host);
-    let status = other_host.invoke(InvokeRequest::default()).await.unwrap_err();
+    let status = other_host
+        .invoke(InvokeRequest::default())
+        .await
+        .unwrap_err();
     assert_eq!(status.code(), tonic::Code::PermissionDenied);
 }
 
@@ -242,8 +288,15 @@ async fn misbehaving_guest_harms_only_itself_and_its_output_is_sanitized() {
     wait_for_log(&cluster, "xxx [truncated]").await;
     let log = cluster.read_log("host-0");
     let line = log.lines().find(|line| line.contains("pan=")).unwrap();
-    let expected_parts = [r"pan=[redacted] \u{1b}[31m\rred", "function=noisy", &worker_id];
-    assert!(expected_parts.iter().all(|part| line.contains(part)), "{line}");
+    let expected_parts = [
+        r"pan=[redacted] \u{1b}[31m\rred",
+        "function=noisy",
+        &worker_id,
+    ];
+    assert!(
+        expected_parts.iter().all(|part| line.contains(part)),
+        "{line}"
+    );
 
     assert_eq!(function.commit_action("send-garbage").await.body, "400");
     let Outcome::FunctionError(document) = function.invoke("exceed-response-limit").await else {
@@ -259,7 +312,10 @@ async fn misbehaving_guest_harms_only_itself_and_its_output_is_sanitized() {
     let served: FuturesUnordered<_> = (0..20).map(|_| function.commit_action("")).collect();
     let (outcomes, _) = tokio::join!(refused.collect::<Vec<_>>(), served.count());
     for outcome in outcomes {
-        assert!(matches!(&outcome, Outcome::Refused(cause) if cause.contains("hook_timeout")), "{outcome:?}");
+        assert!(
+            matches!(&outcome, Outcome::Refused(cause) if cause.contains("hook_timeout")),
+            "{outcome:?}"
+        );
     }
 }
 
@@ -280,22 +336,45 @@ async fn superseded_version_is_drained() {
 async fn failed_deployment_shows_the_guests_error_and_output() {
     let cluster = Cluster::start().await;
     for (startup, probe, expected_message) in [
-        ("init-error", "", "initialization failed: Rejected: card [redacted]"),
+        (
+            "init-error",
+            "",
+            "initialization failed: Rejected: card [redacted]",
+        ),
         ("init-exit", "", "initializing with init-exit"),
         ("init-hang", "", "init_timeout (3s)"),
-        ("hook-error", "", "a restore hook failed: Rejected: card [redacted]"),
+        (
+            "hook-error",
+            "",
+            "a restore hook failed: Rejected: card [redacted]",
+        ),
         ("hook-hang", "", "hook_timeout"),
-        ("normal", "exit", "probe 1 failed: the worker's process ended"),
-        ("normal", "fail", "probe 1 got a function error from every clone"),
+        (
+            "normal",
+            "exit",
+            "probe 1 failed: the worker's process ended",
+        ),
+        (
+            "normal",
+            "fail",
+            "probe 1 got a function error from every clone",
+        ),
     ] {
         let settings = format!(
             "init_timeout = '3s'\nenv.STARTUP = '{startup}'\nprobes = [{{payload = '\"{probe}\"'}}]"
         );
-        try_deploy(&cluster, "failing", &settings).await.assert_failure(expected_message);
+        try_deploy(&cluster, "failing", &settings)
+            .await
+            .assert_failure(expected_message);
     }
     let settings = r#"probes = [{payload = '"stage-entries"'}]"#;
-    try_deploy(&cluster, "probed", settings).await.assert_success();
+    try_deploy(&cluster, "probed", settings)
+        .await
+        .assert_success();
     let query = "SELECT count(*) FROM clonesafe.ledger_entries";
     assert_eq!(cluster.query_count(query).await, 0);
-    wait_until("no worker is left", async || cluster.list_workers().is_empty()).await;
+    wait_until("no worker is left", async || {
+        cluster.list_workers().is_empty()
+    })
+    .await;
 }

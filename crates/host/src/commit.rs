@@ -65,7 +65,11 @@ impl CommitClient {
         let byte_count = body_bytes + item.entries.iter().map(String::len).sum::<usize>();
         let (item, mut was_sent) = (Arc::new(item), false);
         loop {
-            match self.batcher.submit(item.clone(), byte_count, deadline).await {
+            match self
+                .batcher
+                .submit(item.clone(), byte_count, deadline)
+                .await
+            {
                 Ok(CommitOutcome::Unknown) => was_sent = true,
                 Ok(outcome) => return outcome,
                 Err(BatchError::Expired | BatchError::QueueFull) if !was_sent => {
@@ -115,7 +119,10 @@ impl BatchSender {
             }
         };
         let outcomes: Vec<_> = results.into_iter().map(CommitOutcome::from).collect();
-        if outcomes.iter().all(|outcome| *outcome == CommitOutcome::Unknown) {
+        if outcomes
+            .iter()
+            .all(|outcome| *outcome == CommitOutcome::Unknown)
+        {
             let delay = self.backoff.lock().next_delay();
             tokio::time::sleep(delay).await;
         } else {

@@ -19,9 +19,12 @@ use crate::images::ImageCache;
 use crate::lease::GrantError;
 use crate::pool::Pool;
 use crate::version::{Version, VersionError};
+use crate::worker::WorkerError;
 
 /// How long a build waits for the lease service.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Percent-encoding can triple a status message, and HTTP/2 headers are limited to 16 KiB.
+const MAX_STATUS_BYTES: usize = 5000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BuildError {
@@ -29,7 +32,7 @@ pub enum BuildError {
     #[error("{0}")]
     Function(String),
     #[error("{0}")]
-    Worker(crate::worker::WorkerError),
+    Worker(WorkerError),
     #[error(transparent)]
     Engine(#[from] EngineError),
     #[error(transparent)]
@@ -56,14 +59,16 @@ impl From<BuildError> for Status {
     fn from(error: BuildError) -> Self {
         let is_function_fault = match &error {
             BuildError::Function(_) => true,
-            BuildError::Engine(error) | BuildError::Version(VersionError::Engine(error)) => {
-                error.is_function_fault()
-            }
+            BuildError::Engine(error)
+            | BuildError::Version(VersionError::Engine(error))
+            | BuildError::Worker(WorkerError::Restore(error)) => error.is_function_fault(),
             _ => false,
         };
+        let mut message = error.to_string();
+        message.truncate(message.floor_char_boundary(MAX_STATUS_BYTES));
         match is_function_fault {
-            true => Self::failed_precondition(error.to_string()),
-            false => Self::unavailable(error.to_string()),
+            true => Self::failed_precondition(message),
+            false => Self::unavailable(message),
         }
     }
 }

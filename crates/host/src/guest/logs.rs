@@ -22,7 +22,6 @@ const RECORD_OVERHEAD_BYTES: usize = 128;
 const READ_BYTES: usize = 16 * 1024;
 /// The default capacity of a pipe.
 const PIPE_BYTES: usize = 64 * 1024;
-/// The tail travels in a gRPC status, whose size the HTTP/2 header limit bounds.
 const MAX_TAIL_BYTES: usize = 2048;
 const MIN_CARD_DIGIT_COUNT: usize = 13;
 

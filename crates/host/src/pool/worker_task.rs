@@ -8,8 +8,8 @@ use std::time::Duration;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::invocation::{Invocation, Request};
 use super::scheduler::Ticket;
@@ -20,7 +20,8 @@ use crate::guest::{HandlerResult, encode_error_document};
 use crate::version::Version;
 use crate::worker::{Worker, WorkerError};
 
-/// A start that takes longer is presumably blocked, and stops counting toward `max_starts`.
+/// A start that is unfinished this long after its grant is presumably blocked, and stops counting
+/// toward `max_starts`. One that waits for its grant counts, so a stall causes no further restores.
 const START_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long an outcome waits for the guest's next `invocation/next`. A worker that is idle before
@@ -41,9 +42,9 @@ pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u
     };
     let last_reply = match task.resume_worker(&invocation.request).await {
         Ok(()) => task.serve_requests(invocation).await,
-        Err(cause) => {
-            tracing::warn!(function = %task.version.function_name, cause, "a resume failed");
-            Some((invocation, Outcome::Refused(cause)))
+        Err(error) => {
+            tracing::warn!(function = %task.version.function_name, %error, "a resume failed");
+            Some((invocation, Outcome::Refused(error.to_string())))
         }
     };
     // The slot is free before the client can send its next request.
@@ -70,26 +71,38 @@ struct Offer {
 }
 
 impl WorkerTask {
-    /// Returns once the hooks have finished, or the cause of the refusal.
-    async fn resume_worker(&mut self, request: &Request) -> Result<(), String> {
+    /// Returns once the hooks have finished.
+    async fn resume_worker(&mut self, request: &Request) -> Result<(), WorkerError> {
         let (pool, version) = (&self.slot.pool, &self.version);
         let (admitted_at, deadline) = (Instant::now(), request.get_resume_deadline());
         let (worker, start) = {
+            let granted = Notify::new();
             let mut resume = pin!(async {
-                let grant = pool.grants.acquire_grant(self.slot.index, deadline);
+                let grant = async {
+                    let grant = pool.grants.acquire_grant(self.slot.index, deadline).await;
+                    granted.notify_one();
+                    grant
+                };
                 let (mut worker, start) = Worker::resume(version, grant).await?;
                 worker.wait_until_ready().await?;
                 Ok::<_, WorkerError>((worker, start))
             });
-            let early_result = timeout(START_PERMIT_TIMEOUT, &mut resume).await;
-            pool.update_scheduler(|scheduler| scheduler.finish_start(version.id));
-            let result = match early_result {
-                Ok(result) => result,
-                Err(_) => timeout_at(deadline, resume).await.or(Err(
-                    "the resume did not finish before the request's deadline".to_owned(),
-                ))?,
+            let permit_expiry = async {
+                granted.notified().await;
+                sleep(START_PERMIT_TIMEOUT).await;
             };
-            result.map_err(|error| error.to_string())?
+            let early_result = tokio::select! {
+                biased;
+                result = &mut resume => Some(result),
+                () = permit_expiry => None,
+            };
+            pool.update_scheduler(|scheduler| scheduler.finish_start(version.id));
+            match early_result {
+                Some(result) => result?,
+                None => timeout_at(deadline, resume)
+                    .await
+                    .or(Err(WorkerError::ResumeDeadline))??,
+            }
         };
         self.worker = Some(worker);
         self.record_phase("queue", admitted_at - request.received_at);

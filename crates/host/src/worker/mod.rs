@@ -31,6 +31,8 @@ pub enum WorkerError {
     Restore(#[from] EngineError),
     #[error("the restore did not finish within hook_timeout")]
     RestoreTimeout,
+    #[error("the resume did not finish before the request's deadline")]
+    ResumeDeadline,
     #[error("cannot obtain a generation: {0}")]
     Grant(#[from] GrantError),
     #[error("the host's lease has ended")]
