@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clonesafe_engine::{Engine, EngineError};
-use clonesafe_image::{FormatError, ParseObjectIdError, RemoteStore, TreeError, download_tree};
+use clonesafe_image::{
+    FormatError, ParseObjectIdError, RemoteStore, StoreError, TreeError, download_tree,
+};
 use clonesafe_protocol::rpc::FunctionVersion;
 use clonesafe_transport::Backoff;
 use parking_lot::RwLock;
@@ -50,7 +52,7 @@ impl LoadError {
     }
 }
 
-/// `None` while the image is loading. The error is the reason for a permanent refusal.
+/// `None` until an attempt to load the image has reached the store and ended.
 type LoadStatus = Option<Result<Arc<Version>, String>>;
 
 struct Entry {
@@ -101,7 +103,8 @@ impl ImageCache {
         self.ready_set_change.notified().await;
     }
 
-    /// Returns once the version is ready, or the reason for which it never will be.
+    /// Returns once the version is ready, or the error of an attempt that reached the store. Unless
+    /// that error is permanent, the attempts go on in the background.
     pub async fn load_version(self: &Arc<Self>, version: FunctionVersion) -> Result<(), String> {
         let mut status = self.retain_version(version, UNPUBLISHED_RETENTION);
         let status = status.wait_for(Option::is_some).await;
@@ -177,7 +180,15 @@ impl ImageCache {
                     tracing::error!(%function, version_id, %error, "refused an image");
                     break Err(error.to_string());
                 }
-                Err(error) => tracing::warn!(%function, version_id, %error, "cannot load an image"),
+                Err(error) => {
+                    tracing::warn!(%function, version_id, %error, "cannot load an image");
+                    if !matches!(
+                        error,
+                        LoadError::Download(TreeError::Store(StoreError::Unavailable(_)))
+                    ) {
+                        status.send_replace(Some(Err(error.to_string())));
+                    }
+                }
             }
             backoff.wait().await;
         };
