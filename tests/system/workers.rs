@@ -178,7 +178,7 @@ async fn timeout_or_death_is_an_abort_and_the_worker_is_replaced() {
     let function = Function::deploy(&cluster, "dying", "handler_timeout = '1s'").await;
     for (action, expected_cause) in [
         ("hang", "handler_timeout"),
-        ("exit", "process ended"),
+        ("exit", "process exited with code 3"),
         ("poll-while-busy", "its state does not allow"),
     ] {
         let response = function.commit_action("").await;
@@ -352,7 +352,7 @@ async fn failed_deployment_shows_the_guests_error_and_output() {
         (
             "normal",
             "exit",
-            "probe 1 failed: the worker's process ended",
+            "probe 1 failed: the worker's process exited with code 3",
         ),
         (
             "normal",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_engine::{
-    CacheDirectory, CheckpointReport, Initializer, InitializerSpec, PendingCall,
+    CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, PendingCall,
 };
 use clonesafe_image::download_tree;
 use tokio::time::timeout;
@@ -25,8 +25,8 @@ const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
 enum InitializationError {
     #[error("initialization failed: {0}")]
     Reported(String),
-    #[error("the process ended before it called restore/next or invocation/next: {0}")]
-    Exited(String),
+    #[error("the process {0} before it called restore/next or invocation/next")]
+    Exited(ExitReason),
     #[error(
         "the process did not call restore/next or invocation/next within init_timeout ({0:?}); \
          raise it in function.toml if initialization needs more time"
@@ -113,7 +113,7 @@ async fn wait_for_pending_call(
             biased;
             call = session.receive_call() => call?,
             reason = initializer.wait_for_exit() => {
-                return Err(InitializationError::Exited(reason.to_string()));
+                return Err(InitializationError::Exited(reason));
             }
         };
         let (route, reseed_thread_id) = match call {

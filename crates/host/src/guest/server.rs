@@ -221,6 +221,10 @@ impl Connection {
         let slices = [IoSlice::new(head), IoSlice::new(body)];
         let written_bytes = rustix::io::writev(&self.stream, &slices).unwrap_or(0);
         self.unsent.advance(written_bytes);
+        if self.unsent.has_remaining() {
+            // Nagle's algorithm can delay only a response that takes several writes.
+            let _ = self.stream.set_nodelay(true);
+        }
     }
 }
 

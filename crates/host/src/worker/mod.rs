@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clonesafe_engine::EngineError;
+use clonesafe_engine::{EngineError, ExitReason};
 use clonesafe_faults::is_injected;
 use execution::{Execution, StagingError};
 pub use lifecycle::LifecycleLimits;
@@ -39,8 +39,8 @@ pub enum WorkerError {
     LeaseEnded,
     #[error("a restore hook failed: {0}")]
     HookFailed(String),
-    #[error("the worker's process ended: {0}")]
-    Exited(String),
+    #[error("the worker's process {0}")]
+    Exited(ExitReason),
     #[error("the guest closed the connection of its invocation/next call")]
     PollAbandoned,
     #[error(transparent)]
@@ -219,7 +219,7 @@ impl Worker {
                 let (connection, call) = call?;
                 self.handle_call(connection, call)
             }
-            reason = self.process.wait_for_exit() => Err(WorkerError::Exited(reason.to_string())),
+            reason = self.process.wait_for_exit() => Err(WorkerError::Exited(reason)),
         }
     }
 
