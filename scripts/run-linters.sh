@@ -16,6 +16,11 @@ cargo fmt --all --check
 # The first run checks what a release contains; the second has fault injection.
 cargo clippy --workspace --locked -- -D warnings
 cargo clippy --workspace --locked --all-targets -- -D warnings
+release_features=$(cargo tree --workspace --locked --edges no-dev,features --invert clonesafe-faults)
+if [[ $release_features == *fault-injection* ]]; then
+    echo "error: a release build would contain faults; only a dev-dependency may enable them" >&2
+    exit 1
+fi
 
 export CARGO_BUILD_BUILD_DIR=$PWD/target/functions
 for lock_file in {sdk,examples,tests/functions}/*/Cargo.lock; do
