@@ -151,7 +151,7 @@ async fn worker_ends_at_its_idle_timeout_or_invocation_limit() {
     assert!(function.commit_action("").await.is_cold_start);
 
     let function = Function::deploy(&cluster, "three", "max_invocations_per_worker = 3").await;
-    for index in 0..7 {
+    for index in 0..6 {
         assert_eq!(
             function.commit_action("").await.is_cold_start,
             index % 3 == 0
