@@ -6,6 +6,7 @@ mod aws_runtimes;
 mod client_commands;
 mod clone_check;
 mod cluster;
+mod deploy;
 pub mod harness;
 mod python_libraries;
 mod python_sdk;
