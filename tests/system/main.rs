@@ -8,6 +8,7 @@ mod clone_check;
 mod cluster;
 mod deploy;
 pub mod harness;
+mod invoke_api;
 mod python_libraries;
 mod python_sdk;
 mod rust_libraries;

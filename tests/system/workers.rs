@@ -3,7 +3,6 @@
 //! These tests call the Host service in the role of a gateway, so that no hedge or retry hides an
 //! outcome or resumes a second worker.
 
-use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clonesafe_protocol::identifiers::format_worker_id;
@@ -17,9 +16,7 @@ use futures::stream::FuturesUnordered;
 use serde_json::Value;
 use tonic::transport::Channel;
 
-use crate::harness::{
-    Cluster, CommandOutput, Signal, find_repository_path, send_signal, wait_until,
-};
+use crate::harness::{Cluster, Signal, send_signal, wait_until};
 
 const NO_CLONE_CHECK: &str = "[clone_check]\nenabled = false";
 
@@ -29,20 +26,6 @@ struct Function {
     name: String,
     version_id: u64,
     request_count: AtomicU64,
-}
-
-/// `settings` is the end of the manifest.
-async fn try_deploy(cluster: &Cluster, name: &str, settings: &str) -> CommandOutput {
-    let package = find_repository_path("tests/functions/raw-client/Cargo.toml");
-    let manifest = format!(
-        r#"name = "{name}"
-        build = ["cargo", "build", "--release", "--locked", "--target-dir=target", "--manifest-path", {package:?}]
-        command = ["./target/release/raw-client"]
-        {settings}"#
-    );
-    let directory = cluster.create_directory(name);
-    fs::write(directory.join("function.toml"), manifest).unwrap();
-    cluster.try_deploy(directory, &[]).await
 }
 
 fn connect_host(cluster: &Cluster, role: Role) -> HostClient<Channel> {
@@ -56,7 +39,10 @@ fn connect_host(cluster: &Cluster, role: Role) -> HostClient<Channel> {
 impl Function {
     async fn deploy(cluster: &Cluster, name: &str, settings: &str) -> Self {
         let settings = format!("{settings}\n{NO_CLONE_CHECK}");
-        try_deploy(cluster, name, &settings).await.assert_success();
+        cluster
+            .try_deploy_raw_client(name, &settings)
+            .await
+            .assert_success();
         let query = "SELECT max(version_id) FROM clonesafe.function_versions";
         Self {
             host: connect_host(cluster, Role::Gateway),
@@ -363,12 +349,14 @@ async fn failed_deployment_shows_the_guests_error_and_output() {
         let settings = format!(
             "init_timeout = '3s'\nenv.STARTUP = '{startup}'\nprobes = [{{payload = '\"{probe}\"'}}]"
         );
-        try_deploy(&cluster, "failing", &settings)
+        cluster
+            .try_deploy_raw_client("failing", &settings)
             .await
             .assert_failure(expected_message);
     }
     let settings = r#"probes = [{payload = '"stage-entries"'}]"#;
-    try_deploy(&cluster, "probed", settings)
+    cluster
+        .try_deploy_raw_client("probed", settings)
         .await
         .assert_success();
     let query = "SELECT count(*) FROM clonesafe.ledger_entries";

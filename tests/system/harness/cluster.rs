@@ -213,6 +213,20 @@ impl Cluster {
         self.deploy("examples/tokenize", &options).await
     }
 
+    /// Deploys `tests/functions/raw-client`. `settings` is the end of the manifest.
+    pub async fn try_deploy_raw_client(&self, name: &str, settings: &str) -> CommandOutput {
+        let package = find_repository_path("tests/functions/raw-client/Cargo.toml");
+        let manifest = format!(
+            r#"name = "{name}"
+        build = ["cargo", "build", "--release", "--locked", "--target-dir=target", "--manifest-path", {package:?}]
+        command = ["./target/release/raw-client"]
+        {settings}"#
+        );
+        let directory = self.create_directory(name);
+        fs::write(directory.join("function.toml"), manifest).unwrap();
+        self.try_deploy(directory, &[]).await
+    }
+
     /// Connects to the primary, and waits for it if it is down.
     pub async fn connect_database(&self) -> tokio_postgres::Client {
         let (client, connection) =
