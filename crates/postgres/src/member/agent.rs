@@ -40,6 +40,10 @@ pub(super) struct Agent<'a> {
     probe: Probe,
     system_id: Option<u64>,
     start_failure_count: u32,
+    /// Whether the server has not run since its data was replaced, so another copy would not help.
+    has_new_data: bool,
+    /// A reachable member whose data comes from another `initdb`.
+    foreign_index: Option<usize>,
     /// When the previous server was known to have stopped.
     incarnation_start: Instant,
     step_time: Instant,
@@ -75,6 +79,8 @@ impl<'a> Agent<'a> {
             probe: Probe::default(),
             system_id,
             start_failure_count: 0,
+            has_new_data: false,
+            foreign_index: None,
             incarnation_start: Instant::now(),
             step_time: Instant::now(),
         })
@@ -117,7 +123,12 @@ impl<'a> Agent<'a> {
         };
         if self.start_failure_count >= MAX_START_FAILURES {
             self.start_failure_count -= 1;
-            return Ok(self.wait_for_action(ServerState::Broken, RETRY_DELAY).await);
+            let state = if self.has_new_data {
+                ServerState::Unavailable
+            } else {
+                ServerState::Broken
+            };
+            return Ok(self.wait_for_action(state, RETRY_DELAY).await);
         }
         self.postmaster = Some(Postmaster::start(self.context)?);
         let (context, heartbeat, reports) = (self.context, self.heartbeat, self.report.subscribe());
@@ -152,13 +163,17 @@ impl<'a> Agent<'a> {
                 self.start_failure_count += u32::from(!self.probe.has_connected());
                 break;
             }
+            if !self.probe.has_connected() && !postmaster.has_started(self.context) {
+                sleep(STEP_INTERVAL).await;
+                continue;
+            }
             let state = if postmaster.is_stopped() {
                 ServerState::Unavailable
             } else {
                 self.probe.read_state(self.context).await
             };
             if self.probe.has_connected() {
-                self.start_failure_count = 0;
+                (self.start_failure_count, self.has_new_data) = (0, false);
             }
             match self.step(&state) {
                 None => {}
@@ -225,7 +240,7 @@ impl<'a> Agent<'a> {
         // A source that has restarted may have supplied data older than this member's.
         if self.confirm_incarnation(source).await {
             data::install_staged_data(context).await?;
-            self.start_failure_count = 0;
+            (self.start_failure_count, self.has_new_data) = (0, true);
         }
         Ok(())
     }
@@ -251,6 +266,9 @@ impl<'a> Agent<'a> {
                 .is_some_and(|(a, b)| a != b)
         };
         let reports = self.heartbeat.get_reports(self.incarnation_start);
+        self.foreign_index = reports
+            .iter()
+            .position(|report| report.as_ref().is_some_and(is_foreign));
         let peers: Statuses =
             reports.map(|report| Some(report.filter(|report| !is_foreign(report))?.status));
         let previous_time = std::mem::replace(&mut self.step_time, Instant::now());
@@ -259,13 +277,17 @@ impl<'a> Agent<'a> {
     }
 
     fn publish_report(&self) {
-        let status = self.elector.get_status();
+        let mut status = self.elector.get_status().clone();
+        if let Some(index) = self.foreign_index {
+            status.waiting_reason = Some(format!(
+                "ignoring member {index}, which has the data of another database; empty the directory that is wrong"
+            ));
+        }
         if status.to_string() != self.report.borrow().status.to_string() {
             tracing::info!(member_index = self.context.member_index, "{status}");
         }
-        self.report.send_modify(|report| {
-            (report.status, report.system_id) = (status.clone(), self.system_id)
-        });
+        self.report
+            .send_modify(|report| (report.status, report.system_id) = (status, self.system_id));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
@@ -58,6 +59,7 @@ impl Postmaster {
         // Neither Patroni's configuration file nor `ALTER SYSTEM` overrides the command line.
         command.args(list_settings(context).map(|(name, value)| format!("--{name}={value}")));
         let child = Command::from(command)
+            .stdout(Stdio::null())
             .spawn()
             .with_path("run", "postgres")?;
         let pid = child
@@ -93,6 +95,11 @@ impl Postmaster {
         )?;
         self.send_signal(Signal::HUP);
         Ok(())
+    }
+
+    /// Returns whether the postmaster has written its PID file. Until then, SIGHUP would end it.
+    pub(super) fn has_started(&self, context: &Context) -> bool {
+        read_postmaster_pid(&context.get_path("")) == self.child.id()
     }
 
     pub(super) fn has_exited(&mut self) -> bool {

@@ -1,6 +1,6 @@
 //! Failures from which the database recovers by itself.
 
-use clonesafe_postgres::{MEMBER_COUNT, accept_data_loss};
+use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
 use rustix::process::Signal;
 
 use crate::cluster::{Statuses, is_running, wait_until};
@@ -150,4 +150,31 @@ async fn loss_of_two_disks_needs_the_operators_consent() {
         .await;
     accept_data_loss(&cluster.get_directory(survivor)).unwrap();
     writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn corrupt_data_is_replaced_and_the_data_of_another_database_is_kept() {
+    let (mut cluster, writer, [_, standby, _]) = start_writing("").await;
+    let directory = cluster.get_directory(standby);
+    let control_path = directory.join("data/global/pg_control");
+    cluster.kill_member(standby);
+    let control_file = std::fs::read(&control_path).unwrap();
+    std::fs::write(&control_path, &control_file[..100]).unwrap();
+    cluster.start_member(standby);
+    writer.assert_recovery(&cluster).await;
+
+    cluster.kill_member(standby);
+    std::fs::rename(&directory, directory.with_extension("lost")).unwrap();
+    PrivateServer::prepare(&directory, 1, ServerSize::Small).unwrap();
+    let read_system_id = || std::fs::read(&control_path).unwrap()[..8].to_vec();
+    let system_id = read_system_id();
+    cluster.start_member(standby);
+    cluster
+        .wait_for_statuses("the reason", |statuses| {
+            let reason = statuses[standby].as_ref()?.waiting_reason.as_ref()?;
+            reason.contains("another database").then_some(())
+        })
+        .await;
+    writer.wait_for_writes().await;
+    assert_eq!(read_system_id(), system_id);
 }
