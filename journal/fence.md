@@ -64,6 +64,11 @@ Waiting for the old primary to time out makes every false timeout reset the pool
 and taking the highest timeline needs no timeout. With a silent old primary, a commit in flight was
 acknowledged 86 to 152 ms after the promotion (six runs).
 
+With the three members of `clonesafe database run`, at 5,000 commits and 500 grants a second and a load
+average of 80 to 90, the primary and its manager were killed twice and paused once. The slowest commit
+took 3.2, 2.9 and 0.9 s, election included. No call failed, no lease expired, and the ledger held exactly
+the acknowledged entries.
+
 ## Table layout
 
 Partitioning requests by time would make expiry cheap, but the request key would no longer be unique.

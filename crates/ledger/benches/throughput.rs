@@ -109,8 +109,9 @@ async fn main() {
     let hosts = (0..HOST_COUNT).map(|index| start_load_host(&services, index));
     let hosts = Arc::new(join_all(hosts).await);
     let gateway = services.connect_ledger(Role::Gateway, "gateway", 0);
-    let sql = Sql::connect(url).await;
-    let initial_entry_count = sql.count_entries().await;
+    // A new session for each count, so that the run can span a failover.
+    let count_entries = async || Sql::connect(url).await.count_entries().await;
+    let initial_entry_count = count_entries().await;
 
     let commits = measure_calls("lookup and commit", commit_rate, seconds, |call_index| {
         let (hosts, mut gateway) = (Arc::clone(&hosts), gateway.clone());
@@ -158,7 +159,7 @@ async fn main() {
     tokio::join!(commits, grants);
     let commit_count = commit_rate * seconds / ITEMS_PER_CALL * ITEMS_PER_CALL;
     assert_eq!(
-        sql.count_entries().await - initial_entry_count,
+        count_entries().await - initial_entry_count,
         2 * i64::from(commit_count)
     );
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use clonesafe_lease::DEFAULT_LEASE_TTL;
 use clonesafe_protocol::rpc::CommitStatus;
 use clonesafe_protocol::time::get_unix_time_ms;
 
-use crate::harness::{Host, Member, Members, Mode, Proxy, Services, Sql, start_all, wait_until};
-
-/// Keeps renewals and expiry out of tests that count replication waits.
-pub const LONG_TTL: Duration = Duration::from_secs(600);
+use crate::harness::{
+    Host, LONG_TTL, Member, Members, Mode, Proxy, Services, Sql, start_all_with_ttl, wait_until,
+};
 
 async fn start_replicated(extra_settings: &str) -> (Members, Services, Host, Sql) {
     let (members, sql) = Members::start(extra_settings).await;
@@ -173,7 +173,7 @@ async fn calls_in_flight_move_from_a_silent_primary_to_the_promoted_standby() {
 
 #[tokio::test]
 async fn database_outage_delays_calls_and_expires_no_lease() {
-    let (mut server, services, _) = start_all().await;
+    let (mut server, services, _) = start_all_with_ttl(DEFAULT_LEASE_TTL).await;
     let host = services.start_host("host").await;
     let item = host.build_item(&host.start_worker(0, 1).await, "r");
     host.renew(&[]).await.unwrap();

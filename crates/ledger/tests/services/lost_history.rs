@@ -6,8 +6,7 @@ use clonesafe_database::Database;
 use clonesafe_protocol::rpc::{CommitItem, CommitStatus};
 use tonic::Code;
 
-use crate::failover::LONG_TTL;
-use crate::harness::{Host, Member, Members, Services, Sql, wait_until};
+use crate::harness::{Host, LONG_TTL, Member, Members, Services, Sql, wait_until};
 
 /// Resends `item`, which `sql`'s server lacks, and checks that it does not commit a second time.
 async fn assert_refused(host: &Host, item: &CommitItem, sql: &Sql) {

@@ -6,7 +6,7 @@ mod sql;
 
 use std::time::Duration;
 
-use clonesafe_lease::{DEFAULT_LEASE_TTL, LeaseConfig};
+use clonesafe_lease::LeaseConfig;
 use clonesafe_ledger::LedgerConfig;
 use clonesafe_postgres::TemporaryServer;
 use clonesafe_protocol::credential::{Claims, derive_credential};
@@ -28,6 +28,9 @@ pub use sql::Sql;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The lease TTL of tests that are not about expiry, so that their hosts need not renew.
+pub const LONG_TTL: Duration = Duration::from_secs(600);
+
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
     let poll = async {
         while !condition().await {
@@ -46,9 +49,9 @@ pub struct Services {
     ledger_addresses: Vec<String>,
 }
 
-/// Starts a database server and the services, with the default lease TTL.
+/// Starts a database server and the services.
 pub async fn start_all() -> (TemporaryServer, Services, Sql) {
-    start_all_with_ttl(DEFAULT_LEASE_TTL).await
+    start_all_with_ttl(LONG_TTL).await
 }
 
 pub async fn start_all_with_ttl(lease_ttl: Duration) -> (TemporaryServer, Services, Sql) {
