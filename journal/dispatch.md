@@ -66,6 +66,22 @@ cluster, where each new request would try the paused host again and a function e
 503; and bringing a host back. They are sent only to a host that has calls in flight and is silent,
 so an idle fleet costs nothing. With 1,000 hosts, p50 was 1.7 ms and p99 11 ms at the same rate.
 
+## On a whole cluster
+
+One run each with `clonesafe bench`: a debug build, three hosts, the 64 MiB example, and a load
+average of 95 on the same VM. The times show the machine more than the gateway. No client saw a
+refusal or an error, and the audit of all 69,000 requests was clean after 1.3 s.
+
+| Load | Client p99 |
+|---|---|
+| 3,000 warm requests/s; one host paused for 3 s | 83 ms |
+| 3,000 warm requests/s; one host killed | 205 ms |
+| 2,000 and 5,000 warm requests/s, starting without workers | 491 and 2,650 ms |
+| 5,000 cold requests in one second, twice | 1,907 and 1,570 ms |
+
+Until the pause, no host was marked as unresponsive, although the machine was three times
+oversubscribed. The gateway used 190 to 280 µs of CPU a request.
+
 ## Found while designing
 
 - **A coalesced retry can get a stale answer.** An attempt's lookup misses, another gateway commits
