@@ -41,7 +41,7 @@ async fn frozen_python_values_are_rejected_until_a_hook_replaces_them() {
         "response field /load_time_id repeats",
         "response field /prefilled_buffer repeats",
         "response field /native_generator repeats",
-        "response field /embedded repeats",
+        "response field /substring repeats",
         "response body repeats",
         "function error field /errorMessage repeats",
         "ledger entry field /instance repeats",

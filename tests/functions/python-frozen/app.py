@@ -13,6 +13,7 @@ ledger = clonesafe.Ledger()
 build_id = uuid.uuid4().hex
 seeded_generator = clonesafe.exempt_from_reseeding(random.Random(42))
 counter = itertools.count()
+should_fail = itertools.cycle([True, False])
 native_library = ctypes.CDLL("./target/libgenerator.so")
 native_library.seed_generator.argtypes = [ctypes.c_uint64]
 native_library.generate_value.restype = ctypes.c_uint64
@@ -41,7 +42,8 @@ if "USE_HOOK" in os.environ:
 def handler(event, context):
     if event["output"] == "bytes":
         return os.urandom(random.randrange(100)) + random_buffer.read(16) + os.urandom(100)
-    if event["output"] == "error":
+    # The check refuses a probe that never succeeds.
+    if event["output"] == "error" and next(should_fail):
         raise ValueError(f"instance {instance_id} refused request {context.request_id}")
     ledger.stage_entries(context, [{"instance": instance_id, "amount_minor": 1}])
     return {
@@ -49,7 +51,7 @@ def handler(event, context):
         "load_time_id": instance_id,
         "prefilled_buffer": random_buffer.read(16).hex(),
         "native_generator": native_library.generate_value(),
-        "embedded": f"ref{os.urandom(8).hex()}{instance_id[:12]}{os.urandom(8).hex()}",
+        "substring": f"ref{os.urandom(8).hex()}{instance_id[:12]}{os.urandom(8).hex()}",
         "counter": next(counter),
         "constant_seed": seeded_generator.random(),
     }
