@@ -58,9 +58,7 @@ pub(super) fn add_threads(
         } else {
             routine.drop_capabilities(program);
             routine.set_flag(get_flag(index));
-            if process.reseed_thread_id.is_some()
-                && !clonesafe_faults::is_injected("skip_thread_gate")
-            {
+            if process.reseed_thread_id.is_some() {
                 routine.wait_for_thread_gate();
             }
             routine.wait_for_flag(start_flag);

@@ -1,0 +1,34 @@
+"""State that a checkpoint must refuse."""
+
+import ctypes
+import fcntl
+import hashlib
+import os
+import signal
+import threading
+import time
+
+libc = ctypes.CDLL(None)
+kind = os.environ["KIND"]
+
+
+def spin():
+    libc.prctl(15, b"spinner")
+    hashlib.pbkdf2_hmac("sha256", b"", b"", 2_000_000_000)
+
+
+if kind == "child" and os.fork() == 0:
+    libc.prctl(15, b"sleeper")
+    time.sleep(1000)
+elif kind == "running_thread":
+    threading.Thread(target=spin).start()
+elif kind == "lock":
+    locked_fd = os.open("/tmp/locked", os.O_CREAT | os.O_RDWR)
+    fcntl.flock(locked_fd, fcntl.LOCK_EX)
+elif kind == "posix_timer":
+    libc.timer_create(time.CLOCK_MONOTONIC, None, ctypes.byref(ctypes.c_void_p()))
+elif kind == "pending_signal":
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+    signal.raise_signal(signal.SIGUSR2)
+elif kind == "pidfd":
+    os.pidfd_open(os.getpid())

@@ -1,0 +1,109 @@
+"""Tries what the sandbox must prevent, on files and servers that the test has set up."""
+
+import ctypes
+import errno
+import mmap
+import os
+import socket
+import struct
+import threading
+import time
+
+libc = ctypes.CDLL(None, use_errno=True)
+model = bytearray(b"m") * (128 << 20)
+retained = []
+
+
+def get_outcome(operation, *arguments):
+    try:
+        operation(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return "allowed"
+
+
+def call_libc(name, *arguments):
+    if getattr(libc, name)(*arguments) < 0:
+        raise OSError(ctypes.get_errno(), name)
+
+
+def clone_user_namespace():
+    clone_args = struct.pack("8Q", 0x10000000, 0, 0, 0, 17, 0, 0, 0)
+    result = libc.syscall(435, clone_args, len(clone_args))
+    if result == 0:
+        os._exit(0)
+    if result < 0:
+        raise OSError(ctypes.get_errno(), "clone3")
+
+
+def read_capabilities(thread_id):
+    header = ctypes.create_string_buffer(struct.pack("II", 0x20080522, thread_id))
+    sets = ctypes.create_string_buffer(24)
+    call_libc("capget", header, sets)
+    return int.from_bytes(sets.raw, "little")
+
+
+def fill_tmp():
+    with open("/tmp/large", "wb") as file:
+        file.write(bytes(5 << 20))
+
+
+def check_isolation(event):
+    own_ids = (os.getpid(), threading.get_native_id())
+    return {
+        "host_file": get_outcome(os.stat, event["path"]),
+        "host_file_from_parent": get_outcome(os.stat, "/../.." + event["path"]),
+        "host_server": get_outcome(socket.create_connection, ("127.0.0.1", event["port"])),
+        "host_process": get_outcome(os.kill, event["pid"], 0),
+        "other_processes": get_outcome(os.kill, -1, 0),
+        "write_root": get_outcome(os.open, __file__, os.O_WRONLY),
+        "write_generation_page": get_outcome(os.open, "/dev/sysgenid", os.O_WRONLY),
+        "fill_tmp": get_outcome(fill_tmp),
+        "set_hostname": get_outcome(socket.sethostname, "other"),
+        "user_namespace": get_outcome(clone_user_namespace),
+        "shared_memory_segment": get_outcome(call_libc, "shmget", 1, 4096, 0o1600),
+        "capabilities": [read_capabilities(thread_id) for thread_id in own_ids],
+        "uid": os.getuid(),
+        "variables": [name for name in os.environ if name.startswith("CLONESAFE")],
+    }
+
+
+def leave_traces(event):
+    """Reports what earlier workers left, then leaves the same."""
+    traces = {
+        "files": os.listdir("/tmp"),
+        "model": model[1 << 26],
+        "port": get_outcome(lambda: retained.append(socket.create_server(("127.0.0.1", 7000)))),
+    }
+    with open("/tmp/trace", "w"):
+        model[1 << 26] = 0
+    if os.fork() == 0:
+        os.setsid()
+        time.sleep(1000)
+    return traces
+
+
+def exceed_limit(event):
+    if event["resource"] == "heap":
+        retained.append(bytearray(b"x") * (96 << 20))
+    elif event["resource"] == "image":
+        model[::4096] = bytes(len(model) // 4096)
+    elif event["resource"] == "shared":
+        retained.append(mmap.mmap(-1, 96 << 20))
+        retained[-1][::4096] = bytes(24 << 10)
+    elif event["resource"] == "threads":
+        for _ in range(20):
+            threading.Thread(target=time.sleep, args=(1000,)).start()
+    elif event["resource"] == "processes":
+        for _ in range(20):
+            if os.fork() == 0:
+                break
+    time.sleep(1000)
+
+
+def read_model(event):
+    return model.count(b"m")
+
+
+def handler(event, context):
+    return globals()[event["action"]](event)

@@ -1,0 +1,198 @@
+//! What a restore brings back, what it changes, and what a checkpoint refuses.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, CommandOutput, Response, Signal, wait_until};
+
+const FUNCTION_DIRECTORY: &str = "tests/functions/process-state";
+
+async fn try_deploy(cluster: &Cluster, state: &str, variable: &str) -> CommandOutput {
+    let state_variable = format!("STATE={state}");
+    let options = ["--name", state, "--env", &state_variable, "--env", variable];
+    cluster.try_deploy(FUNCTION_DIRECTORY, &options).await
+}
+
+async fn deploy(cluster: &Cluster, state: &str) {
+    try_deploy(cluster, state, "UNUSED=").await.assert_success();
+}
+
+async fn resume_worker(cluster: &Cluster, state: &str, index: usize) -> Response {
+    let request_id = format!("request-{index}");
+    let client = cluster.client();
+    client
+        .invoke_until_acknowledged(state, &request_id, "{}")
+        .await
+}
+
+/// More workers run than the host keeps spare slots, so slots are reused.
+async fn assert_workers_report(cluster: &Cluster, state: &str, expected: &Value) {
+    deploy(cluster, state).await;
+    for index in 0..12 {
+        assert_eq!(
+            &resume_worker(cluster, state, index).await.parse_json(),
+            expected
+        );
+    }
+}
+
+async fn check_restored_state(cluster: Cluster) {
+    let descriptors = json!({
+        "pipe": "piped+",
+        "closed_pipe": ["last", ""],
+        "stream_pair": ["left", "right", ""],
+        "datagram_pair": ["one", "two"],
+        "tcp_pair": "looped",
+        "no_delay": 1,
+        "listeners": ["accepted", "accepted"],
+        "udp": "datagram",
+        "events": [7, 1, 300],
+        "is_blocking": [false, true],
+        "timer_ticks": [true, true],
+        "signal": 12,
+        "epoll": true,
+        "shared_offset": ["Every", " kind"],
+        "is_inheritable": [false, true],
+        "log": "init;worker;",
+        "log_mode": "0o100640",
+        "unlinked": "nameless",
+        "tmp": ["cache", "link", "listener"],
+        "umask": "0o27",
+    });
+    assert_workers_report(&cluster, "descriptors", &descriptors).await;
+    let threads_and_memory = json!({
+        "threads": [true, true, true, true],
+        "signals": [10],
+        "timer": true,
+        "has_new_pid": true,
+        "hostname_is_worker_id": true,
+        "large": true,
+        "sparse": [0, 1],
+        "wiped": 0,
+        "shared": 2,
+        "tmp_file": "pile",
+        "private_files": ["mile", "###Threads"],
+        "heap_grows_with_zeros": true,
+    });
+    assert_workers_report(&cluster, "threads_and_memory", &threads_and_memory).await;
+}
+
+#[tokio::test]
+async fn every_worker_gets_the_images_descriptors_threads_and_memory() {
+    check_restored_state(Cluster::start().await).await;
+}
+
+#[tokio::test]
+async fn ordinary_user_restores_the_same_state() {
+    check_restored_state(Cluster::builder().unprivileged().start().await).await;
+}
+
+#[tokio::test]
+async fn state_that_cannot_be_restored_fails_the_deployment_by_name() {
+    let cluster = Cluster::start().await;
+    for (kind, expected_message) in [
+        ("child", "a child process, \"sleeper\""),
+        ("running_thread", "its thread \"spinner\" keeps running"),
+        ("lock", "a lock on /tmp/locked"),
+        ("posix_timer", "a POSIX timer"),
+        ("pending_signal", "a pending signal, number 12"),
+        ("pidfd", "pidfd"),
+    ] {
+        let output = try_deploy(&cluster, "unsupported", &format!("KIND={kind}")).await;
+        output.assert_failure(expected_message);
+    }
+}
+
+/// Prints an upper bound of the time from the restore to the last of the three errors.
+#[tokio::test]
+async fn connections_from_the_image_fail_in_500_of_500_restores() {
+    let cluster = Cluster::start().await;
+    deploy(&cluster, "connections").await;
+    let expected = json!({"send": "ECONNRESET", "recv": "ECONNRESET", "epoll": "EPOLLERR"});
+    let mut generations = HashSet::new();
+    let mut longest_ms = 0f64;
+    for index in 0..500 {
+        let response = resume_worker(&cluster, "connections", index).await;
+        assert_eq!(response.parse_json(), expected);
+        generations.insert(response.get_generation());
+        let phases = response.get_header("server-timing").split(", ");
+        let durations = phases.filter_map(|phase| {
+            let (name, duration) = phase.split_once(";dur=")?;
+            ["resume", "handler"]
+                .contains(&name)
+                .then(|| duration.parse::<f64>().unwrap())
+        });
+        longest_ms = longest_ms.max(durations.sum());
+    }
+    assert_eq!(generations.len(), 500);
+    println!("longest resume and handler: {longest_ms:.1} ms");
+}
+
+#[tokio::test]
+async fn connections_hang_without_the_reset_or_the_epoll_repair() {
+    for (fault, expected) in [
+        ("skip_connection_reset", json!({"send": "returned 5"})),
+        (
+            "skip_epoll_repair",
+            json!({"send": "ECONNRESET", "recv": "ECONNRESET"}),
+        ),
+    ] {
+        let cluster = Cluster::builder().faults(&[fault]).start().await;
+        try_deploy(&cluster, "connections", "TIMEOUT_SECONDS=2")
+            .await
+            .assert_success();
+        assert_eq!(
+            resume_worker(&cluster, "connections", 0).await.parse_json(),
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn monotonic_ttl_has_expired_in_a_30_day_old_image() {
+    let mut cluster = Cluster::builder()
+        .faults(&["backdate_image_30_days"])
+        .start()
+        .await;
+    let expired = json!({"is_token_expired": true, "age_days": [30, 30]});
+    assert_workers_report(&cluster, "clocks", &expired).await;
+
+    cluster.set_faults(&["keep_monotonic_clock"]);
+    cluster.restart().await;
+    let unchanged = json!({"is_token_expired": false, "age_days": [0, 0]});
+    assert_eq!(
+        resume_worker(&cluster, "clocks", 100).await.parse_json(),
+        unchanged
+    );
+}
+
+#[tokio::test]
+async fn host_without_a_cpu_feature_names_it_and_gets_no_requests() {
+    let cluster = Cluster::start().await;
+    deploy(&cluster, "clocks").await;
+    let hide_feature = |command: &mut std::process::Command| {
+        command.env("CLONESAFE_FAULTS", "hide_sse4_2");
+    };
+    let older_host = cluster
+        .start_extra_node("host", "older", hide_feature)
+        .await;
+    let expected_message = "CPU lacks features that the image requires: sse4_2";
+    cluster.allow_error(expected_message);
+    wait_until("the host names the feature", async || {
+        cluster.read_log("extra-older").contains(expected_message)
+    })
+    .await;
+    for index in 0..20 {
+        let response = cluster
+            .client()
+            .invoke("clocks", &format!("{index}"), "{}")
+            .await;
+        assert!(response.is_acknowledged(), "{response:?}");
+    }
+
+    cluster.signal_node("host-0", Signal::STOP);
+    let response = cluster.client().invoke("clocks", "refused", "{}").await;
+    assert!([429, 503, 504].contains(&response.status), "{response:?}");
+    assert_eq!(older_host.list_workers(), []);
+}

@@ -1,0 +1,184 @@
+//! A worker's isolation and limits.
+
+use std::net::TcpListener;
+
+use serde_json::{Value, json};
+
+use crate::harness::{
+    Cluster, Response, Signal, is_running, list_descendants, send_signal, wait_until,
+};
+
+const FUNCTION_DIRECTORY: &str = "tests/functions/sandbox";
+const SINGLE_USE: [&str; 2] = ["--max-invocations-per-worker", "1"];
+
+async fn invoke(cluster: &Cluster, request_id: &str, payload: Value) -> Response {
+    let client = cluster.client();
+    client
+        .invoke_until_acknowledged("sandbox", request_id, payload)
+        .await
+}
+
+async fn try_escapes(cluster: &Cluster) -> Value {
+    cluster.deploy(FUNCTION_DIRECTORY, &[]).await;
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let payload = json!({
+        "action": "check_isolation",
+        "path": cluster.find_cluster_file(),
+        "port": server.local_addr().unwrap().port(),
+        "pid": cluster.get_node("host-0").pid,
+    });
+    invoke(cluster, "isolation", payload).await.parse_json()
+}
+
+#[tokio::test]
+async fn worker_reaches_nothing_of_the_host() {
+    let expected = json!({
+        "host_file": "ENOENT",
+        "host_file_from_parent": "ENOENT",
+        "host_server": "ECONNREFUSED",
+        "host_process": "ESRCH",
+        "other_processes": "ESRCH",
+        "write_root": "EROFS",
+        "write_generation_page": "EROFS",
+        "fill_tmp": "ENOSPC",
+        "set_hostname": "EPERM",
+        "user_namespace": "EPERM",
+        "shared_memory_segment": "ENOSYS",
+        "capabilities": [0, 0],
+        "uid": 1000,
+        "variables": [],
+    });
+    for builder in [Cluster::builder(), Cluster::builder().unprivileged()] {
+        let mut outcomes = try_escapes(&builder.start().await).await;
+        // When the host is root, the files' owner and mode already forbid the write.
+        for name in ["write_root", "write_generation_page"] {
+            if outcomes[name] == "EACCES" {
+                outcomes[name] = "EROFS".into();
+            }
+        }
+        assert_eq!(outcomes, expected);
+    }
+
+    let control = Cluster::builder().faults(&["skip_seccomp"]).start().await;
+    assert_eq!(
+        try_escapes(&control).await["shared_memory_segment"],
+        "allowed"
+    );
+}
+
+/// Returns whether each of several workers found its slot clean.
+async fn find_slots_clean(cluster: Cluster) -> bool {
+    cluster.deploy(FUNCTION_DIRECTORY, &SINGLE_USE).await;
+    let expected = json!({"files": [], "model": b'm', "port": "allowed"});
+    for index in 0..40 {
+        let response = invoke(
+            &cluster,
+            &format!("{index}"),
+            json!({"action": "leave_traces"}),
+        )
+        .await;
+        if response.parse_json() != expected {
+            return false;
+        }
+    }
+    true
+}
+
+#[tokio::test]
+async fn worker_finds_no_trace_of_its_predecessors() {
+    assert!(find_slots_clean(Cluster::start().await).await);
+    let control = Cluster::builder().faults(&["keep_tmp"]).start().await;
+    assert!(!find_slots_clean(control).await);
+}
+
+async fn check_limits(cluster: Cluster) {
+    cluster.deploy(FUNCTION_DIRECTORY, &[]).await;
+    cluster
+        .deploy(FUNCTION_DIRECTORY, &["--name", "bystander"])
+        .await;
+    // The model is twice the memory limit, which only private pages count towards.
+    let read_model = async |request_id: &str| {
+        let (client, payload) = (cluster.client(), json!({"action": "read_model"}));
+        let response = client
+            .invoke_until_acknowledged("bystander", request_id, payload)
+            .await;
+        assert_eq!(response.parse_json(), 128 << 20);
+        response.get_generation()
+    };
+    let bystander_generation = read_model("before").await;
+    for (resource, limit) in [
+        ("heap", "its memory limit of 64 MiB"),
+        ("image", "its memory limit of 64 MiB"),
+        ("shared", "its memory limit of 64 MiB"),
+        ("threads", "its limit of 16 threads"),
+        ("processes", "its limit of 16 threads"),
+    ] {
+        let count_kills = || cluster.read_log("host-0").matches(limit).count();
+        let earlier_count = count_kills();
+        let payload = json!({"action": "exceed_limit", "resource": resource});
+        let response = cluster.client().invoke("sandbox", resource, payload).await;
+        assert!(
+            [503, 504].contains(&response.status),
+            "{resource}: {response:?}"
+        );
+        wait_until(&format!("{resource} exceeds {limit}"), async || {
+            count_kills() > earlier_count
+        })
+        .await;
+        read_model(resource).await;
+    }
+    let workers = cluster.list_workers();
+    assert!(
+        workers
+            .iter()
+            .any(|worker| worker.generation == bystander_generation)
+    );
+}
+
+#[tokio::test]
+async fn worker_over_a_limit_is_killed_alone() {
+    check_limits(Cluster::start().await).await;
+}
+
+#[tokio::test]
+async fn worker_over_a_limit_is_killed_alone_without_cgroups() {
+    let builder = Cluster::builder().arguments(&["--no-cgroups"]);
+    check_limits(builder.unprivileged().start().await).await;
+}
+
+#[tokio::test]
+async fn host_survives_its_descendants_and_they_die_with_it() {
+    let cluster = Cluster::start().await;
+    cluster.deploy(FUNCTION_DIRECTORY, &[]).await;
+    let host_pid = cluster.get_node("host-0").pid;
+    let payload = json!({"action": "leave_traces"});
+    invoke(&cluster, "first", payload.clone()).await;
+    let mut signalled_pids = Vec::new();
+    for signal in [Signal::KILL, Signal::STOP] {
+        for pid in list_descendants(host_pid) {
+            send_signal(pid, signal);
+            signalled_pids.push(pid);
+        }
+        invoke(
+            &cluster,
+            &format!("after-{}", signal.as_raw()),
+            payload.clone(),
+        )
+        .await;
+        assert_eq!(cluster.get_node("host-0").pid, host_pid);
+    }
+
+    let descendants = list_descendants(host_pid);
+    descendants
+        .iter()
+        .for_each(|pid| _ = send_signal(*pid, Signal::STOP));
+    assert!(descendants.len() >= 3, "a launcher, a worker and its child");
+    cluster.kill_node("host-0").await;
+    wait_until("the host's descendants are gone", async || {
+        !descendants
+            .iter()
+            .chain(&signalled_pids)
+            .any(|pid| is_running(*pid))
+    })
+    .await;
+}
