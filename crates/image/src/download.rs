@@ -112,10 +112,7 @@ impl TreeWriter {
         fs::create_dir_all(&self.output_directory)
             .map_err(TreeError::from_write(&self.output_directory))?;
         self.visit_remaining_entries(|path, kind| match kind {
-            EntryKind::Directory => {
-                fs::create_dir(path)?;
-                fs::set_permissions(path, Permissions::from_mode(DIRECTORY_MODE))
-            }
+            EntryKind::Directory => create_directory(path),
             // A tmpfs with `huge=within_size` allocates huge pages only below the file's length.
             EntryKind::File(attributes) => create_file(path)?.set_len(attributes.size),
             EntryKind::Symlink(target) => symlink(target, path),
@@ -181,6 +178,11 @@ fn allocate_pages(file: &File, extent: &Extent) {
         .len(extent.length)
         .map_raw(file)
         .and_then(|mapping| mapping.advise(Advice::PopulateWrite));
+}
+
+pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
+    fs::create_dir(path)?;
+    fs::set_permissions(path, Permissions::from_mode(DIRECTORY_MODE))
 }
 
 fn create_file(path: &Path) -> io::Result<File> {

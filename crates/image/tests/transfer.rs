@@ -123,6 +123,20 @@ async fn a_tree_crosses_the_network_unchanged_from_a_spawned_task() {
 }
 
 #[tokio::test]
+async fn a_linked_directory_shares_its_files() {
+    let fixture = Fixture::new();
+    fixture.write_random_file("directory/file", 10, 1);
+    symlink("directory/file", fixture.input.join("link")).unwrap();
+    let output = fixture.top.path().join("output");
+    link_directory(&fixture.input, &output).await.unwrap();
+    assert_eq!(
+        describe_directory(&output),
+        describe_directory(&fixture.input)
+    );
+    assert_eq!(output.join("directory/file").metadata().unwrap().nlink(), 2);
+}
+
+#[tokio::test]
 async fn only_hosts_can_call_the_store() {
     let fixture = Fixture::new();
     let store = fixture.connect_as(Role::Ledger).await;

@@ -99,7 +99,6 @@ fn assemble_from_this_machine(
 ) -> Result<BuildConfig, PackageError> {
     let mut environment = vec![
         ("PATH", DEFAULT_SEARCH_PATH),
-        ("HOME", "/tmp"),
         ("SSL_CERT_FILE", CERTIFICATE_PATH),
     ];
     add_system_files(bundle)?;
@@ -122,7 +121,7 @@ fn assemble_on_pinned_root(
     manifest: &Manifest,
     root_path: &Path,
 ) -> Result<BuildConfig, PackageError> {
-    let mut environment = vec![("PATH", DEFAULT_SEARCH_PATH), ("HOME", "/tmp")];
+    let mut environment = vec![("PATH", DEFAULT_SEARCH_PATH)];
     let command = manifest.get_command();
     pinned::add_pinned_root(bundle, &bundle.function_directory.join(root_path))?;
     add_task_files(bundle, manifest, python::is_interpreter_name(&command[0]))?;

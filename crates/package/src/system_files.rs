@@ -1,4 +1,4 @@
-//! The files under `/etc` that libraries expect.
+//! The system files that libraries expect.
 
 use std::path::Path;
 
@@ -14,6 +14,9 @@ const CERTIFICATE_DISK_PATHS: [&str; 4] = [
     "/etc/ssl/ca-bundle.pem",
     "/etc/ssl/cert.pem",
 ];
+
+/// The host sets `LANG` to this locale.
+const LOCALE_DIRECTORY: &str = "/usr/lib/locale/C.utf8";
 
 const GENERATED_FILES: [(&str, &str); 4] = [
     (
@@ -31,6 +34,9 @@ const GENERATED_FILES: [(&str, &str); 4] = [
 pub(crate) fn add_system_files(bundle: &mut Bundle) -> Result<(), PackageError> {
     for (path, text) in GENERATED_FILES {
         bundle.add_text_file(path, text)?;
+    }
+    if Path::new(LOCALE_DIRECTORY).is_dir() {
+        bundle.add_recursively(LOCALE_DIRECTORY, LOCALE_DIRECTORY.as_ref(), |_| false)?;
     }
     match CERTIFICATE_DISK_PATHS
         .iter()

@@ -322,7 +322,8 @@ fn a_pinned_root_replaces_the_files_of_this_machine() {
 
 const PYTHON_PROGRAM: &str = r#"
     cat > app.py <<END
-import ctypes, getpass, hashlib, mmap, os, socket, ssl, sys, zlib, zoneinfo, clonesafe, six
+import ctypes, getpass, hashlib, locale, mmap, os, socket, ssl, sys, zlib, zoneinfo, clonesafe, six
+assert locale.setlocale(locale.LC_ALL, "C.UTF-8")
 assert zoneinfo.ZoneInfo("Asia/Tbilisi") and ssl.create_default_context().get_ca_certs()
 assert socket.gethostbyname("localhost") == "127.0.0.1" and sys.getfilesystemencoding() == "utf-8"
 assert all(os.path.exists(module.__cached__) for module in (ssl, clonesafe, six))

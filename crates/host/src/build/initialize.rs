@@ -7,7 +7,6 @@ use std::time::Duration;
 use clonesafe_engine::{
     CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, PendingCall,
 };
-use clonesafe_image::download_tree;
 use tokio::time::timeout;
 
 use super::{Build, BuildError, compute_grant_deadline};
@@ -39,10 +38,9 @@ enum InitializationError {
 impl Build {
     pub(super) async fn checkpoint_function(
         &self,
+        directory: CacheDirectory,
     ) -> Result<(CacheDirectory, CheckpointReport), BuildError> {
         let (engine, grants) = (&self.images.engine, &self.pool.grants);
-        let directory = engine.create_cache_directory()?;
-        download_tree(&self.images.store, self.root_id, &directory.root_path()).await?;
         let slot = self.pool.reserve_slot();
         let grant = grants
             .acquire_grant(slot.index, compute_grant_deadline())

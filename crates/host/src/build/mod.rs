@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_engine::EngineError;
-use clonesafe_image::{ObjectId, TreeError, upload_directory};
+use clonesafe_engine::{CacheDirectory, EngineError};
+use clonesafe_image::{ObjectId, TreeError, download_tree, link_directory, upload_directory};
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::{BuildConfig, BuildImageEvent, FunctionConfig};
 use tokio::sync::mpsc;
@@ -108,13 +108,19 @@ impl Build {
     }
 
     async fn build_version(&self) -> Result<ObjectId, BuildError> {
+        self.report_progress("Fetching the root filesystem").await;
+        let directory = self.images.engine.create_cache_directory()?;
+        download_tree(&self.images.store, self.root_id, &directory.root_path()).await?;
         let image = if self.settings.skip_clone_check {
             self.report_progress("Initializing the function").await;
-            self.build_image().await?
+            self.build_image(directory).await?
         } else {
             self.report_progress("Initializing the function twice, for the clone check")
                 .await;
-            let (image_a, image_b) = tokio::try_join!(self.build_image(), self.build_image())?;
+            let directory_b = self.images.engine.create_cache_directory()?;
+            link_directory(&directory.root_path(), &directory_b.root_path()).await?;
+            let (image_a, image_b) =
+                tokio::try_join!(self.build_image(directory), self.build_image(directory_b))?;
             self.report_progress("Comparing the outputs of clones")
                 .await;
             self.check_clones([&image_a.version, &image_b.version])
@@ -131,8 +137,8 @@ impl Build {
         Ok(image_id)
     }
 
-    async fn build_image(&self) -> Result<BuiltImage, BuildError> {
-        let (directory, report) = self.checkpoint_function().await?;
+    async fn build_image(&self, directory: CacheDirectory) -> Result<BuiltImage, BuildError> {
+        let (directory, report) = self.checkpoint_function(directory).await?;
         let (engine, name) = (&self.images.engine, &self.function_name);
         Ok(BuiltImage {
             directory: directory.path().to_owned(),
