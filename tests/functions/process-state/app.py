@@ -1,4 +1,4 @@
-"""Creates the kernel state that STATE names during initialization, and reports on it in a worker."""
+"""Creates the state that STATE names during initialization, and reports on it in a worker."""
 
 import importlib
 import os
