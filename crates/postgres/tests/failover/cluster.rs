@@ -147,16 +147,17 @@ impl Cluster {
         pids
     }
 
-    /// Copies a member's directory as a disk snapshot would.
+    /// Copies a member's directory as a disk snapshot would. All members are stopped meanwhile, so
+    /// that a slow copy causes no failover.
     pub fn take_snapshot(&self, index: usize) {
         let directory = self.get_directory(index);
-        self.signal_member(index, Signal::STOP);
+        (0..MEMBER_COUNT).for_each(|index| self.signal_member(index, Signal::STOP));
         let status = Command::new("cp")
             .arg("-a")
             .arg(&directory)
             .arg(directory.with_extension("old"))
             .status();
-        self.signal_member(index, Signal::CONT);
+        (0..MEMBER_COUNT).for_each(|index| self.signal_member(index, Signal::CONT));
         assert!(status.expect("cp").success());
     }
 
