@@ -44,6 +44,10 @@ A cold request of the example therefore opens no connection and makes three roun
 `invocation/next`, the entries and the response. Sending the entries and the response together would save
 one, but the response would then commit after refused entries, so that was not built.
 
+After its first request, a worker of the example with a 64 MiB model has 240 kB of private memory and
+64 kB of page tables, and has taken 101 page faults. The `init` template has 228 kB and 53 faults.
+104,000 resumes of two images on three hosts repeated no value.
+
 ## Signing library of the example
 
 First P-256 signature on a new thread of a forked process with a changed `/dev/sysgenid`. Three

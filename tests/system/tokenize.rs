@@ -175,6 +175,8 @@ async fn no_output_repeats_under_load_unless_reseeding_is_removed() {
     for workload in &report.workloads {
         assert_eq!(workload.cold_count, request_count as u64, "{report}");
     }
+    let host_count_query = "SELECT count(DISTINCT host_id) FROM clonesafe.slots";
+    assert_eq!(cluster.query_count(host_count_query).await, 3);
     cluster.run_client(&["audit"]).await.assert_success();
 
     cluster.set_faults(&["skip_reseed"]);
