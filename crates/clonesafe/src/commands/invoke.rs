@@ -111,7 +111,7 @@ async fn invoke_with_retries(
     let path = format!("/2015-03-31/functions/{}/invocations", arguments.name);
     let start_time = Instant::now();
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
-    let mut outcome = "nothing was committed";
+    let mut outcome = "no attempt ran the handler";
     loop {
         let request = client
             .build_request(Method::POST, &path)
