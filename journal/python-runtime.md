@@ -47,6 +47,14 @@ The SDK therefore uses only operations that the GIL makes atomic: `next` on `ite
 `list.pop` and one slice of the generation page. The generator is keyed BLAKE2b of a counter, with the
 key read from the page on each call, so it has no state that could be stale.
 
+The GIL is itself a lock. With 24 threads that wake every 4 ms, 29 of 36 deploys failed because a
+clone hung before its hooks. Threads are stopped one at a time, so a thread could be signalled as the
+GIL's next owner after its stop and still look blocked. In the clone it stays stopped, and glibc's
+`pthread_cond_signal` can wait for such a waiter when the main thread releases the GIL. The checkpoint
+now compares each waiter's futex word with the value it waits for, and tries again if they differ: 24
+of 24 deploys passed. The alternative, holding the GIL across the checkpoint through `ctypes.PyDLL`,
+was not tried, because any library call that releases the GIL during reseeding would defeat it.
+
 ## The example's model library
 
 ONNX Runtime was the first choice. Its Linux wheels send telemetry by default, according to the

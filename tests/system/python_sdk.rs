@@ -65,3 +65,14 @@ async fn failure_is_reported_and_commits_nothing() {
         output.assert_failure(&format!("RuntimeError: {phase} failed on purpose"));
     }
 }
+
+/// A thread that is checkpointed while it is being handed the GIL would deadlock every clone.
+#[tokio::test]
+async fn image_with_threads_that_compete_for_the_gil_resumes_under_load() {
+    let cluster = Cluster::start().await;
+    for _ in 0..3 {
+        cluster
+            .deploy(FUNCTION_DIRECTORY, &["--env=THREAD_COUNT=24"])
+            .await;
+    }
+}

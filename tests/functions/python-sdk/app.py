@@ -2,6 +2,8 @@
 
 import os
 import socket
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from functools import partial
@@ -30,6 +32,16 @@ snapshot_restore_py.register_after_restore(record_event, name="aws_after")
 socket.setdefaulttimeout(0.001)
 ledger = clonesafe.Ledger(4)
 image_credential = clonesafe.get_credential()
+
+
+def compete_for_gil():
+    while True:
+        time.sleep(0.004)
+        sum(range(6000))
+
+
+for _ in range(int(os.environ.get("THREAD_COUNT", 0))):
+    threading.Thread(target=compete_for_gil, daemon=True).start()
 
 
 def handler(event, context):

@@ -40,14 +40,14 @@ impl Tracer {
     /// Waits until all threads of `pid` are blocked in system calls, and stops them there.
     pub(super) fn stop_process(pid: u32) -> Result<Self, CheckpointError> {
         let deadline = Instant::now() + BLOCK_TIMEOUT;
+        let memory = File::open(format!("/proc/{pid}/mem")).context("open the memory")?;
         loop {
-            let running_tid = match try_stop_threads(pid)? {
+            let running_tid = match try_stop_threads(pid, &memory)? {
                 Ok(threads) => {
-                    let memory = File::open(format!("/proc/{pid}/mem"));
                     return Ok(Self {
                         pid,
                         threads,
-                        memory: memory.context("open the memory")?,
+                        memory,
                     });
                 }
                 Err(tid) => tid,
@@ -129,6 +129,26 @@ impl StoppedThread {
             && interruptions.contains(&self.registers.rax.cast_signed().wrapping_neg())
     }
 
+    /// Returns whether the thread's futex was signalled after the stop removed it from the queue.
+    ///
+    /// Such a thread is in the middle of a handover. If an SDK keeps it stopped in a worker, glibc's
+    /// next `pthread_cond_signal` waits for it forever, as the release of Python's GIL does.
+    fn has_missed_wakeup(&self, memory: &File) -> bool {
+        let registers = &self.registers;
+        // After an earlier attempt, a wait with a timeout continues in `restart_syscall`, and its
+        // arguments are still in the registers.
+        let numbers = [libc::SYS_futex, libc::SYS_restart_syscall];
+        let operation = registers.rsi.cast_signed() & !i64::from(libc::FUTEX_CLOCK_REALTIME);
+        let is_wait = [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET]
+            .iter()
+            .any(|wait| operation == i64::from(wait | libc::FUTEX_PRIVATE_FLAG));
+        let mut word = [0; 4];
+        numbers.contains(&registers.orig_rax.cast_signed())
+            && is_wait
+            && memory.read_exact_at(&mut word, registers.rdi).is_ok()
+            && word != registers.rdx.to_le_bytes()[..4]
+    }
+
     /// Returns the registers with which a copy of the thread continues its system call.
     pub(super) fn get_resume_registers(&self) -> user_regs_struct {
         let mut registers = self.registers;
@@ -194,7 +214,10 @@ impl StoppedThread {
 }
 
 /// Stops all threads if all are blocked. Otherwise lets them go on and returns one that is not.
-fn try_stop_threads(pid: u32) -> Result<Result<Vec<StoppedThread>, u32>, CheckpointError> {
+fn try_stop_threads(
+    pid: u32,
+    memory: &File,
+) -> Result<Result<Vec<StoppedThread>, u32>, CheckpointError> {
     let tids = list_threads(pid);
     // A stop interrupts system calls, so it is tried only when it is likely to succeed.
     for &tid in &tids {
@@ -229,7 +252,7 @@ fn try_stop_threads(pid: u32) -> Result<Result<Vec<StoppedThread>, u32>, Checkpo
             tid,
             registers: read_registers(tid)?,
         };
-        if signal != 0 || !thread.is_blocked() {
+        if signal != 0 || !thread.is_blocked() || thread.has_missed_wakeup(memory) {
             running_tid = Some(tid);
         }
         threads.push(thread);
