@@ -5,6 +5,7 @@ use std::io;
 use std::marker::PhantomData;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::OnceLock;
 
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space};
 
@@ -15,7 +16,11 @@ use crate::host::{unshare_namespaces, write_setting};
 pub const RUNTIME_API_ADDRESS: SocketAddr =
     SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 9001));
 
-pub(crate) struct NetworkNamespace(File);
+pub(crate) struct NetworkNamespace {
+    file: File,
+    /// Set only under the fault `keep_listener`.
+    kept_listener: OnceLock<TcpListener>,
+}
 
 impl NetworkNamespace {
     /// Moves the calling thread into a new network namespace.
@@ -25,19 +30,33 @@ impl NetworkNamespace {
         // Keeps a dead worker's connections out of TIME_WAIT. Where /proc/sys is read-only they
         // linger for a minute, which costs memory only.
         let _ = write_setting("/proc/sys/net/ipv4/tcp_max_tw_buckets", "0");
-        File::open("/proc/thread-self/ns/net")
-            .map(Self)
-            .context("open the network namespace")
+        Ok(Self {
+            file: File::open("/proc/thread-self/ns/net").context("open the network namespace")?,
+            kept_listener: OnceLock::new(),
+        })
     }
 
     pub(crate) fn enter(&self) -> Result<SlotNetwork, SystemError> {
-        move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Network))
+        move_into_link_name_space(self.file.as_fd(), Some(LinkNameSpaceType::Network))
             .context("enter the slot's network namespace")?;
-        let listener = TcpListener::bind(RUNTIME_API_ADDRESS).context("bind the Runtime API")?;
+        let listener = self.bind_listener().context("bind the Runtime API")?;
         Ok(SlotNetwork {
             listener,
             thread_bound: PhantomData,
         })
+    }
+
+    /// Each generation needs its own listener, whose accept backlog ends with it.
+    fn bind_listener(&self) -> io::Result<TcpListener> {
+        if let Some(listener) = self.kept_listener.get() {
+            listener.set_nonblocking(false)?;
+            return listener.try_clone();
+        }
+        let listener = TcpListener::bind(RUNTIME_API_ADDRESS)?;
+        if clonesafe_faults::is_injected("keep_listener") {
+            return self.kept_listener.get_or_init(|| listener).try_clone();
+        }
+        Ok(listener)
     }
 }
 

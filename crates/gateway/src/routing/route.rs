@@ -52,6 +52,9 @@ impl Route {
     }
 
     pub fn attempt_timeout(&self) -> Duration {
+        if clonesafe_faults::is_injected("extend_attempt_deadline") {
+            return self.attempt_timeout * 2;
+        }
         self.attempt_timeout
     }
 

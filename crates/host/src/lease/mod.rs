@@ -15,5 +15,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The limit keeps a host's call rate during an outage near that of its renewals.
 fn create_backoff() -> Backoff {
+    if clonesafe_faults::is_injected("skip_lease_backoff") {
+        return Backoff::new(Duration::from_millis(10), Duration::from_millis(10));
+    }
     Backoff::new(Duration::from_millis(50), Duration::from_millis(1500))
 }
