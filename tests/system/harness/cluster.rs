@@ -215,11 +215,21 @@ impl Cluster {
 
     /// Deploys `tests/functions/raw-client`. `settings` is the end of the manifest.
     pub async fn try_deploy_raw_client(&self, name: &str, settings: &str) -> CommandOutput {
-        let package = find_repository_path("tests/functions/raw-client/Cargo.toml");
+        self.try_deploy_package("raw-client", name, settings).await
+    }
+
+    /// Deploys a Cargo package under `tests/functions` that has no manifest of its own.
+    pub async fn try_deploy_package(
+        &self,
+        package_name: &str,
+        name: &str,
+        settings: &str,
+    ) -> CommandOutput {
+        let package = find_repository_path(format!("tests/functions/{package_name}/Cargo.toml"));
         let manifest = format!(
             r#"name = "{name}"
         build = ["cargo", "build", "--release", "--locked", "--target-dir=target", "--manifest-path", {package:?}]
-        command = ["./target/release/raw-client"]
+        command = ["./target/release/{package_name}"]
         {settings}"#
         );
         let directory = self.create_directory(name);

@@ -2,65 +2,12 @@
 //!
 //! `STARTUP` selects a failure before the first request, or `no-restore-call`.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
 use std::time::Duration;
 use std::{env, process, thread};
 
-const RUNTIME: &str = "/2018-06-01/runtime";
+use raw_client::{Connection, RUNTIME, Response};
+
 const ERROR: &str = r#"{"errorType": "Rejected", "errorMessage": "card 4111111111111111"}"#;
-
-struct Response {
-    head: String,
-    body: String,
-}
-
-impl Response {
-    fn get_status(&self) -> &str {
-        &self.head[9..12]
-    }
-
-    fn get_header(&self, name: &str) -> &str {
-        let mut headers = self.head.lines().filter_map(|line| line.split_once(": "));
-        headers
-            .find(|header| header.0 == name)
-            .map_or("", |header| header.1)
-    }
-}
-
-struct Connection(BufReader<TcpStream>);
-
-impl Connection {
-    fn open() -> Self {
-        let address = env::var("AWS_LAMBDA_RUNTIME_API").unwrap();
-        Self(BufReader::new(TcpStream::connect(address).unwrap()))
-    }
-
-    fn get(&mut self, path: &str) -> Response {
-        self.exchange(&format!("GET {path} HTTP/1.1\r\n\r\n"))
-    }
-
-    fn post(&mut self, path: &str, credential: &str, body: &str) -> Response {
-        self.exchange(&format!(
-            "POST {path} HTTP/1.1\r\nAuthorization: Bearer {credential}\r\n\
-             Content-Length: {}\r\n\r\n{body}",
-            body.len()
-        ))
-    }
-
-    fn exchange(&mut self, request: &str) -> Response {
-        self.0.get_mut().write_all(request.as_bytes()).unwrap();
-        let (head, body) = (String::new(), String::new());
-        let mut response = Response { head, body };
-        while !response.head.ends_with("\r\n\r\n") {
-            assert_ne!(self.0.read_line(&mut response.head).unwrap(), 0);
-        }
-        let length = response.get_header("Content-Length").parse().unwrap_or(0);
-        let mut body = self.0.by_ref().take(length);
-        body.read_to_string(&mut response.body).unwrap();
-        response
-    }
-}
 
 fn main() {
     let startup = env::var("STARTUP").unwrap_or_default();

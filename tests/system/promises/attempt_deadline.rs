@@ -1,0 +1,77 @@
+//! With default settings, every attempt gets an allowed status within 8 s, whatever has failed.
+
+use futures::future::join_all;
+
+use super::function::{SINGLE_USE, deploy_function};
+use super::history::History;
+use super::{Pause, Verdict, assert_violation, require};
+use crate::harness::Cluster;
+
+/// Pauses the nodes and their descendants. A pause is the slowest failure to detect.
+async fn check_answers_during_pause(node_names: &[&str], faults: &[&str]) -> Verdict {
+    let cluster = Cluster::builder().faults(faults).start().await;
+    deploy_function(&cluster, "warm", &[]).await;
+    deploy_function(&cluster, "cold", &[SINGLE_USE]).await;
+    let history = History::new(&cluster);
+    history
+        .retry_until_acknowledged("warm", "committed", "")
+        .await;
+
+    let pause_node = |name: &&str| Pause::stop_process_tree(cluster.get_node(name).pid);
+    let pauses: Vec<_> = node_names.iter().map(pause_node).collect();
+    let requests = [
+        ("warm", "committed", ""),
+        ("warm", "new", ""),
+        ("warm", "hanging", "wait"),
+        ("cold", "resume", ""),
+        // The gateway coalesces this duplicate.
+        ("cold", "resume", ""),
+    ];
+    let attempts = requests.map(|(name, id, action)| history.send_attempt(name, id, action));
+    let responses = join_all(attempts).await;
+    drop(pauses);
+    require!(
+        responses.iter().all(Option::is_some),
+        "no answer: {responses:?}"
+    );
+
+    history.retry_until_acknowledged("warm", "new", "").await;
+    history.retry_until_acknowledged("cold", "resume", "").await;
+    history.check_record(&cluster).await
+}
+
+#[tokio::test]
+async fn attempts_are_answered_while_the_host_is_paused() {
+    check_answers_during_pause(&["host-0"], &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn attempts_are_answered_while_the_lease_service_is_paused() {
+    check_answers_during_pause(&["lease-0"], &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn attempts_are_answered_while_the_ledger_service_is_paused() {
+    check_answers_during_pause(&["ledger-0"], &[])
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn attempts_are_answered_while_the_database_is_paused() {
+    check_answers_during_pause(&["database-0"], &[])
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn attempts_are_answered_while_all_but_the_gateway_is_paused() {
+    let node_names = ["host-0", "lease-0", "ledger-0", "database-0"];
+    check_answers_during_pause(&node_names, &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn attempts_are_answered_late_with_a_longer_deadline() {
+    let verdict = check_answers_during_pause(&["ledger-0"], &["extend_attempt_deadline"]).await;
+    assert_violation(verdict, "late answer");
+}

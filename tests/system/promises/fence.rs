@@ -1,0 +1,191 @@
+//! P4: PostgreSQL rejects the real commit of a worker whose slot was taken over.
+//!
+//! The original host has no timeouts and ignores the end of its lease, and the ledger service
+//! ignores credentials and their expiry. Only the check in the committing transaction is left.
+
+use std::process::Command;
+
+use clonesafe_protocol::rpc::lease_client::LeaseClient;
+use clonesafe_protocol::rpc::{GrantSlotsRequest, SlotRequest};
+use clonesafe_transport::Role;
+
+use super::function::{Dispatcher, deploy_function, release_barrier, wait_for_barrier};
+use super::history::{History, count_entries};
+use super::{Pause, Verdict, assert_violation, connect_node, require};
+use crate::harness::{Cluster, ExtraNode, Worker, wait_until};
+
+const HOST_ID: &str = "contested";
+const LIVE_LEASE_QUERY: &str = "SELECT count(*) FROM clonesafe.hosts WHERE expires_at > now()";
+const EPOCH_QUERY: &str = "SELECT epoch FROM clonesafe.hosts";
+
+/// A host with one worker, which has staged the entries of the request `stale` and waits.
+struct Scenario {
+    original: ExtraNode,
+    worker: Worker,
+    slot_index: i64,
+    cluster: Cluster,
+}
+
+async fn start_host(cluster: &Cluster, faults: &str) -> ExtraNode {
+    let configure = |command: &mut Command| {
+        command
+            .arg("--max-workers=1")
+            .env("CLONESAFE_FAULTS", faults);
+    };
+    cluster.start_extra_node("host", HOST_ID, configure).await
+}
+
+async fn get_slot_index(cluster: &Cluster, generation: u64) -> i64 {
+    let query =
+        format!("SELECT slot_index::bigint FROM clonesafe.slots WHERE generation = {generation}");
+    cluster.query_count(&query).await
+}
+
+async fn wait_for_live_lease_count(cluster: &Cluster, expected_count: i64) {
+    wait_until("the host's lease has the expected state", async || {
+        cluster.query_count(LIVE_LEASE_QUERY).await == expected_count
+    })
+    .await;
+}
+
+impl Scenario {
+    async fn start(faults: &[&str]) -> Self {
+        let faults = [faults, &["skip_credential_check"]].concat();
+        let cluster = Cluster::builder()
+            .host_count(0)
+            .faults(&faults)
+            .start()
+            .await;
+        let original = start_host(&cluster, "skip_local_fence").await;
+        wait_for_live_lease_count(&cluster, 1).await;
+        deploy_function(&cluster, "fenced", &[]).await;
+        let dispatcher = Dispatcher::connect(&cluster, &original.address(), "fenced").await;
+        dispatcher.spawn_dispatch("stale", "wait");
+        let worker = wait_for_barrier(|| original.list_workers()).await;
+        Self {
+            slot_index: get_slot_index(&cluster, worker.generation).await,
+            original,
+            worker,
+            cluster,
+        }
+    }
+
+    /// Lets the worker finish, and waits for the database's decision on its commit.
+    async fn check_commit_is_fenced(&self) -> Verdict {
+        let Self {
+            cluster,
+            worker,
+            slot_index,
+            ..
+        } = self;
+        assert!(release_barrier(worker), "the worker did not survive");
+        let rejection = format!(
+            "the database fenced a commit host={HOST_ID} slot={slot_index} generation={}",
+            worker.generation
+        );
+        wait_until("the commit is decided", async || {
+            cluster.read_log("ledger-0").contains(&rejection)
+                || count_entries(cluster, "stale").await > 0
+        })
+        .await;
+        require!(
+            count_entries(cluster, "stale").await == 0,
+            "the stale write was committed"
+        );
+        assert_eq!(cluster.query_count(LIVE_LEASE_QUERY).await, 1);
+        Ok(())
+    }
+}
+
+#[derive(PartialEq)]
+enum Lease {
+    Expired,
+    Live,
+}
+
+async fn check_replaced_host(lease: Lease, faults: &[&str]) -> Verdict {
+    let scenario = Scenario::start(faults).await;
+    let cluster = &scenario.cluster;
+    let pause = Pause::stop_process_tree(scenario.original.pid());
+    if lease == Lease::Expired {
+        wait_for_live_lease_count(cluster, 0).await;
+    } else {
+        // The lease then stays live however long the replacement takes to start.
+        let statement = "UPDATE clonesafe.hosts SET expires_at = expires_at + '1 hour'";
+        let database = cluster.connect_database().await;
+        database.execute(statement, &[]).await.unwrap();
+    }
+    let _replacement = start_host(cluster, "").await;
+    let history = History::new(cluster);
+    let response = history
+        .retry_until_acknowledged("fenced", "current", "")
+        .await;
+    let slot_index = get_slot_index(cluster, response.get_generation()).await;
+    assert_eq!(slot_index, scenario.slot_index);
+
+    drop(pause);
+    scenario.check_commit_is_fenced().await?;
+    let retry = history
+        .retry_until_acknowledged("fenced", "stale", "")
+        .await;
+    assert!(retry.get_generation() > scenario.worker.generation);
+    history.check_ledger(cluster).await
+}
+
+/// The host keeps its epoch and renews its lease. Only the slot's generation changes.
+async fn check_regranted_slot(faults: &[&str]) -> Verdict {
+    let scenario = Scenario::start(faults).await;
+    let cluster = &scenario.cluster;
+    let epoch = cluster.query_count(EPOCH_QUERY).await;
+    let request = GrantSlotsRequest {
+        epoch: epoch.cast_unsigned(),
+        highest_seen_generation: 0,
+        slots: vec![SlotRequest {
+            slot_index: scenario.slot_index.try_into().unwrap(),
+            sequence: 1_000_000,
+        }],
+    };
+    let address = cluster.get_node("lease-0").address.unwrap();
+    let channel = connect_node(cluster, (Role::Host, HOST_ID), Role::Lease, &address);
+    let response = LeaseClient::new(channel)
+        .grant_slots(request)
+        .await
+        .unwrap();
+    assert!(response.into_inner().grants[0].generation > scenario.worker.generation);
+    scenario.check_commit_is_fenced().await?;
+    assert_eq!(cluster.query_count(EPOCH_QUERY).await, epoch);
+    Ok(())
+}
+
+#[tokio::test]
+async fn host_replaced_after_its_lease_expired_is_fenced() {
+    check_replaced_host(Lease::Expired, &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn host_replaced_after_its_lease_expired_commits_without_the_fence() {
+    let verdict = check_replaced_host(Lease::Expired, &["skip_fence"]).await;
+    assert_violation(verdict, "stale write was committed");
+}
+
+#[tokio::test]
+async fn host_replaced_under_a_live_lease_is_fenced() {
+    check_replaced_host(Lease::Live, &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn host_replaced_under_a_live_lease_commits_without_the_fence() {
+    let verdict = check_replaced_host(Lease::Live, &["skip_fence"]).await;
+    assert_violation(verdict, "stale write was committed");
+}
+
+#[tokio::test]
+async fn superseded_generation_of_the_same_epoch_is_fenced() {
+    check_regranted_slot(&[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn superseded_generation_of_the_same_epoch_commits_without_the_fence() {
+    let verdict = check_regranted_slot(&["skip_fence"]).await;
+    assert_violation(verdict, "stale write was committed");
+}
