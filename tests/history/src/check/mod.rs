@@ -1,0 +1,96 @@
+//! The checker: compares a history with the ledger. It needs about 75 bytes for each request ID.
+
+mod ledger;
+mod requests;
+mod verdict;
+mod workers;
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+
+pub use self::ledger::connect_to_database;
+use self::ledger::{Entry, Report};
+use self::requests::RequestChecker;
+pub use self::verdict::{Rule, Verdict};
+use self::workers::WorkerChecker;
+use crate::history::{Attempt, History, Outcome};
+
+pub const MAX_RESPONSE_TIME_US: u32 = 8_000_000;
+
+/// What the checker needs to know about the injected faults, in Unix microseconds.
+#[derive(Default)]
+pub struct Outages {
+    /// Throughout each, no host could reach any lease node.
+    pub lease_outages: Vec<Range<u64>>,
+    /// A gateway's index, and a time in which it was stopped or cut off from the clients.
+    pub gateway_outages: Vec<(u8, Range<u64>)>,
+}
+
+impl Outages {
+    /// Whether a lease outage had lasted `margin_us` at `start_us`, and continued until `end_us`.
+    fn covers_lease_outage(&self, margin_us: u64, start_us: u64, end_us: u64) -> bool {
+        (self.lease_outages.iter())
+            .any(|outage| outage.start + margin_us < start_us && end_us < outage.end)
+    }
+
+    fn overlaps_gateway_outage(&self, attempt: &Attempt) -> bool {
+        attempt.outcome == Outcome::NotConnected
+            || self.gateway_outages.iter().any(|(index, outage)| {
+                *index == attempt.gateway_index
+                    && outage.start < attempt.get_end_time_us()
+                    && attempt.sent_at_us < outage.end
+            })
+    }
+}
+
+struct Checker<'a> {
+    requests: RequestChecker<'a>,
+    workers: WorkerChecker,
+    verdict: Verdict,
+}
+
+impl<'a> Checker<'a> {
+    fn new(history: &'a History) -> Result<Self> {
+        let mut verdict = Verdict::default();
+        Ok(Self {
+            requests: RequestChecker::new(history, &mut verdict)?,
+            workers: WorkerChecker::default(),
+            verdict,
+        })
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
+        let verdict = &mut self.verdict;
+        let response = entry.response.as_deref();
+        let report: Option<Report> = response.and_then(|text| serde_json::from_str(text).ok());
+        let is_in_order = report.is_some() == (entry.entry_index == 0);
+        verdict.require(Rule::WrongEntries, is_in_order, || format!("{entry:?}"));
+        self.requests.add_entry(entry, report.as_ref(), verdict);
+        if let Some(report) = &report {
+            self.workers.add_execution(entry, report, verdict);
+        }
+    }
+
+    fn finish(mut self, outages: &Outages) -> Result<Verdict> {
+        self.workers.finish(outages, &mut self.verdict);
+        self.requests.finish(outages, &mut self.verdict)?;
+        Ok(self.verdict)
+    }
+}
+
+/// Call it after the recorder has finished. Entries of other runs count for the worker rules only.
+pub async fn check_history(
+    history: &History,
+    database_url: &str,
+    outages: &Outages,
+) -> Result<Verdict> {
+    let mut checker = Checker::new(history)?;
+    ledger::visit_entries(database_url, |entry| checker.add_entry(&entry)).await?;
+    let verdict = checker.finish(outages)?;
+    ensure!(
+        verdict.commit_count > 0 || !verdict.list_violated_rules().is_empty(),
+        "no request of the history committed, so it shows nothing"
+    );
+    Ok(verdict)
+}

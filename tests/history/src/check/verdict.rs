@@ -1,0 +1,105 @@
+//! The rules, and the violations of each.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+const MAX_EXAMPLE_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Rule {
+    /// P1: an ID, nonce or random output occurs twice.
+    RepeatedOutput,
+    /// P2: a handler ran in a worker whose restore hook had not finished.
+    UnfinishedHook,
+    /// P3: an acknowledged request is not in the ledger.
+    LostWrite,
+    /// P3: a request is in the ledger, although no attempt with that payload could commit.
+    UnacknowledgedWrite,
+    /// P4: a generation committed after its successor, or after its host's lease had expired.
+    StaleWrite,
+    /// P5: a request's entries are not exactly those of one execution.
+    WrongEntries,
+    /// P5: an acknowledgement differs from the execution that committed.
+    WrongResponse,
+    /// P5: a committed request ID ran again, or an uncommitted one was a conflict.
+    WrongReplay,
+    /// P6: two workers had the same generation or worker ID.
+    CopiedIdentity,
+    /// P6: a worker started while no lease node was reachable.
+    ResumeWithoutLease,
+    /// A status or header is outside the contract.
+    ContractViolation,
+    /// An attempt on a reachable gateway was not answered within 8 s.
+    LateResponse,
+}
+
+impl Rule {
+    fn get_promise(self) -> &'static str {
+        match self {
+            Self::RepeatedOutput => "P1",
+            Self::UnfinishedHook => "P2",
+            Self::LostWrite | Self::UnacknowledgedWrite => "P3",
+            Self::StaleWrite => "P4",
+            Self::WrongEntries | Self::WrongResponse | Self::WrongReplay => "P5",
+            Self::CopiedIdentity | Self::ResumeWithoutLease => "P6",
+            Self::ContractViolation | Self::LateResponse => "contract",
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    pub request_count: u64,
+    pub attempt_count: u64,
+    pub commit_count: u64,
+    pub worker_count: usize,
+    /// How often a slot passed from one generation with commits to another.
+    pub succession_count: usize,
+    /// Among the attempts that the 8 s bound applies to.
+    pub max_response_time_us: u32,
+    violations: BTreeMap<Rule, (u64, Vec<String>)>,
+}
+
+impl Verdict {
+    /// Counts a violation of `rule` unless `condition` holds.
+    pub(super) fn require(&mut self, rule: Rule, condition: bool, describe: impl Fn() -> String) {
+        if !condition {
+            let (count, examples) = self.violations.entry(rule).or_default();
+            *count += 1;
+            if examples.len() < MAX_EXAMPLE_COUNT {
+                examples.push(describe());
+            }
+        }
+    }
+
+    pub fn list_violated_rules(&self) -> Vec<Rule> {
+        self.violations.keys().copied().collect()
+    }
+}
+
+impl Display for Verdict {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "Checked {} requests, {} attempts, {} commits, {} workers and {} slot successions. \
+             The slowest response took {} ms.",
+            self.request_count,
+            self.attempt_count,
+            self.commit_count,
+            self.worker_count,
+            self.succession_count,
+            self.max_response_time_us / 1000
+        )?;
+        for (rule, (count, examples)) in &self.violations {
+            let promise = rule.get_promise();
+            write!(formatter, "\nVIOLATION of {promise}, {rule:?}: {count}")?;
+            for example in examples {
+                write!(formatter, "\n  {example}")?;
+            }
+        }
+        if self.violations.is_empty() {
+            write!(formatter, "\nNo violation.")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+//! A history checker, written from the promises and the documentation alone.
+//!
+//! - [`record`] sends load and writes every attempt to a [`history`] file.
+//! - [`timeline`] summarizes the latency and the availability in such a file.
+//! - [`check`] compares it with the ledger.
+//!
+//! The guest is `tests/functions/history`.
+
+pub mod check;
+pub mod history;
+pub mod record;
+pub mod timeline;
+pub mod workload;
