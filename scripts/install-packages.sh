@@ -2,7 +2,7 @@
 # Installs the missing Debian or Ubuntu packages, as root or through sudo.
 set -euo pipefail
 
-packages=(build-essential ca-certificates libssl-dev pkg-config python3-pip python3-venv util-linux)
+packages=(build-essential ca-certificates libssl-dev pkg-config python3-pip python3-venv tzdata util-linux)
 
 if ! command -v cargo >/dev/null; then
     echo "error: cargo is not on PATH; install Rust 1.95 or later with rustup" >&2
