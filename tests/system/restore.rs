@@ -65,6 +65,7 @@ async fn check_restored_state(cluster: Cluster) {
         "threads": [true, true, true, true],
         "signals": [10],
         "timer": true,
+        "executable": true,
         "has_new_pid": true,
         "hostname_is_worker_id": true,
         "large": true,

@@ -34,6 +34,7 @@ pub(crate) struct ProcessImage {
     pub signal_actions: Vec<(u64, [u64; 4])>,
     /// The kind and the `struct itimerval` of each armed interval timer.
     pub interval_timers: Vec<(u64, [u64; 4])>,
+    pub executable_path: Option<String>,
     pub working_directory: String,
     pub umask: u64,
     /// The first fields of `struct prctl_mm_map`, from `start_code` to `env_end`.

@@ -5,7 +5,8 @@ use std::os::unix::fs::MetadataExt;
 
 use clonesafe_checkpoint::{DumpTarget, dump_process};
 use clonesafe_sandbox::{
-    ClockOffsets, Command, Context, Limits, Slot, WorkerProcess, prepare_root,
+    ClockOffsets, Command, Context, Limits, Slot, SlotConfig, WorkerProcess, prepare_root,
+    resolve_executable,
 };
 use tokio::sync::oneshot;
 
@@ -49,9 +50,16 @@ impl Engine {
     ) -> Result<(Initializer, GuestEndpoints), EngineError> {
         let (engine, root) = (self.clone(), directory.root_path());
         let create_slot = move || {
-            prepare_root(&root, spec.command.first().map_or("", String::as_str))?;
-            let mut slot =
-                Slot::create(&engine.0.host, &root, spec.limits, ClockOffsets::default())?;
+            prepare_root(&root)?;
+            let program = spec.command.first();
+            let executable_path = program.and_then(|path| resolve_executable(&root, path));
+            let config = SlotConfig {
+                root: &root,
+                executable_path: executable_path.as_deref(),
+                limits: spec.limits,
+                clock_offsets: ClockOffsets::default(),
+            };
+            let mut slot = Slot::create(&engine.0.host, &config)?;
             let command = Command {
                 arguments: &spec.command,
                 environment: &spec.environment,

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image};
-use clonesafe_sandbox::{Limits, Slot};
+use clonesafe_sandbox::{Limits, Slot, SlotConfig};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -114,8 +114,13 @@ impl SlotPool {
     }
 
     fn create_slot(&self) -> Result<ReadySlot, EngineError> {
-        let (root, offsets) = (self.directory.root_path(), self.image.get_clock_offsets());
-        let mut slot = Slot::create(&self.engine.0.host, &root, self.limits, offsets)?;
+        let config = SlotConfig {
+            root: &self.directory.root_path(),
+            executable_path: self.image.get_executable_path(),
+            limits: self.limits,
+            clock_offsets: self.image.get_clock_offsets(),
+        };
+        let mut slot = Slot::create(&self.engine.0.host, &config)?;
         let entry = self.image.install(&mut slot)?;
         let files = self.image.prepare_generation(&mut slot)?;
         Ok(ReadySlot {

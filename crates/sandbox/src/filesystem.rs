@@ -8,7 +8,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{fstat, fstatfs};
+use rustix::fs::{Mode, OFlags, ResolveFlags, fstat, fstatfs, openat2};
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
 use rustix::process::{chdir, pivot_root};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space};
@@ -16,6 +16,7 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space}
 use crate::error::{Context, SystemError};
 use crate::generation_page::{GENERATION_PAGE_PATH, GenerationPage};
 use crate::host::{Host, unshare_namespaces};
+use crate::slot::SlotConfig;
 
 /// The guest's root inside the mount namespace. The launcher enters it with `chroot`, and the
 /// kernel refuses new user namespaces to a process whose root is not its namespace's.
@@ -29,7 +30,7 @@ const BASE_FLAGS: MountFlags = MountFlags::NOSUID
 /// Replaces `/dev`, `/proc` and `/tmp` of a root filesystem with mount points and static files.
 ///
 /// A real `/proc` belongs to one PID namespace, so it would cost a mount for each worker.
-pub fn prepare_root(root: &Path, executable_path: &str) -> Result<(), SystemError> {
+pub fn prepare_root(root: &Path) -> Result<(), SystemError> {
     let prepare = || -> io::Result<()> {
         for directory in ["dev", "proc", "tmp"].map(|name| root.join(name)) {
             match fs::symlink_metadata(&directory) {
@@ -45,29 +46,22 @@ pub fn prepare_root(root: &Path, executable_path: &str) -> Result<(), SystemErro
         for path in ["/proc/cpuinfo", "/proc/meminfo"] {
             fs::write(join_absolute(root, path), fs::read(path)?)?;
         }
-        fs::create_dir(root.join("proc/self"))?;
-        // For a script the real link would name its interpreter.
-        if is_elf_file(root, executable_path) {
-            symlink(
-                format!("../..{executable_path}"),
-                root.join("proc/self/exe"),
-            )?;
-        }
-        Ok(())
+        fs::create_dir(root.join("proc/self"))
     };
     prepare().context("prepare the root filesystem")
 }
 
-fn is_elf_file(root: &Path, path: &str) -> bool {
-    let read_magic = || -> io::Result<[u8; 4]> {
-        let (flags, mode) = (rustix::fs::OFlags::CLOEXEC, rustix::fs::Mode::empty());
-        let resolve = rustix::fs::ResolveFlags::IN_ROOT;
-        let file = rustix::fs::openat2(File::open(root)?, path, flags, mode, resolve)?;
-        let mut magic = [0; 4];
-        File::from(file).read_exact(&mut magic)?;
-        Ok(magic)
-    };
-    read_magic().is_ok_and(|magic| &magic == b"\x7fELF")
+/// Returns what `/proc/self/exe` names after an exec of `path` inside `root`. For a script that
+/// would be its interpreter, which is not looked up.
+pub fn resolve_executable(root: &Path, path: &str) -> Option<String> {
+    let root = root.canonicalize().ok()?;
+    let (flags, resolve) = (OFlags::CLOEXEC, ResolveFlags::IN_ROOT);
+    let file = openat2(File::open(&root).ok()?, path, flags, Mode::empty(), resolve).ok()?;
+    let (mut file, mut magic) = (File::from(file), [0; 4]);
+    file.read_exact(&mut magic).ok()?;
+    let resolved = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+    let relative_path = resolved.strip_prefix(root).ok()?.to_str()?;
+    (&magic == b"\x7fELF").then(|| format!("/{relative_path}"))
 }
 
 fn join_absolute(root: &Path, path: &str) -> PathBuf {
@@ -152,8 +146,7 @@ impl SlotFilesystem {
     /// Moves the calling thread into a new mount namespace that holds nothing but the slot's mounts.
     pub(crate) fn create(
         host: &Host,
-        root: &Path,
-        tmp_bytes: u64,
+        config: &SlotConfig,
     ) -> Result<(Self, GenerationPage), SystemError> {
         unshare_namespaces(UnshareFlags::NEWNS).context("create a mount namespace")?;
         let namespace = File::open("/proc/thread-self/ns/mnt").context("open the namespace")?;
@@ -162,7 +155,7 @@ impl SlotFilesystem {
             .context("mount the slot's tmpfs")?;
         let guest_root = join_absolute(&scaffold, GUEST_ROOT);
         fs::create_dir(&guest_root).context("create the guest's root")?;
-        bind_read_only(root, &guest_root)?;
+        bind_read_only(config.root, &guest_root)?;
         for path in DEVICE_PATHS {
             mount_bind(path, resolve_mount_point(&guest_root, path)?)
                 .with_context(|| format!("bind {path}"))?;
@@ -174,6 +167,14 @@ impl SlotFilesystem {
             &page_path,
             &resolve_mount_point(&guest_root, GENERATION_PAGE_PATH)?,
         )?;
+        // glibc requires an absolute link, which a stored root filesystem cannot hold.
+        if let Some(executable_path) = config.executable_path {
+            let directory = scaffold.join("self");
+            fs::create_dir(&directory)
+                .and_then(|()| symlink(executable_path, directory.join("exe")))
+                .context("create /proc/self/exe")?;
+            bind_read_only(&directory, &resolve_mount_point(&guest_root, "/proc/self")?)?;
+        }
         resolve_mount_point(&guest_root, "/tmp")?;
         chdir(&scaffold)
             .and_then(|()| pivot_root(".", "."))
@@ -182,7 +183,7 @@ impl SlotFilesystem {
             .context("detach the host's mounts")?;
 
         // A size of 0 would mean no limit. Inodes use kernel memory, so they are limited too.
-        let size = tmp_bytes.max(1);
+        let size = config.limits.tmp_bytes.max(1);
         let (uid, gid) = (host.guest_owner.uid, host.guest_owner.gid);
         let inode_count = 1024 + size / 4096;
         let options = format!("mode=1777,uid={uid},gid={gid},size={size},nr_inodes={inode_count}");

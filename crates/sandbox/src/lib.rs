@@ -23,11 +23,11 @@ pub mod layout;
 
 pub use control::{ExitStatus, Report, WorkerProcess};
 pub use error::{Context, SandboxError, SystemError};
-pub use filesystem::{GUEST_ROOT, prepare_root};
+pub use filesystem::{GUEST_ROOT, prepare_root, resolve_executable};
 pub use generation_page::{GENERATION_PAGE_PATH, GenerationPage};
 pub use host::{Host, Owner, enter_host_namespaces};
 pub use launch::{ChildRoutine, Command, LaunchEntry};
 pub use network::{RUNTIME_API_ADDRESS, SlotNetwork};
 pub use program::{Program, Routine};
-pub use slot::{ClockOffsets, Limits, Slot};
+pub use slot::{ClockOffsets, Limits, Slot, SlotConfig};
 pub use usage::{LimitViolation, UsageMonitor, list_children, list_threads, read_proc_field};

@@ -41,6 +41,15 @@ pub struct ClockOffsets {
     pub boottime_ns: i64,
 }
 
+pub struct SlotConfig<'a> {
+    /// A root filesystem that [`crate::prepare_root`] has prepared.
+    pub root: &'a Path,
+    /// The target of `/proc/self/exe`.
+    pub executable_path: Option<&'a str>,
+    pub limits: Limits,
+    pub clock_offsets: ClockOffsets,
+}
+
 /// Dropping a slot kills its processes and blocks until they are gone.
 ///
 /// `create`, `run` and `renew` block, and need a thread that has called
@@ -65,13 +74,8 @@ impl AsRawFd for Slot {
 }
 
 impl Slot {
-    /// Creates a slot whose root filesystem is `root`, which `prepare_root` has prepared.
-    pub fn create(
-        host: &Arc<Host>,
-        root: &Path,
-        limits: Limits,
-        clock_offsets: ClockOffsets,
-    ) -> Result<Self, SandboxError> {
+    pub fn create(host: &Arc<Host>, config: &SlotConfig) -> Result<Self, SandboxError> {
+        let limits = config.limits;
         let cgroup = host
             .cgroup_parent
             .as_ref()
@@ -81,7 +85,7 @@ impl Slot {
         let (control, launcher_end) = ControlSocket::create_pair()?;
         let network = NetworkNamespace::create()?;
         let (filesystem, page, launcher) = host.run_outside_mount_namespace(|| {
-            let (filesystem, page) = SlotFilesystem::create(host, root, limits.tmp_bytes)?;
+            let (filesystem, page) = SlotFilesystem::create(host, config)?;
             let launcher = Launcher::spawn(&initial_bytes, launcher_end.as_fd())?;
             Ok::<_, SystemError>((filesystem, page, launcher))
         })?;
@@ -101,7 +105,7 @@ impl Slot {
         slot.wait_until_finished()?;
         let memory = File::options().write(true).open(slot.get_proc_path("mem"));
         slot.memory = Some(memory.context("open the launcher's memory")?);
-        slot.create_user_namespace(clock_offsets)?;
+        slot.create_user_namespace(config.clock_offsets)?;
         slot.confine_launcher(&limits)?;
         Ok(slot)
     }

@@ -68,6 +68,7 @@ signal.signal(signal.SIGUSR1, lambda number, frame: received_signals.append(numb
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 signal.setitimer(signal.ITIMER_REAL, 1000)
 image_pid = os.getpid()
+executable_path = os.readlink("/proc/self/exe")
 
 large = bytearray(random.randbytes(40 << 20))
 large_digest = hashlib.sha256(large).digest()
@@ -113,6 +114,8 @@ def report():
         "threads": [replies.get() for _ in threads],
         "signals": received_signals,
         "timer": 0 < signal.getitimer(signal.ITIMER_REAL)[0] <= 1000,
+        "executable": executable_path.startswith("/var/lang/")
+        and os.readlink("/proc/self/exe") == executable_path,
         "has_new_pid": os.getpid() != image_pid,
         "hostname_is_worker_id": socket.gethostname() == clonesafe.get_identity().worker_id,
         "large": is_large_intact,

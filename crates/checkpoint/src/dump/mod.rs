@@ -117,6 +117,7 @@ fn dump_filesystem_state(pid: u32, image: &mut ProcessImage) -> Result<(), Check
     let directory = convert_to_guest_path(&link).filter(|path| !is_unlinked(path));
     image.working_directory = directory
         .ok_or_else(|| CheckpointError::Unsupported("a deleted working directory".to_owned()))?;
+    image.executable_path = convert_to_guest_path(&read_proc_link(pid, "exe")?);
     image.umask = parse_field(&read_proc_file(pid, "status")?, "Umask:", 8)?;
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Stopping a process with ptrace, and running system calls in its threads.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -41,8 +42,9 @@ impl Tracer {
     pub(super) fn stop_process(pid: u32) -> Result<Self, CheckpointError> {
         let deadline = Instant::now() + BLOCK_TIMEOUT;
         let memory = File::open(format!("/proc/{pid}/mem")).context("open the memory")?;
+        let mut call_numbers = HashMap::new();
         loop {
-            let running_tid = match try_stop_threads(pid, &memory)? {
+            let running_tid = match try_stop_threads(pid, &memory, &mut call_numbers)? {
                 Ok(threads) => {
                     return Ok(Self {
                         pid,
@@ -135,15 +137,12 @@ impl StoppedThread {
     /// next `pthread_cond_signal` waits for it forever, as the release of Python's GIL does.
     fn has_missed_wakeup(&self, memory: &File) -> bool {
         let registers = &self.registers;
-        // After an earlier attempt, a wait with a timeout continues in `restart_syscall`, and its
-        // arguments are still in the registers.
-        let numbers = [libc::SYS_futex, libc::SYS_restart_syscall];
         let operation = registers.rsi.cast_signed() & !i64::from(libc::FUTEX_CLOCK_REALTIME);
         let is_wait = [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET]
             .iter()
             .any(|wait| operation == i64::from(wait | libc::FUTEX_PRIVATE_FLAG));
         let mut word = [0; 4];
-        numbers.contains(&registers.orig_rax.cast_signed())
+        registers.orig_rax.cast_signed() == libc::SYS_futex
             && is_wait
             && memory.read_exact_at(&mut word, registers.rdi).is_ok()
             && word != registers.rdx.to_le_bytes()[..4]
@@ -214,9 +213,12 @@ impl StoppedThread {
 }
 
 /// Stops all threads if all are blocked. Otherwise lets them go on and returns one that is not.
+///
+/// `call_numbers` has the system call in which an earlier attempt found each thread.
 fn try_stop_threads(
     pid: u32,
     memory: &File,
+    call_numbers: &mut HashMap<u32, u64>,
 ) -> Result<Result<Vec<StoppedThread>, u32>, CheckpointError> {
     let tids = list_threads(pid);
     // A stop interrupts system calls, so it is tried only when it is likely to succeed.
@@ -248,10 +250,15 @@ fn try_stop_threads(
     }
     let mut threads = Vec::new();
     for &(tid, signal) in &stops {
-        let thread = StoppedThread {
-            tid,
-            registers: read_registers(tid)?,
-        };
+        let mut registers = read_registers(tid)?;
+        // A wait with a timeout that an earlier attempt interrupted continues as `restart_syscall`,
+        // with its arguments still in the registers.
+        let call_number = call_numbers.entry(tid).or_insert(registers.orig_rax);
+        if registers.orig_rax.cast_signed() != libc::SYS_restart_syscall {
+            *call_number = registers.orig_rax;
+        }
+        registers.orig_rax = *call_number;
+        let thread = StoppedThread { tid, registers };
         if signal != 0 || !thread.is_blocked() || thread.has_missed_wakeup(memory) {
             running_tid = Some(tid);
         }

@@ -50,6 +50,10 @@ impl Image {
         self.clock_offsets
     }
 
+    pub fn get_executable_path(&self) -> Option<&str> {
+        self.process.executable_path.as_deref()
+    }
+
     /// Returns whether some threads wait for `GenerationPage::release_threads`.
     pub fn holds_threads(&self) -> bool {
         self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
