@@ -1,8 +1,13 @@
-.PHONY: demo test lint setup install-packages
+.PHONY: demo bench test lint setup install-packages
 
 # Builds the release binary, sends a burst to the 2 GiB example and audits the result.
 demo: install-packages
 	scripts/run-demo.sh
+
+# Runs the benchmarks. Example: make bench BENCH_ARGUMENTS="burst idle --runs 1"
+bench: setup
+	cargo build --release --locked --target-dir target --package clonesafe
+	python3 -m bench $(BENCH_ARGUMENTS)
 
 test: setup
 	scripts/run-tests.sh

@@ -52,6 +52,10 @@ impl Answer {
         self.status == StatusCode::OK && !self.is_function_error
     }
 
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.status == StatusCode::TOO_MANY_REQUESTS
+    }
+
     /// Appends the values that must not repeat. Returns the first defect, which quotes no output.
     pub(crate) fn check<'a>(
         &self,

@@ -18,6 +18,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) struct Client {
     gateways: Vec<Gateway>,
     authorization: HeaderValue,
+    accepts_refusals: bool,
     /// Rotates the choice among equally loaded gateways.
     attempt_count: AtomicUsize,
 }
@@ -47,6 +48,7 @@ impl Client {
         Ok(Self {
             gateways,
             authorization: authorization.map_err(|_| LoadError::InvalidToken)?,
+            accepts_refusals: plan.accepts_refusals,
             attempt_count: AtomicUsize::new(0),
         })
     }
@@ -71,8 +73,10 @@ impl Client {
             ]);
             let index = *gateway_index.insert(self.select_gateway(gateway_index));
             let response = self.gateways[index].send_request(request, deadline).await;
-            match response.as_ref().map(Response::status) {
-                Some(StatusCode::TOO_MANY_REQUESTS) => outcome.refusal_count += 1,
+            let status = response.as_ref().map(Response::status);
+            outcome.refusal_count += u64::from(status == Some(StatusCode::TOO_MANY_REQUESTS));
+            match status {
+                Some(StatusCode::TOO_MANY_REQUESTS) if !self.accepts_refusals => {}
                 Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT) | None => {}
                 Some(_) => {
                     return Outcome {

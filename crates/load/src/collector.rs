@@ -9,7 +9,7 @@ use hdrhistogram::Histogram;
 use tokio::sync::mpsc;
 
 use crate::check::{Answer, UniqueValue};
-use crate::{LatencySummary, LoadReport, Workload, WorkloadReport};
+use crate::{LatencySummary, LoadPlan, LoadReport, WindowReport, Workload, WorkloadReport};
 
 /// A run with fewer answers is checked only after its end. This many take about 200 MB.
 const CHECK_BATCH_SIZE: usize = 1 << 18;
@@ -32,11 +32,16 @@ pub(crate) struct Completion {
 
 /// Blocks until `completions` is closed.
 pub(crate) fn collect_report(
-    workloads: &[Workload],
-    seed: u64,
+    plan: &LoadPlan,
+    start_time: Instant,
     mut completions: mpsc::Receiver<Completion>,
 ) -> LoadReport {
-    let mut statistics: Vec<_> = workloads.iter().map(|_| Statistics::default()).collect();
+    let workloads = &plan.workloads;
+    let create_statistics = |_| Statistics {
+        window_grid: plan.window.map(|window| (start_time, window)),
+        ..Statistics::default()
+    };
+    let mut statistics: Vec<_> = workloads.iter().map(create_statistics).collect();
     let mut checker = Checker::default();
     let mut batch = Vec::new();
     while completions.blocking_recv_many(&mut batch, CHECK_BATCH_SIZE) > 0 {
@@ -47,7 +52,7 @@ pub(crate) fn collect_report(
     }
     process_batch(&mut batch, workloads, &mut statistics, &mut checker);
     LoadReport {
-        seed,
+        seed: plan.seed,
         workloads: (statistics.into_iter().zip(workloads))
             .map(|(statistics, workload)| statistics.summarize(workload))
             .collect(),
@@ -69,7 +74,10 @@ fn process_batch<'a>(
         let mut unique_values = Vec::new();
         let causes = chunk.iter().filter_map(|completion| {
             let payload = &workloads[completion.workload_index].payload;
-            let answer = completion.answer.as_ref()?;
+            let answer = completion
+                .answer
+                .as_ref()
+                .filter(|answer| !answer.is_refusal())?;
             answer.check(payload, &mut unique_values).err()
         });
         (causes.collect(), unique_values)
@@ -150,8 +158,32 @@ struct Statistics {
     counts: WorkloadReport,
     interval: Option<Range<Instant>>,
     latencies: Durations,
+    refusal_latencies: Durations,
     send_delays: Durations,
     phases: BTreeMap<String, Durations>,
+    /// The start of the first window, and the length of each.
+    window_grid: Option<(Instant, Duration)>,
+    windows: Vec<Window>,
+}
+
+/// A histogram for each window would take more memory than the latencies themselves.
+#[derive(Clone, Default)]
+struct Window {
+    refusal_count: u64,
+    latencies: Vec<Duration>,
+}
+
+impl Window {
+    fn summarize(self) -> WindowReport {
+        let mut durations = Durations::default();
+        for latency in self.latencies {
+            durations.record_duration(latency);
+        }
+        WindowReport {
+            refusal_count: self.refusal_count,
+            latency: durations.summarize(),
+        }
+    }
 }
 
 impl Statistics {
@@ -159,7 +191,16 @@ impl Statistics {
         let Range { start, end } = completion.interval;
         let interval = self.interval.get_or_insert(start..end);
         *interval = interval.start.min(start)..interval.end.max(end);
-        self.latencies.record_duration(end - start);
+        let is_refused = completion.answer.as_ref().is_some_and(Answer::is_refusal);
+        if is_refused {
+            self.refusal_latencies.record_duration(end - start);
+        } else {
+            self.latencies.record_duration(end - start);
+        }
+        if let Some(window) = self.select_window(start) {
+            window.refusal_count += completion.refusal_count;
+            window.latencies.extend((!is_refused).then(|| end - start));
+        }
         self.send_delays.record_duration(completion.send_delay);
         let counts = &mut self.counts;
         counts.request_count += 1;
@@ -177,6 +218,17 @@ impl Statistics {
         }
     }
 
+    fn select_window(&mut self, time: Instant) -> Option<&mut Window> {
+        let (start_time, length) = self.window_grid?;
+        let index = (time - start_time)
+            .as_nanos()
+            .checked_div(length.as_nanos())? as usize;
+        if index >= self.windows.len() {
+            self.windows.resize(index + 1, Window::default());
+        }
+        self.windows.get_mut(index)
+    }
+
     fn summarize(self, workload: &Workload) -> WorkloadReport {
         let duration = self.interval.map(|interval| interval.end - interval.start);
         WorkloadReport {
@@ -184,6 +236,8 @@ impl Statistics {
             traffic: workload.traffic.to_string(),
             duration_s: duration.unwrap_or_default().as_secs_f64(),
             latency: self.latencies.summarize(),
+            refusal_latency: self.refusal_latencies.summarize(),
+            windows: self.windows.into_iter().map(Window::summarize).collect(),
             send_delay: self.send_delays.summarize(),
             phases: (self.phases.into_iter())
                 .map(|(name, durations)| (name, durations.summarize()))

@@ -14,7 +14,7 @@ mod runner;
 
 pub use payment::Payment;
 pub use plan::{LoadPlan, Payload, Traffic, Workload};
-pub use report::{LatencySummary, LoadReport, WorkloadReport};
+pub use report::{LatencySummary, LoadReport, WindowReport, WorkloadReport};
 pub use runner::run_load;
 
 #[derive(Debug, thiserror::Error)]

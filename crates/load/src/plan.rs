@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+#[derive(Clone)]
 pub struct LoadPlan {
     pub gateway_urls: Vec<String>,
     pub api_token: String,
@@ -15,6 +16,10 @@ pub struct LoadPlan {
     pub connection_count: usize,
     /// A request that has no final response this long after its scheduled send time has failed.
     pub request_timeout: Duration,
+    /// Makes status 429 a final and right answer, so that retries do not add to the offered load.
+    pub accepts_refusals: bool,
+    /// The length of each of the report's `windows`, if it is to have them.
+    pub window: Option<Duration>,
 }
 
 impl LoadPlan {
@@ -33,6 +38,8 @@ impl LoadPlan {
             workloads,
             seed: fastrand::u64(..),
             request_timeout: Duration::from_secs(60),
+            accepts_refusals: false,
+            window: None,
         }
     }
 }

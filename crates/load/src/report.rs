@@ -32,11 +32,23 @@ pub struct WorkloadReport {
     pub retry_count: u64,
     /// Requests without a final response. Their latency is the request timeout.
     pub timeout_count: u64,
+    /// Of all requests but those in `refusal_latency`.
     pub latency: LatencySummary,
+    /// Of the requests whose final response is a refusal.
+    pub refusal_latency: LatencySummary,
     /// The part of `latency` that passed before the generator started the first attempt.
     pub send_delay: LatencySummary,
     /// The durations in `Server-Timing`, by name.
     pub phases: BTreeMap<String, LatencySummary>,
+    /// The requests by scheduled send time, from the start of the run.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub windows: Vec<WindowReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WindowReport {
+    pub refusal_count: u64,
+    pub latency: LatencySummary,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -48,7 +60,7 @@ pub struct LatencySummary {
 }
 
 impl LoadReport {
-    /// Returns whether every request was acknowledged with a right answer.
+    /// Returns whether every request got a right answer.
     pub fn is_success(&self) -> bool {
         self.wrong_answers.is_empty()
             && self.repeats.is_empty()
@@ -101,8 +113,10 @@ impl fmt::Display for WorkloadReport {
             ("client latency", &self.latency),
             ("  send delay", &self.send_delay),
         ];
+        let refusals = ("refusal latency".to_owned(), &self.refusal_latency);
         let rows = (totals.into_iter().map(|(name, row)| (name.to_owned(), row)))
-            .chain((self.phases.iter()).map(|(name, row)| (format!("  {name}"), row)));
+            .chain((self.phases.iter()).map(|(name, row)| (format!("  {name}"), row)))
+            .chain(Some(refusals).filter(|(_, row)| row.count > 0));
         for (name, row) in rows {
             writeln!(
                 formatter,

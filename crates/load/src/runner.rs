@@ -44,11 +44,11 @@ pub async fn run_load(plan: LoadPlan) -> Result<LoadReport, LoadError> {
     for workload_index in 0..run.plan.workloads.len() {
         run.start_workload(workload_index, random.fork(), &mut senders);
     }
-    let (workloads, seed) = (run.plan.workloads.clone(), run.plan.seed);
+    let (plan, start_time) = (run.plan.clone(), run.start_time);
     // The queue closes when the last request drops `run`.
     drop(run);
     let collector =
-        tokio::task::spawn_blocking(move || collect_report(&workloads, seed, completion_receiver));
+        tokio::task::spawn_blocking(move || collect_report(&plan, start_time, completion_receiver));
     while senders.join_next().await.transpose()?.is_some() {}
     Ok(collector.await?)
 }

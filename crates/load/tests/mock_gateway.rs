@@ -136,6 +136,38 @@ async fn retries_repeat_the_request_and_count_as_latency() {
 }
 
 #[tokio::test]
+async fn accepted_refusals_are_final_and_reported_apart() {
+    let attempt_count = Arc::new(Mutex::new(0));
+    let url = start_gateway(move |_, _| {
+        let mut attempt_count = attempt_count.lock();
+        *attempt_count += 1;
+        std::future::ready(match *attempt_count {
+            ..=3 => StatusCode::TOO_MANY_REQUESTS.into_response(),
+            _ => answer_correctly(),
+        })
+    });
+    let mut plan = create_plan(vec![url.await], Payload::Payments, TRAFFIC);
+    plan.accepts_refusals = true;
+    plan.window = Some(Duration::from_millis(1));
+    let report = run_load(plan).await.unwrap();
+    assert!(report.is_success(), "{report}");
+    let workload = &report.workloads[0];
+    assert_eq!(
+        (workload.refusal_latency.count, workload.retry_count),
+        (3, 0)
+    );
+    assert_eq!(workload.latency.count, REQUEST_COUNT - 3);
+    let totals = workload.windows.iter().fold((0, 0), |totals, window| {
+        (
+            totals.0 + window.refusal_count,
+            totals.1 + window.latency.count,
+        )
+    });
+    assert_eq!(totals, (3, REQUEST_COUNT - 3));
+    assert!(workload.windows.len() > 1);
+}
+
+#[tokio::test]
 async fn requests_move_to_a_working_gateway() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let closing_url = format!("http://{}", listener.local_addr().unwrap());

@@ -13,6 +13,7 @@ use crate::client::ClusterOptions;
 /// Steady traffic runs this long before the first burst, so that its workers are warm.
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 const DEFAULT_DURATION: Duration = Duration::from_secs(10);
+const MIN_WINDOW: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("traffic").required(true).multiple(true)))]
@@ -64,6 +65,12 @@ pub struct Arguments {
     /// Stop retrying a request this long after its scheduled send time
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     timeout: Duration,
+    /// Take status 429 as a final and right answer, and do not retry
+    #[arg(long)]
+    accept_refusals: bool,
+    /// With --json: also report each period of this length; at least 100ms
+    #[arg(long, value_name = "DURATION", requires = "json", value_parser = parse_window)]
+    window: Option<Duration>,
     /// The seed of payloads and send times [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -79,6 +86,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.cluster.connect().await?;
     let mut plan = LoadPlan::new(client.gateway_urls, client.api_token, workloads);
     plan.request_timeout = arguments.timeout;
+    plan.accepts_refusals = arguments.accept_refusals;
+    plan.window = arguments.window;
     plan.seed = arguments.seed.unwrap_or(plan.seed);
     plan.connection_count = arguments.connections.unwrap_or(plan.connection_count);
     let report = run_load(plan).await?;
@@ -141,6 +150,12 @@ impl Arguments {
             });
         Ok(workloads.collect())
     }
+}
+
+fn parse_window(text: &str) -> Result<Duration> {
+    let window = parse_duration(text)?;
+    ensure!(window >= MIN_WINDOW, "expected at least {MIN_WINDOW:?}");
+    Ok(window)
 }
 
 fn parse_count() -> RangedU64ValueParser<usize> {

@@ -1,0 +1,25 @@
+"""The scenarios by name. Each starts its own cluster, and its docstring is its help text."""
+
+from __future__ import annotations
+
+from typing import Callable
+
+from bench.scenarios import endurance, latency, operations, throughput
+from bench.settings import Metrics, Settings
+
+SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
+    "burst": latency.measure_burst,
+    "idle": latency.measure_idle_resume,
+    "cold": latency.measure_cold_request,
+    "sustained-8": throughput.measure_confined_cold_rate,
+    "sustained-all": throughput.measure_cold_rate,
+    "python": latency.measure_python_example,
+    "warm-ha": throughput.measure_warm_rate,
+    "aws": latency.measure_aws_runtimes,
+    "sizes": latency.measure_image_sizes,
+    "unique": endurance.measure_unique_resumes,
+    "spike": throughput.measure_spike,
+    "overload": throughput.measure_overload,
+    "operations": operations.measure_operations,
+    "drift": endurance.measure_drift,
+}

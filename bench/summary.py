@@ -1,0 +1,51 @@
+"""Reduces the runs to the worst value of each metric, and compares that with its targets."""
+
+from __future__ import annotations
+
+from bench.settings import LOAD_SCALE, Metrics
+
+HIGHER_IS_BETTER_SUFFIXES = ("_per_s", "_percent", "_speedup", "_workers")
+# The requirement ("must") and the goal of a metric. Those of rates apply to 32 cores.
+TARGETS: dict[tuple[str, str], tuple[float, float]] = {
+    ("burst", "client_p99_ms"): (500, 50),
+    ("burst", "resume_p99_ms"): (200, 20),
+    ("burst", "refusals"): (0, 0),
+    ("idle", "resume_p50_ms"): (10, 2),
+    ("idle", "private_mib"): (4, 1),
+    ("cold", "request_p50_ms"): (12, 6),
+    ("sustained-8", "rate_per_s"): (600, 1000),
+    ("sustained-all", "rate_per_s"): (5000, 7500),
+    ("python", "request_p50_ms"): (50, 15),
+    ("python", "private_mib"): (32, 10),
+    ("warm-ha", "rate_per_s"): (10_000, 30_000),
+    ("spike", "goodput_percent"): (90, 90),
+    ("overload", "goodput_percent"): (90, 90),
+}
+
+
+def select_worst(runs: list[Metrics]) -> Metrics:
+    return {
+        name: (min if name.endswith(HIGHER_IS_BETTER_SUFFIXES) else max)(run[name] for run in runs)
+        for name in runs[0]
+    }
+
+
+def format_verdict(scenario: str, name: str, value: float) -> str:
+    if (scenario, name) not in TARGETS:
+        return ""
+    scale = LOAD_SCALE if name.endswith("_per_s") else 1
+    sign = -1 if name.endswith(HIGHER_IS_BETTER_SUFFIXES) else 1
+    must, goal = (sign * value <= sign * scale * target for target in TARGETS[scenario, name])
+    return "[goal]" if goal else "[must]" if must else "[MISS]"
+
+
+def format_number(value: float) -> str:
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_metrics(scenario: str, metrics: Metrics) -> str:
+    fields = (
+        f"{name}={format_number(value)}{format_verdict(scenario, name, value)}"
+        for name, value in metrics.items()
+    )
+    return f"{scenario}: {' '.join(fields)}"
