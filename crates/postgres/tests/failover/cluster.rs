@@ -76,6 +76,9 @@ impl Cluster {
     /// Kills every process of a member at one instant, as the loss of its machine would.
     pub fn kill_member(&mut self, index: usize) {
         self.signal_member(index, Signal::STOP);
+        self.list_processes(index)
+            .into_iter()
+            .for_each(release_shared_memory);
         // Children first, so that none of them handles its parent's death.
         self.list_processes(index)
             .into_iter()
@@ -291,6 +294,22 @@ pub async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Opt
 
 pub fn is_running(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// Marks the shared memory that a process maps for removal, which SIGKILL alone would not do.
+fn release_shared_memory(pid: u32) {
+    let mappings = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
+    for line in mappings.lines() {
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [_, _, _, _, _, path] if path.starts_with("/dev/shm/PostgreSQL.") => {
+                let _ = fs::remove_file(path);
+            }
+            [_, _, _, _, segment_id, path, ..] if path.starts_with("/SYSV") => {
+                let _ = Command::new("ipcrm").args(["-m", segment_id]).output();
+            }
+            _ => {}
+        }
+    }
 }
 
 fn send_signal(pid: u32, signal: Signal) {
