@@ -4,7 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use clonesafe_protocol::rpc::invoke_response::Outcome;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use super::function::{
     Dispatcher, SINGLE_USE, deploy_function, is_at_barrier, release_barrier, visit_workers_during,
@@ -56,15 +57,20 @@ async fn check_successor(faults: &[&str]) -> Verdict {
                 release_barrier(worker);
             }
         };
-        let dispatches = (0..ROUND_SIZE)
-            .map(|index| dispatcher.spawn_dispatch(&format!("next-{round}-{index}"), "wait"));
-        for outcome in visit_workers_during(&cluster, release, join_all(dispatches)).await {
-            let outcome = outcome.unwrap().unwrap();
-            require!(
-                matches!(outcome, Outcome::Acknowledgement(_)),
-                "a successor got {outcome:?}"
-            );
-        }
+        let mut dispatches: FuturesUnordered<_> = (0..ROUND_SIZE)
+            .map(|index| dispatcher.spawn_dispatch(&format!("next-{round}-{index}"), "wait"))
+            .collect();
+        let check_outcomes = async {
+            while let Some(outcome) = dispatches.next().await {
+                let outcome = outcome.unwrap().unwrap();
+                require!(
+                    matches!(outcome, Outcome::Acknowledgement(_)),
+                    "a successor got {outcome:?}"
+                );
+            }
+            Ok(())
+        };
+        visit_workers_during(&cluster, release, check_outcomes).await?;
         if is_slot_reused {
             assert_eq!(count_entries(&cluster, "dead").await, 0);
             return History::new(&cluster).check_ledger(&cluster).await;
