@@ -151,17 +151,17 @@ async fn connections_hang_without_the_reset_or_the_epoll_repair() {
 }
 
 #[tokio::test]
-async fn monotonic_ttl_has_expired_in_a_30_day_old_image() {
+async fn ttl_has_expired_and_no_tick_is_replayed_in_a_30_day_old_image() {
     let mut cluster = Cluster::builder()
         .faults(&["backdate_image_30_days"])
         .start()
         .await;
-    let expired = json!({"is_token_expired": true, "age_days": [30, 30]});
+    let expired = json!({"is_token_expired": true, "tick_count": 1, "age_days": [30, 30]});
     assert_workers_report(&cluster, "clocks", &expired).await;
 
     cluster.set_faults(&["keep_monotonic_clock"]);
     cluster.restart().await;
-    let unchanged = json!({"is_token_expired": false, "age_days": [0, 0]});
+    let unchanged = json!({"is_token_expired": false, "tick_count": 0, "age_days": [0, 0]});
     assert_eq!(
         resume_worker(&cluster, "clocks", 100).await.parse_json(),
         unchanged

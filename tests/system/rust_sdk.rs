@@ -88,3 +88,12 @@ async fn error_of_the_initializer_or_of_a_hook_fails_the_deployment() {
         output.assert_failure(&format!("{phase} failed on purpose"));
     }
 }
+
+#[tokio::test]
+async fn periodic_timer_ticks_once_in_a_30_day_old_image() {
+    let builder = Cluster::builder().faults(&["backdate_image_30_days"]);
+    let cluster = builder.start().await;
+    cluster.deploy(DIRECTORY, &[]).await;
+    let response = run_operation(&cluster, "ticks", json!("CountTicks")).await;
+    assert_eq!(response.parse_json(), 1);
+}

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use clonesafe_sdk::rand_core::Rng;
-use clonesafe_sdk::{Context, Error, Function, Ledger, WorkerRng};
+use clonesafe_sdk::{Context, Error, Function, Ledger, PeriodicTimer, WorkerRng};
 use clonesafe_sdk::{generate_id, generate_nonce, get_credential, get_identity};
 use serde_json::{Value, json};
 
@@ -15,6 +15,7 @@ enum Operation {
     GetEvents,
     UseStoredHandles,
     Fork,
+    CountTicks,
     StageFromThreads { thread_count: usize },
     StageAndFail,
     StageAndPanic { secret: String },
@@ -26,6 +27,7 @@ struct State {
     ledger: Ledger,
     image_credential: String,
     hook_generation: u64,
+    hourly_timer: Option<PeriodicTimer>,
     /// A thread of the image, which answers each message with an SDK random value.
     image_thread: (Sender<()>, Receiver<u64>),
 }
@@ -56,6 +58,7 @@ fn initialize_state() -> Result<State, Error> {
         ledger: Ledger::connect(4)?,
         image_credential: get_credential()?.expose_secret().to_owned(),
         hook_generation: 0,
+        hourly_timer: Some(PeriodicTimer::new(Duration::from_hours(1))),
         image_thread: (request_sender, values),
     };
     state.generator.next_u64();
@@ -90,6 +93,19 @@ async fn run_operation(
                 "hook_generation": state.hook_generation,
                 "request_id": context.request_id,
             }))
+        }
+        Operation::CountTicks => {
+            let mut timer = state.hourly_timer.take().ok_or("the timer is in use")?;
+            let (sender, ticks) = mpsc::channel();
+            thread::spawn(move || {
+                for _ in 0..10 {
+                    timer.wait_for_tick();
+                    let _ = sender.send(());
+                }
+            });
+            ticks.recv()?;
+            let receive_tick = || ticks.recv_timeout(Duration::from_millis(200)).ok();
+            Ok(json!(1 + std::iter::from_fn(receive_tick).count()))
         }
         Operation::Fork => Ok(json!([
             sample_in_child()?,
