@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -12,6 +13,7 @@ from pathlib import Path
 
 from bench import processes
 from bench.settings import ALL_CPUS, REPOSITORY, BenchmarkError, Document, Settings
+from bench.summary import format_workload
 
 TOKENIZE = "examples/tokenize"
 LOG_EXCERPT_LINE_COUNT = 20
@@ -56,6 +58,8 @@ class Cluster:
         report = json.loads(self.run_command("bench", name, "--json", *options.split()).stdout)
         self.settings.details.append({"load": f"{name} {options}", **report})
         workloads: list[Document] = report["workloads"]
+        for workload in workloads:
+            print(f"  {format_workload(workload)}", file=sys.stderr)
         return workloads
 
     def audit_outputs(self) -> tuple[Document, float]:

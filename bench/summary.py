@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from bench.settings import LOAD_SCALE, Metrics
+from bench.settings import LOAD_SCALE, Document, Metrics
 
 HIGHER_IS_BETTER_SUFFIXES = ("_per_s", "_percent", "_speedup", "_workers")
 # The requirement ("must") and the goal of a metric. Those of rates apply to 32 cores.
@@ -49,3 +49,20 @@ def format_metrics(scenario: str, metrics: Metrics) -> str:
         for name, value in metrics.items()
     )
     return f"{scenario}: {' '.join(fields)}"
+
+
+def format_workload(report: Document) -> str:
+    """Returns the counts, and p50/p99 in milliseconds of each duration, on one line."""
+    durations = {
+        "client": report["latency"],
+        "429": report["refusal_latency"],
+        "send": report["send_delay"],
+        **report["phases"],
+    }
+    fields = (
+        f"{name} {format_number(row['p50_ms'])}/{format_number(row['p99_ms'])}"
+        for name, row in durations.items()
+        if row["count"] > 0
+    )
+    counts = f"{report['cold_count']} cold, {report['refusal_count']} refused"
+    return f"{report['function_name']} {report['traffic']} ({counts}): {', '.join(fields)}"
