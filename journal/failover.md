@@ -52,6 +52,9 @@ failover, two dependencies and about 450 lines, and would change no safety argum
 - **SIGHUP just after `spawn` killed the postmaster** on a busy machine. Three such exits counted as
   broken data and caused a full copy: 40 s to rejoin instead of 5 s. The agent now waits for the
   PID file.
+- **A restart of all members could deadlock.** A diverged member fetches the new history file before
+  its rewind. Stopped in between, its server never started again, so the three could not be compared.
+  A member now removes the history files of timelines of which it has no WAL.
 - **One test's cleanup waited 120 s** for a process that had outlived its agent. I did not identify
   it, and closed the three ways that I found: the agent dies before the child sets its parent-death
   signal, the signal arrives while still ignored, and `pg_basebackup` forks. The tests now fail on it.

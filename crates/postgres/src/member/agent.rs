@@ -61,7 +61,7 @@ impl<'a> Agent<'a> {
         };
         let elector = Elector::new(
             incarnation,
-            timeline::find_newest_timeline(context)?,
+            timeline::trim_history_files(context)?,
             safeguards,
         );
         let system_id = data::read_system_id(context);

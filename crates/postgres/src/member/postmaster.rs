@@ -13,7 +13,7 @@ use super::config::format_member_name;
 use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE, PASSFILE};
 use super::fence::{self, UPSTREAM_FILE};
 use super::patroni::SCOPE_NAME;
-use super::timeline::find_newest_timeline;
+use super::timeline::trim_history_files;
 use crate::error::{IoContext, Result};
 use crate::settings::{ServerSize, USER_NAME, build_settings};
 
@@ -47,7 +47,7 @@ impl Postmaster {
     /// Starts a standby that can neither stream nor be promoted. No earlier server may be running.
     pub(super) fn start(context: &Context) -> Result<Self> {
         fence::close(context)?;
-        find_newest_timeline(context)?;
+        trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
         // Copied data has the source's `primary_conninfo`, which names the source's fence.
         for path in [SETTINGS_FILE, BASE_SETTINGS_FILE, "data/standby.signal"] {

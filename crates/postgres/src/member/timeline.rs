@@ -4,6 +4,7 @@
 //! members could take the same ID in different terms, and PostgreSQL could not tell their WAL apart.
 
 use std::fs;
+use std::io::ErrorKind;
 
 use super::context::{Context, DATA_DIRECTORY};
 use crate::election::History;
@@ -14,6 +15,8 @@ use crate::files::remove_path;
 const PLACEHOLDER: &str = "# No member was promoted to this timeline.\n";
 /// Bounds the size of a status. A member on an older timeline is rebuilt.
 const MAX_HISTORY_LENGTH: usize = 32;
+/// Timeline and segment number in hexadecimal.
+const SEGMENT_NAME_LENGTH: usize = 24;
 
 /// Writes a placeholder for each missing timeline before `term`.
 pub(super) fn reserve_timelines_before(context: &Context, term: u32) -> Result<()> {
@@ -23,23 +26,32 @@ pub(super) fn reserve_timelines_before(context: &Context, term: u32) -> Result<(
         .try_for_each(|path| context.write_file(&path, PLACEHOLDER))
 }
 
-/// Returns the newest timeline that had a primary, and removes the placeholders after it, which
-/// an interrupted promotion leaves and which a starting server would try to recover to.
-pub(super) fn find_newest_timeline(context: &Context) -> Result<u32> {
-    let entries = fs::read_dir(context.get_path(DATA_DIRECTORY).join("pg_wal"));
-    let mut timelines: Vec<u32> = (entries.into_iter().flatten().flatten())
-        .filter_map(|entry| {
-            u32::from_str_radix(entry.file_name().to_str()?.strip_suffix(".history")?, 16).ok()
-        })
-        .collect();
-    timelines.sort_unstable();
-    for timeline in timelines.into_iter().rev() {
-        if !read_history(context, timeline)?.is_empty() {
-            return Ok(timeline);
-        }
-        remove_path(&context.get_path(&format_history_path(timeline)))?;
+/// Returns the newest timeline of which the member has WAL, and removes later history files.
+///
+/// A starting server recovers to the newest history file, and exits if it cannot. An interrupted
+/// promotion leaves such files, and so does a WAL receiver whose data has diverged.
+pub(super) fn trim_history_files(context: &Context) -> Result<u32> {
+    let directory = context.get_path(DATA_DIRECTORY).join("pg_wal");
+    let names: Vec<String> = match fs::read_dir(&directory) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries.and_then(|entries| {
+            entries
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                .collect()
+        }),
     }
-    Ok(1)
+    .with_path("list", &directory)?;
+    let parse_timeline = |name: &String| u32::from_str_radix(name.get(..8)?, 16).ok();
+    let segment_names = names
+        .iter()
+        .filter(|name| name.len() == SEGMENT_NAME_LENGTH);
+    let newest_timeline = segment_names.filter_map(parse_timeline).max().unwrap_or(1);
+    for name in &names {
+        if name.ends_with(".history") && parse_timeline(name) > Some(newest_timeline) {
+            remove_path(&directory.join(name))?;
+        }
+    }
+    Ok(newest_timeline)
 }
 
 pub(super) fn read_history(context: &Context, timeline: u32) -> Result<History> {

@@ -1,5 +1,7 @@
 //! Failures from which the database recovers by itself.
 
+use std::process::Command;
+
 use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
 use rustix::process::Signal;
 
@@ -177,4 +179,38 @@ async fn corrupt_data_is_replaced_and_the_data_of_another_database_is_kept() {
         .await;
     writer.wait_for_writes().await;
     assert_eq!(read_system_id(), system_id);
+}
+
+#[tokio::test]
+async fn whole_cluster_recovers_from_a_crash_just_before_a_rewind() {
+    let (mut cluster, writer, [former, first, second]) = start_writing("").await;
+    let client = cluster.connect(former).await;
+    cluster.isolate_standby(first, former).await;
+    cluster.isolate_standby(second, former).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    cluster.kill_member(former);
+    cluster.signal_member(first, Signal::CONT);
+    cluster.signal_member(second, Signal::CONT);
+    writer.wait_for_writes().await;
+    cluster.kill_member(first);
+    cluster.kill_member(second);
+
+    // A diverged member's WAL receiver fetches these files before the rewind begins.
+    let get_wal_directory = |index| cluster.get_directory(index).join("data/pg_wal");
+    for entry in std::fs::read_dir(get_wal_directory(first)).unwrap() {
+        let path = entry.unwrap().path();
+        if path
+            .extension()
+            .is_some_and(|extension| extension == "history")
+        {
+            let status = Command::new("cp")
+                .arg("-p")
+                .arg(path)
+                .arg(get_wal_directory(former))
+                .status();
+            assert!(status.unwrap().success());
+        }
+    }
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
 }
