@@ -7,7 +7,8 @@ demo: install-packages
 # Runs the benchmarks. Example: make bench BENCH_ARGUMENTS="burst idle --runs 1"
 bench: setup
 	cargo build --release --locked --target-dir target --package clonesafe
-	python3 -m bench $(BENCH_ARGUMENTS)
+	cc -O2 -Wall -Werror -static -o target/floor bench/floor.c
+	python3 -m bench --floor-binary target/floor $(BENCH_ARGUMENTS)
 
 test: setup
 	scripts/run-tests.sh

@@ -1,4 +1,4 @@
-"""Runs the selected scenarios, writes their results as JSON and prints a summary."""
+"""Runs the selected scenarios, writes their results as JSON and SVG, and prints a summary."""
 
 from __future__ import annotations
 
@@ -11,6 +11,7 @@ import sys
 from dataclasses import fields, replace
 from pathlib import Path
 
+from bench.plot import draw_plot
 from bench.scenarios import SCENARIOS
 from bench.settings import ALL_CPUS, LOAD_SCALE, REPOSITORY, BenchmarkError, Document, Settings
 from bench.summary import format_metrics, select_worst
@@ -50,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     default_binary = str(REPOSITORY / "target/release/clonesafe")
     parser.add_argument("--binary", type=parse_file, default=default_binary, help="clonesafe")
     for option, description in [
-        ("--floor-binary", "a program with the interface in bench/floor.py"),
+        ("--floor-binary", "a program with the interface of bench/floor.c"),
         ("--criu-binary", "CRIU 4, to compare with its eager and lazy restores (needs root)"),
         ("--mapping-criu-binary", "CRIU 4, patched to map its image instead of reading it"),
     ]:
@@ -103,6 +104,7 @@ def main() -> int:
         for name in runs:
             runs[name].append(run_scenario(name, settings))
             output_path.write_text(json.dumps({"machine": machine, "scenarios": runs}))
+    output_path.with_suffix(".svg").write_text(draw_plot(runs))
     print(f"Worst of {arguments.runs} runs on {len(ALL_CPUS)} cores, {LOAD_SCALE:.0%} load:")
     for name in runs:
         print(format_summary_line(name, runs[name]))

@@ -1,8 +1,4 @@
-"""Runs the floor: a program that does only the kernel's share of a resume.
-
-`FLOOR IMAGE_PATH READ_COUNT ITERATION_COUNT CONCURRENCY` prints a JSON object with `p50_ms` and
-`resumes_per_s`. The image is a 2 GiB file on a tmpfs with huge pages.
-"""
+"""Runs the floor (floor.c) on 2 GiB images in a tmpfs with huge pages."""
 
 from __future__ import annotations
 
