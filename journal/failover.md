@@ -58,6 +58,8 @@ failover, two dependencies and about 450 lines, and would change no safety argum
 - **One test's cleanup waited 120 s** for a process that had outlived its agent. I did not identify
   it, and closed the three ways that I found: the agent dies before the child sets its parent-death
   signal, the signal arrives while still ignored, and `pg_basebackup` forks. The tests now fail on it.
+  It recurred with no process left to see, so the check may have met a reused PID; it now compares
+  start times too.
 - **A test's disk snapshot paused only the primary**, for more than 1.5 s on two busy cores. The
   resulting failover was correct, but the test went on with the old roles. It now pauses all members.
 

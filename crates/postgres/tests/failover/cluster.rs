@@ -243,12 +243,13 @@ impl Drop for Cluster {
             // An immediate shutdown releases the server's shared memory, which SIGKILL would leak.
             self.signal_member(index, Signal::CONT);
             let pids = self.list_processes(index);
+            let is_any_running = watch_processes(&pids);
             pids.iter()
                 .take(1)
                 .for_each(|pid| send_signal(*pid, Signal::KILL));
             self.wait_for_exit(index);
             let deadline = Instant::now() + TIMEOUT;
-            while pids.iter().copied().any(is_running) && Instant::now() < deadline {
+            while is_any_running() && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_millis(20));
             }
             if std::thread::panicking() {
@@ -292,8 +293,27 @@ pub async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Opt
     }
 }
 
-pub fn is_running(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+/// Returns a function that tells whether any of the processes that have `pids` now still runs.
+pub fn watch_processes(pids: &[u32]) -> impl Fn() -> bool + use<> {
+    // The start time distinguishes a process from a later one with the same PID.
+    let read_start_time = |pid: u32| {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let fields = stat.rsplit_once(") ")?.1;
+        fields
+            .split(' ')
+            .nth(19)
+            .filter(|_| !fields.starts_with('Z'))
+            .map(str::to_owned)
+    };
+    let processes: Vec<(u32, String)> = pids
+        .iter()
+        .filter_map(|pid| Some((*pid, read_start_time(*pid)?)))
+        .collect();
+    move || {
+        processes
+            .iter()
+            .any(|(pid, start_time)| read_start_time(*pid).as_ref() == Some(start_time))
+    }
 }
 
 /// Marks the shared memory that a process maps for removal, which SIGKILL alone would not do.

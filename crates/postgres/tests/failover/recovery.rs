@@ -5,7 +5,7 @@ use std::process::Command;
 use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
 use rustix::process::Signal;
 
-use crate::cluster::{Statuses, is_running, wait_until};
+use crate::cluster::{Statuses, wait_until, watch_processes};
 use crate::writer::start_writing;
 
 #[tokio::test]
@@ -128,9 +128,10 @@ async fn whole_cluster_recovers_from_a_crash_and_from_a_shutdown() {
     let pids: Vec<u32> = (0..MEMBER_COUNT)
         .flat_map(|index| cluster.list_processes(index))
         .collect();
+    let is_any_running = watch_processes(&pids);
     (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::TERM));
     assert!((0..MEMBER_COUNT).all(|index| cluster.wait_for_exit(index)));
-    let have_exited = async || (!pids.iter().copied().any(is_running)).then_some(());
+    let have_exited = async || (!is_any_running()).then_some(());
     wait_until("all processes to exit", have_exited).await;
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     writer.assert_recovery(&cluster).await;
