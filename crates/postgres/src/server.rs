@@ -135,6 +135,9 @@ pub(crate) fn create_initdb_command(
 ) -> Command {
     let mut command = account.create_command(program_directory.join("initdb"), "KILL");
     command.args(["--data-checksums", "--encoding=UTF8", "--locale=C"]);
+    // Commits wait while the primary, and then a standby, fills a new segment with zeros. That
+    // takes about 100 ms at the default 16 MiB: see journal/separate-machines.md.
+    command.arg("--wal-segsize=2");
     command.args(["--auth=scram-sha-256", "--username", USER_NAME]);
     command.arg("--pwfile").arg(password_path);
     command
