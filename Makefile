@@ -1,4 +1,4 @@
-.PHONY: demo bench test lint setup install-packages
+.PHONY: demo bench test history lint setup install-packages
 
 # Builds the release binary, sends a burst to the 2 GiB example and audits the result.
 demo: install-packages
@@ -12,6 +12,10 @@ bench: setup
 
 test: setup
 	scripts/run-tests.sh
+
+# The long run of the history checker: 500 faults and over 5 million requests.
+history: setup
+	scripts/run-history.sh
 
 lint: setup
 	scripts/run-linters.sh

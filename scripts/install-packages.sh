@@ -3,6 +3,8 @@
 set -euo pipefail
 
 packages=(build-essential ca-certificates libssl-dev pkg-config python3-pip python3-venv tzdata util-linux)
+# For the fault injector of the history checker.
+packages+=(iproute2 nftables)
 
 if ! command -v cargo >/dev/null; then
     echo "error: cargo is not on PATH; install Rust 1.95 or later with rustup" >&2

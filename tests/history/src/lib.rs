@@ -3,11 +3,13 @@
 //! - [`record`] sends load and writes every attempt to a [`history`] file.
 //! - [`timeline`] summarizes the latency and the availability in such a file.
 //! - [`check`] compares it with the ledger.
+//! - [`inject`] does all three on a cluster of its own, while it injects faults.
 //!
 //! The guest is `tests/functions/history`.
 
 pub mod check;
 pub mod history;
+pub mod inject;
 pub mod record;
 pub mod timeline;
 pub mod workload;

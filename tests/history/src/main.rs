@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use clonesafe_history::check::{Outages, check_history};
 use clonesafe_history::history::History;
+use clonesafe_history::inject::{RunOptions, run_with_faults};
 use clonesafe_history::record::{LoadOptions, Recorder};
 use clonesafe_history::timeline::Timeline;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +28,8 @@ enum Command {
     },
     /// Checks a history against the ledger, and exits with 1 on a violation.
     Check(CheckArguments),
+    /// Starts a cluster in namespaces of its own, injects faults under load, and checks the history.
+    Run(RunOptions),
 }
 
 #[derive(clap::Args)]
@@ -103,7 +106,7 @@ async fn record_history(arguments: RecordArguments) -> Result<()> {
         drop(stop_guard);
     });
     Arc::new(recorder)
-        .record(&arguments.history_file, stop)
+        .record(arguments.history_file.clone(), stop)
         .await?;
     print_timeline(&arguments.history_file, arguments.window)
 }
@@ -133,5 +136,6 @@ async fn main() -> Result<()> {
             window,
         } => print_timeline(&history_file, window),
         Command::Check(arguments) => check_history_file(arguments).await,
+        Command::Run(options) => run_with_faults(options).await,
     }
 }

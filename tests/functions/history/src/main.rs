@@ -107,9 +107,8 @@ fn report_restore_error() -> Result<(), Error> {
         b"POST /2018-06-01/runtime/restore/error HTTP/1.1\r\n\
           Host: localhost\r\nContent-Length: 2\r\n\r\n{}",
     )?;
-    stream.set_read_timeout(Some(Duration::from_millis(20)))?;
-    // The worker continues whether or not the host answers.
-    let _ = stream.read(&mut [0; 512]);
+    // Calls on two connections have no order, so the next one waits for this response.
+    stream.read_exact(&mut [0])?;
     Ok(())
 }
 

@@ -2,6 +2,8 @@
 
 mod ledger;
 mod requests;
+#[cfg(test)]
+mod tests;
 mod verdict;
 mod workers;
 
@@ -47,15 +49,17 @@ impl Outages {
 struct Checker<'a> {
     requests: RequestChecker<'a>,
     workers: WorkerChecker,
+    outages: &'a Outages,
     verdict: Verdict,
 }
 
 impl<'a> Checker<'a> {
-    fn new(history: &'a History) -> Result<Self> {
+    fn new(history: &'a History, outages: &'a Outages) -> Result<Self> {
         let mut verdict = Verdict::default();
         Ok(Self {
             requests: RequestChecker::new(history, &mut verdict)?,
             workers: WorkerChecker::default(),
+            outages,
             verdict,
         })
     }
@@ -68,13 +72,14 @@ impl<'a> Checker<'a> {
         verdict.require(Rule::WrongEntries, is_in_order, || format!("{entry:?}"));
         self.requests.add_entry(entry, report.as_ref(), verdict);
         if let Some(report) = &report {
-            self.workers.add_execution(entry, report, verdict);
+            self.workers
+                .add_execution(entry, report, self.outages, verdict);
         }
     }
 
-    fn finish(mut self, outages: &Outages) -> Result<Verdict> {
-        self.workers.finish(outages, &mut self.verdict);
-        self.requests.finish(outages, &mut self.verdict)?;
+    fn finish(mut self) -> Result<Verdict> {
+        self.workers.finish(&mut self.verdict);
+        self.requests.finish(self.outages, &mut self.verdict)?;
         Ok(self.verdict)
     }
 }
@@ -85,9 +90,9 @@ pub async fn check_history(
     database_url: &str,
     outages: &Outages,
 ) -> Result<Verdict> {
-    let mut checker = Checker::new(history)?;
+    let mut checker = Checker::new(history, outages)?;
     ledger::visit_entries(database_url, |entry| checker.add_entry(&entry)).await?;
-    let verdict = checker.finish(outages)?;
+    let verdict = checker.finish()?;
     ensure!(
         verdict.commit_count > 0 || !verdict.list_violated_rules().is_empty(),
         "no request of the history committed, so it shows nothing"

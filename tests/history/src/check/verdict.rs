@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 const MAX_EXAMPLE_COUNT: usize = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
     /// P1: an ID, nonce or random output occurs twice.
     RepeatedOutput,

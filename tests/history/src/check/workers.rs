@@ -30,7 +30,13 @@ pub struct WorkerChecker {
 }
 
 impl WorkerChecker {
-    pub fn add_execution(&mut self, entry: &Entry, report: &Report, verdict: &mut Verdict) {
+    pub fn add_execution(
+        &mut self,
+        entry: &Entry,
+        report: &Report,
+        outages: &Outages,
+        verdict: &mut Verdict,
+    ) {
         let values = [
             &report.id,
             &report.nonce,
@@ -59,6 +65,9 @@ impl WorkerChecker {
                 )
             },
         );
+        let time_us = report.resumed_at_us;
+        let has_no_lease = outages.covers_lease_outage(RESUME_MARGIN_US, time_us, time_us);
+        verdict.require(Rule::ResumeWithoutLease, !has_no_lease, describe);
         let is_within_limit = entry.function_name != COLD_FUNCTION || report.invocation_index == 0;
         verdict.require(Rule::ContractViolation, is_within_limit, || {
             format!("a worker exceeded its one invocation: {}", describe())
@@ -85,7 +94,7 @@ impl WorkerChecker {
         worker.last_transaction_id = worker.last_transaction_id.max(entry.transaction_id);
     }
 
-    pub fn finish(self, outages: &Outages, verdict: &mut Verdict) {
+    pub fn finish(self, verdict: &mut Verdict) {
         for (field, digests) in UNIQUE_FIELDS.iter().zip(self.value_digests) {
             let count = count_repeats(digests);
             verdict.require(Rule::RepeatedOutput, count == 0, || {
@@ -103,13 +112,6 @@ impl WorkerChecker {
         verdict.require(Rule::CopiedIdentity, count == 0, || {
             format!("{count} generations have the worker ID of another")
         });
-        for worker in &workers {
-            let time_us = worker.resumed_at_us;
-            let has_no_lease = outages.covers_lease_outage(RESUME_MARGIN_US, time_us, time_us);
-            verdict.require(Rule::ResumeWithoutLease, !has_no_lease, || {
-                format!("generation {} started at {time_us} us", worker.generation)
-            });
-        }
         check_slot_order(&mut workers, verdict);
         check_epoch_order(&mut workers, verdict);
     }

@@ -2,7 +2,7 @@
 
 mod gateways;
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -39,7 +39,7 @@ pub struct LoadOptions {
     /// No retry starts this long after a request's scheduled time.
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     pub retry_timeout: Duration,
-    /// Further requests are recorded as skipped.
+    /// Further requests are recorded as skipped. At most half of the descriptor limit.
     #[arg(long, default_value_t = 20_000)]
     pub max_open_requests: usize,
     /// Retries elsewhere as soon as a gateway misses its health checks for 150 ms, as a client that
@@ -55,7 +55,8 @@ pub struct Recorder {
     start: Instant,
     started_at_us: u64,
     total_stall_us: AtomicU64,
-    last_commit_at_us: [AtomicU64; 2],
+    /// For each gateway and function, the latest send time of an attempt that committed.
+    last_commit_at_us: Vec<[AtomicU64; 2]>,
 }
 
 impl Recorder {
@@ -70,8 +71,13 @@ impl Recorder {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let current = maximum;
         setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+        // The other half is for idle connections, abandoned connects and files.
+        let connection_limit = usize::try_from(maximum.unwrap_or(u64::MAX) / 2)?;
         Ok(Self {
-            options: options.clone(),
+            options: LoadOptions {
+                max_open_requests: options.max_open_requests.min(connection_limit),
+                ..options.clone()
+            },
             keys: Keys {
                 run_id: format!("{:08x}", fastrand::u32(..)),
                 seed: options.seed,
@@ -81,7 +87,7 @@ impl Recorder {
             start: Instant::now(),
             started_at_us: get_unix_time_us(),
             total_stall_us: AtomicU64::new(0),
-            last_commit_at_us: Default::default(),
+            last_commit_at_us: gateway_urls.iter().map(|_| Default::default()).collect(),
         })
     }
 
@@ -90,14 +96,19 @@ impl Recorder {
         self.started_at_us + u64::try_from(self.start.elapsed().as_micros()).unwrap_or(0)
     }
 
-    /// Whether each function has committed an attempt that was sent after `time_us`.
+    /// Prints `event` with its second in the timeline.
+    pub fn print_event(&self, event: &str) {
+        println!("{:8.2} {event}", self.start.elapsed().as_secs_f64());
+    }
+
+    /// Whether each function has committed, through each gateway, an attempt sent after `time_us`.
     pub fn has_committed_since(&self, time_us: u64) -> bool {
-        (self.last_commit_at_us.iter()).all(|time| time.load(Ordering::Relaxed) > time_us)
+        (self.last_commit_at_us.iter().flatten()).all(|time| time.load(Ordering::Relaxed) > time_us)
     }
 
     /// Sends requests until `stop` is cancelled, and then waits for the open ones.
-    pub async fn record(self: Arc<Self>, path: &Path, stop: CancellationToken) -> Result<()> {
-        let mut writer = HistoryWriter::create(path, self.keys.clone(), self.started_at_us)?;
+    pub async fn record(self: Arc<Self>, path: PathBuf, stop: CancellationToken) -> Result<()> {
+        let mut writer = HistoryWriter::create(&path, self.keys.clone(), self.started_at_us)?;
         // Unbounded, because a slow disk must not delay the load.
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let writer_task = tokio::task::spawn_blocking(move || {
@@ -220,7 +231,8 @@ impl Recorder {
         attempt.recorder_stall_us = stall_us.try_into().unwrap_or(u32::MAX);
         if attempt.outcome == Outcome::Acknowledged && !attempt.is_replayed {
             let function_index = usize::from(self.keys.is_cold(attempt.key_index));
-            self.last_commit_at_us[function_index].fetch_max(attempt.sent_at_us, Ordering::Relaxed);
+            self.last_commit_at_us[gateway_index][function_index]
+                .fetch_max(attempt.sent_at_us, Ordering::Relaxed);
         }
         attempt
     }

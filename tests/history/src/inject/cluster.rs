@@ -1,0 +1,220 @@
+//! A cluster of simulated machines, set up as docs/operations.md and docs/high-availability.md say.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::process::Command;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::machine::{Machine, RUN_DIRECTORY, prepare_environment};
+use super::process::run_command;
+use crate::workload::{COLD_FUNCTION, WARM_FUNCTION};
+
+pub const MACHINE_NAMES: [&str; 12] = [
+    "database-0",
+    "database-1",
+    "database-2",
+    "gateway-0",
+    "gateway-1",
+    "lease-0",
+    "lease-1",
+    "ledger-0",
+    "ledger-1",
+    "host-0",
+    "host-1",
+    "host-2",
+];
+
+/// A cluster that needs longer after its last fault has ended has an outage that does not heal.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns the role and the index in a name such as `host-2`.
+pub fn split_name(name: &str) -> (&str, u8) {
+    let (role, index) = name.split_once('-').unwrap_or((name, ""));
+    (role, index.parse().unwrap_or(0))
+}
+
+fn format_address(machine_index: usize) -> String {
+    format!("10.0.0.{}", 10 + machine_index)
+}
+
+fn list_addresses(role: &str, suffix: &str) -> Vec<String> {
+    (MACHINE_NAMES.iter().enumerate())
+        .filter(|(_, name)| split_name(name).0 == role)
+        .map(|(index, _)| format_address(index) + suffix)
+        .collect()
+}
+
+fn format_node_arguments(name: &str, address: &str) -> String {
+    let (role, index) = split_name(name);
+    let disk = Machine::format_disk_path(name);
+    let leases = list_addresses("lease", ":9020").join(",");
+    let ledgers = list_addresses("ledger", ":9030").join(",");
+    let stores = list_addresses("gateway", ":9010").join(",");
+    let node = format!("{role} --credentials-dir credentials/{name}");
+    let database = "--database-url-file database-url";
+    match role {
+        "database" => format!(
+            "database run --config replication.json --member-index {index} --data-dir {disk}/member"
+        ),
+        "gateway" => format!(
+            "{node} {database} --listen {address}:9000 --store-listen {address}:9010 \
+             --store-dir store --ledger {ledgers}"
+        ),
+        "lease" => format!("{node} {database} --listen {address}:9020"),
+        "ledger" => format!("{node} {database} --listen {address}:9030"),
+        _ => format!(
+            "{node} --listen {address}:9040 --state-dir {disk}/state --no-cgroups --max-workers 200 \
+             --lease {leases} --ledger {ledgers} --store {stores}"
+        ),
+    }
+}
+
+/// Polls `check` until it succeeds, or returns its last error.
+pub async fn wait_until<T>(check: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        let result = timeout(RECOVERY_TIMEOUT, check())
+            .await
+            .context("no response")?;
+        if result.is_ok() || Instant::now() > deadline {
+            return result.with_context(|| format!("still unhealthy after {RECOVERY_TIMEOUT:?}"));
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+}
+
+fn create_client_command(program: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(program);
+    command
+        .args(arguments.split_whitespace())
+        .current_dir(RUN_DIRECTORY)
+        .env("NO_PROXY", "*");
+    command
+}
+
+pub struct Cluster {
+    pub machines: Vec<Machine>,
+    pub gateway_urls: Vec<String>,
+    pub database_url: String,
+    pub api_token: String,
+    program: PathBuf,
+    http_client: reqwest::Client,
+}
+
+impl Cluster {
+    /// `defects` is the nodes' `CLONESAFE_FAULTS`.
+    pub async fn start(program: &Path, defects: &str, log_directory: &Path) -> Result<Self> {
+        prepare_environment().await?;
+        let run = async |arguments: &str| {
+            run_command(&mut create_client_command(program, arguments)).await
+        };
+        let members = list_addresses("database", "").join(",");
+        run(&format!(
+            "database init --config replication.json --small-database --members {members}"
+        ))
+        .await?;
+        let database_url = run("database url --config replication.json").await?;
+        std::fs::write(format!("{RUN_DIRECTORY}/database-url"), &database_url)?;
+
+        let mut machines = Vec::new();
+        for (index, name) in MACHINE_NAMES.into_iter().enumerate() {
+            let (role, address) = (split_name(name).0, format_address(index));
+            if role != "database" {
+                let output = format!("--output-dir credentials/{name}");
+                run(&format!(
+                    "issue --secrets-dir secrets --role {role} --name {name} {output}"
+                ))
+                .await?;
+            }
+            let arguments = format_node_arguments(name, &address);
+            let machine =
+                Machine::create(name, &address, program, &arguments, defects, log_directory)
+                    .await?;
+            machine.start()?;
+            machines.push(machine);
+        }
+        let api_token = std::fs::read_to_string(format!("{RUN_DIRECTORY}/secrets/api-token"))?;
+        let gateway_addresses = list_addresses("gateway", ":9000");
+        Ok(Self {
+            machines,
+            gateway_urls: (gateway_addresses.iter())
+                .map(|address| format!("http://{address}"))
+                .collect(),
+            database_url: database_url.trim().to_owned(),
+            api_token: api_token.trim().to_owned(),
+            program: program.to_owned(),
+            http_client: reqwest::Client::builder()
+                .no_proxy()
+                .timeout(Duration::from_secs(2))
+                .build()?,
+        })
+    }
+
+    async fn run_gateway_command(
+        &self,
+        arguments: &str,
+        directory: Option<&Path>,
+    ) -> Result<String> {
+        let mut command = create_client_command(&self.program, arguments);
+        command
+            .args(directory)
+            .args(["--api-token-file", "secrets/api-token", "--gateway-url"]);
+        run_command(command.arg(&self.gateway_urls[0])).await
+    }
+
+    pub async fn deploy_functions(&self, function_directory: &Path) -> Result<()> {
+        let warm = format!("deploy --name {WARM_FUNCTION}");
+        let cold = format!(
+            "deploy --name {COLD_FUNCTION} --max-invocations-per-worker 1 --env HOOK_FAILURE_PERCENT=2"
+        );
+        tokio::try_join!(
+            self.run_gateway_command(&warm, Some(function_directory)),
+            self.run_gateway_command(&cold, Some(function_directory))
+        )?;
+        Ok(())
+    }
+
+    /// Fails if the product's own audit finds a violation.
+    pub async fn run_audit(&self) -> Result<String> {
+        self.run_gateway_command("audit", None).await
+    }
+
+    /// Succeeds if every database member is trusted and every gateway sees every host. Returns the
+    /// index of the primary.
+    pub async fn check_health(&self) -> Result<usize> {
+        let host_count = list_addresses("host", "").len();
+        for url in &self.gateway_urls {
+            let response = self
+                .http_client
+                .get(format!("{url}/healthz"))
+                .send()
+                .await?;
+            let health: serde_json::Value = response.error_for_status()?.json().await?;
+            ensure!(
+                health["live_host_count"] == host_count,
+                "{url} reports {health}"
+            );
+        }
+        let arguments = "database status --config replication.json";
+        let status = run_command(&mut create_client_command(&self.program, arguments)).await?;
+        let find_members =
+            |state| (status.lines().enumerate()).filter(move |(_, line)| line.contains(state));
+        let primary = find_members(": primary, trusted").next();
+        let primary = primary.filter(|_| find_members(": standby, trusted").count() == 2);
+        Ok(primary
+            .with_context(|| format!("the database reports:\n{status}"))?
+            .0)
+    }
+
+    /// Accepts a machine's name, `primary`, `standby-0` and `standby-1`.
+    pub fn find_machine(&self, name: &str, primary_index: usize) -> Result<&Machine> {
+        match split_name(name) {
+            ("primary", _) => Ok(&self.machines[primary_index]),
+            ("standby", index) => Ok(&self.machines[(primary_index + 1 + usize::from(index)) % 3]),
+            _ => (self.machines.iter().find(|machine| machine.name == name))
+                .with_context(|| format!("there is no machine {name:?}")),
+        }
+    }
+}

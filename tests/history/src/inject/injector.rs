@@ -1,0 +1,187 @@
+//! Applies each kind of fault, holds it for its duration, and undoes it.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, split_name};
+use super::machine::{CLIENT_ADDRESS, DropRule, Machine, add_drop_rules, remove_drop_rules};
+use super::plan::{Fault, FaultKind};
+use super::process::{list_process_tree, send_signal, stop_process_tree};
+use crate::check::{Outages, connect_to_database};
+use crate::record::Recorder;
+
+const CLOCK_OFFSETS_SECONDS: [i64; 5] = [2, 9, 40, 3600, 30 * 86_400];
+
+pub struct Injector<'a> {
+    pub cluster: &'a Cluster,
+    pub recorder: &'a Recorder,
+    pub outages: Mutex<Outages>,
+}
+
+impl Injector<'_> {
+    pub async fn inject_fault(&self, fault: &Fault, primary_index: usize) -> Result<()> {
+        let mut generator = fastrand::Rng::with_seed(fault.seed);
+        sleep(Duration::from_millis(generator.u64(..2000))).await;
+        let machines = self.cluster.machines.iter();
+        let targets: Vec<&Machine> = match fault.kind {
+            FaultKind::RestartCluster => machines.collect(),
+            FaultKind::LeaseOutage => {
+                (machines.filter(|machine| split_name(&machine.name).0 == "lease")).collect()
+            }
+            _ => vec![self.cluster.find_machine(&fault.target, primary_index)?],
+        };
+        let machine = targets[0];
+        let started_at_us = self.recorder.get_time_us();
+        let mut is_silent_to_clients = false;
+        self.log(fault, &targets, "starts");
+        match fault.kind {
+            FaultKind::Kill
+            | FaultKind::EmptyDisk
+            | FaultKind::LeaseOutage
+            | FaultKind::RestartCluster => {
+                self.restart_machines(&targets, fault).await?;
+            }
+            FaultKind::OldDisk => {
+                machine.save_disk().await?;
+                sleep(fault.duration).await;
+                machine.kill().await?;
+                machine.restore_disk().await?;
+                machine.start()?;
+            }
+            FaultKind::KillChild => {
+                let tree = list_process_tree(machine.get_pid()?);
+                send_signal(
+                    generator.choice(tree[1..].to_vec()).as_slice(),
+                    Signal::KILL,
+                );
+            }
+            FaultKind::Pause | FaultKind::PauseNode => {
+                let pids = match fault.kind {
+                    FaultKind::Pause => stop_process_tree(machine.get_pid()?),
+                    _ => vec![machine.get_pid()?],
+                };
+                send_signal(&pids, Signal::STOP);
+                sleep(fault.duration).await;
+                send_signal(&pids, Signal::CONT);
+                is_silent_to_clients = true;
+            }
+            FaultKind::LoseMachine
+            | FaultKind::Isolate
+            | FaultKind::Partition
+            | FaultKind::OneWayPartition
+            | FaultKind::PacketLoss => {
+                is_silent_to_clients = self.drop_packets(machine, fault, &mut generator).await?;
+            }
+            FaultKind::FullDisk => {
+                machine.fill_disk().await?;
+                sleep(fault.duration).await;
+                machine.free_disk().await?;
+            }
+            FaultKind::ClockJump => {
+                let magnitude =
+                    CLOCK_OFFSETS_SECONDS[generator.usize(..CLOCK_OFFSETS_SECONDS.len())];
+                let offset_seconds = if generator.bool() {
+                    magnitude
+                } else {
+                    -magnitude
+                };
+                self.log(fault, &targets, &format!("is {offset_seconds} s"));
+                machine.set_clock_offset(offset_seconds)?;
+                sleep(fault.duration).await;
+                machine.set_clock_offset(0)?;
+            }
+        }
+        self.log(fault, &targets, "ends");
+        if let (true, ("gateway", index)) = (is_silent_to_clients, split_name(&machine.name)) {
+            let interval = started_at_us..self.recorder.get_time_us();
+            self.outages.lock().gateway_outages.push((index, interval));
+        }
+        Ok(())
+    }
+
+    fn log(&self, fault: &Fault, targets: &[&Machine], event: &str) {
+        let target = match targets {
+            [machine] => &machine.name,
+            _ => &fault.target,
+        };
+        self.recorder
+            .print_event(&format!("  {} of {target} {event}", fault.kind));
+    }
+
+    async fn restart_machines(&self, machines: &[&Machine], fault: &Fault) -> Result<()> {
+        try_join_all(machines.iter().map(|machine| machine.kill())).await?;
+        let killed_at_us = self.recorder.get_time_us();
+        if fault.kind == FaultKind::EmptyDisk {
+            try_join_all(machines.iter().map(|machine| machine.erase_disk())).await?;
+        }
+        sleep(fault.duration).await;
+        if fault.kind == FaultKind::LeaseOutage {
+            let interval = killed_at_us..self.recorder.get_time_us();
+            self.outages.lock().lease_outages.push(interval);
+        }
+        machines.iter().try_for_each(|machine| machine.start())
+    }
+
+    /// Returns whether the clients were among the affected peers.
+    async fn drop_packets(
+        &self,
+        machine: &Machine,
+        fault: &Fault,
+        generator: &mut fastrand::Rng,
+    ) -> Result<bool> {
+        let addresses = self
+            .cluster
+            .machines
+            .iter()
+            .map(|peer| peer.address.as_str());
+        let mut peers: Vec<&str> = addresses.filter(|&peer| peer != machine.address).collect();
+        peers.push(CLIENT_ADDRESS);
+        if matches!(
+            fault.kind,
+            FaultKind::Partition | FaultKind::OneWayPartition
+        ) {
+            generator.shuffle(&mut peers);
+            peers.truncate(generator.usize(3..=peers.len()));
+        }
+        let loss_percent = match fault.kind {
+            FaultKind::PacketLoss => generator.u8(2..=40),
+            _ => 100,
+        };
+        let target = [machine.address.as_str()];
+        let mut rules = Vec::from([(&target[..], &peers[..]), (&peers, &target)].map(
+            |(sources, destinations)| DropRule {
+                sources,
+                destinations,
+                loss_percent,
+            },
+        ));
+        if fault.kind == FaultKind::OneWayPartition {
+            rules.remove(generator.usize(..2));
+        }
+        add_drop_rules(&machine.name, &rules).await?;
+        match fault.kind {
+            FaultKind::LoseMachine => self.restart_machines(&[machine], fault).await?,
+            _ => sleep(fault.duration).await,
+        }
+        remove_drop_rules(&machine.name).await?;
+        Ok(peers.contains(&CLIENT_ADDRESS))
+    }
+}
+
+/// Fails if a clock jump would not reach PostgreSQL, whose clock decides leases and deadlines.
+pub async fn verify_database_clock(cluster: &Cluster, primary_index: usize) -> Result<()> {
+    let client = connect_to_database(&cluster.database_url).await?;
+    let row = client.query_one("SELECT pg_backend_pid()", &[]).await?;
+    let maps = std::fs::read_to_string(format!("/proc/{}/maps", row.try_get::<_, i32>(0)?))?;
+    let name = &cluster.machines[primary_index].name;
+    ensure!(
+        maps.contains(&format!("{name}/clock-offset")),
+        "PostgreSQL on {name} did not load clock_offset.so"
+    );
+    Ok(())
+}

@@ -1,0 +1,230 @@
+//! A simulated machine: one node with its own network namespace, disk and clock.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal};
+
+use super::process::{run_script, send_signal, stop_process_tree};
+
+/// A tmpfs in the run's mount namespace.
+pub const RUN_DIRECTORY: &str = "/run/history";
+/// The run's own namespace: the clients, and the router between the machines.
+pub const CLIENT_ADDRESS: &str = "10.0.0.1";
+const DISK_SIZE: &str = "32G";
+
+/// Prepares the run's own namespaces for machines.
+pub async fn prepare_environment() -> Result<()> {
+    run_script(&format!(
+        "mount -t tmpfs tmpfs /run; mkdir {RUN_DIRECTORY}
+         ip link set lo up; ip address add {CLIENT_ADDRESS} dev lo
+         echo 1 > /proc/sys/net/ipv4/ip_forward
+         echo 1024 65535 > /proc/sys/net/ipv4/ip_local_port_range"
+    ))
+    .await?;
+    fs::write(
+        format!("{RUN_DIRECTORY}/clock_offset.c"),
+        include_str!("clock_offset.c"),
+    )?;
+    let script =
+        format!("cd {RUN_DIRECTORY}; cc -O2 -shared -fPIC -o clock_offset.so clock_offset.c");
+    run_script(&script).await.map(drop)
+}
+
+/// Drops `loss_percent` of the packets from any of `sources` to any of `destinations`.
+pub struct DropRule<'a> {
+    pub sources: &'a [&'a str],
+    pub destinations: &'a [&'a str],
+    pub loss_percent: u8,
+}
+
+pub async fn add_drop_rules(table_name: &str, rules: &[DropRule<'_>]) -> Result<()> {
+    let format_rule = |rule: &DropRule| {
+        format!(
+            "ip saddr {{ {} }} ip daddr {{ {} }} numgen random mod 100 <= {} drop; ",
+            rule.sources.join(","),
+            rule.destinations.join(","),
+            rule.loss_percent - 1
+        )
+    };
+    let rules: String = rules.iter().map(format_rule).collect();
+    let chains = ["prerouting", "output"]
+        .map(|hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {rules} }}; "));
+    let script = format!("nft 'table ip {table_name} {{ {} }}'", chains.concat());
+    run_script(&script).await.map(drop)
+}
+
+pub async fn remove_drop_rules(table_name: &str) -> Result<()> {
+    run_script(&format!("nft delete table ip {table_name}"))
+        .await
+        .map(drop)
+}
+
+pub struct Machine {
+    pub name: String,
+    pub address: String,
+    command: Mutex<Command>,
+    /// `None` while the machine is meant to be down.
+    child: Mutex<Option<Child>>,
+    clock_file: File,
+}
+
+impl Machine {
+    pub fn format_disk_path(name: &str) -> String {
+        format!("{RUN_DIRECTORY}/{name}/disk")
+    }
+
+    /// Creates the machine, which runs `program` with `arguments` once it is started.
+    pub async fn create(
+        name: &str,
+        address: &str,
+        program: &Path,
+        arguments: &str,
+        defects: &str,
+        log_directory: &Path,
+    ) -> Result<Self> {
+        let (directory, disk) = (
+            format!("{RUN_DIRECTORY}/{name}"),
+            Self::format_disk_path(name),
+        );
+        let setpriv = run_script(&format!(
+            "mkdir -p {disk}; mount -t tmpfs -o size={DISK_SIZE},mode=700 tmpfs {disk}
+             ip netns add {name}
+             ip link add name {name} type veth peer name uplink netns {name}
+             ip link set dev {name} up; ip route add {address} dev {name} src {CLIENT_ADDRESS}
+             nsenter --net=/run/netns/{name} sh -ec '
+                 ip link set lo up; ip link set uplink up
+                 ip address add {address} peer {CLIENT_ADDRESS} dev uplink
+                 ip route add 10.0.0.0/24 via {CLIENT_ADDRESS}'
+             command -v setpriv"
+        ))
+        .await?;
+        let clock_file = File::create(format!("{directory}/clock-offset"))?;
+        clock_file.set_len(8)?;
+        // A database agent clears the environment of its children except for PATH, and starts them
+        // through setpriv. This wrapper gives them the machine's clock too.
+        let wrapper = format!(
+            "#!/bin/sh\nexport LD_PRELOAD={RUN_DIRECTORY}/clock_offset.so \
+             CLOCK_OFFSET_FILE={directory}/clock-offset\nexec {} \"$@\"\n",
+            setpriv.trim()
+        );
+        fs::write(format!("{directory}/setpriv"), wrapper)?;
+        fs::set_permissions(
+            format!("{directory}/setpriv"),
+            fs::Permissions::from_mode(0o755),
+        )?;
+
+        let log_file = File::create(log_directory.join(format!("{name}.log")))?;
+        let mut command = Command::new("nsenter");
+        command
+            .arg(format!("--net=/run/netns/{name}"))
+            // An ordinary user, since the namespace has no account for PostgreSQL to switch to.
+            .args([
+                "unshare",
+                "--map-user=65534",
+                "--map-group=65534",
+                "setpriv",
+            ])
+            .arg(program)
+            .args(arguments.split_whitespace())
+            .env("PATH", format!("{directory}:{}", std::env::var("PATH")?))
+            .env("CLONESAFE_FAULTS", defects)
+            .current_dir(RUN_DIRECTORY)
+            // The kernel sends SIGHUP to an orphaned process group that has a stopped member.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(log_file.try_clone()?)
+            .stderr(log_file);
+        Ok(Self {
+            name: name.to_owned(),
+            address: address.to_owned(),
+            command: Mutex::new(command),
+            child: Mutex::new(None),
+            clock_file,
+        })
+    }
+
+    pub fn start(&self) -> Result<()> {
+        *self.child.lock() = Some(self.command.lock().spawn().context("starting nsenter")?);
+        Ok(())
+    }
+
+    /// Acts as the service manager. Returns the status of a node that had exited.
+    pub fn restart_if_exited(&self) -> Result<Option<std::process::ExitStatus>> {
+        let mut child = self.child.lock();
+        let status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
+        if status.is_some() {
+            *child = Some(self.command.lock().spawn().context("starting nsenter")?);
+        }
+        Ok(status)
+    }
+
+    pub fn get_pid(&self) -> Result<Pid> {
+        let pid = self.child.lock().as_ref().map(Pid::from_child);
+        pid.with_context(|| format!("{} is down", self.name))
+    }
+
+    /// Kills every process of the machine, and keeps it down until `start`.
+    pub async fn kill(&self) -> Result<()> {
+        let mut child =
+            (self.child.lock().take()).with_context(|| format!("{} is down", self.name))?;
+        send_signal(&stop_process_tree(Pid::from_child(&child)), Signal::KILL);
+        tokio::task::spawn_blocking(move || child.wait()).await??;
+        Ok(())
+    }
+
+    pub fn set_clock_offset(&self, offset_seconds: i64) -> Result<()> {
+        Ok(self
+            .clock_file
+            .write_all_at(&offset_seconds.to_ne_bytes(), 0)?)
+    }
+
+    async fn run_disk_script(&self, script: &str) -> Result<()> {
+        run_script(&format!("cd {RUN_DIRECTORY}/{}; {script}", self.name))
+            .await
+            .map(drop)
+    }
+
+    /// Shrinks the disk to about its used size, and fills the rest.
+    pub async fn fill_disk(&self) -> Result<()> {
+        // The remount fails if the disk has grown past the margin since df.
+        for margin_kib in [1 << 12, 1 << 15, 1 << 18] {
+            let script = format!(
+                "mount -o remount,size=$(($(df -k --output=used disk | tail -1) + {margin_kib}))k disk
+                 ! cat /dev/zero > disk/filler"
+            );
+            if self.run_disk_script(&script).await.is_ok() {
+                return Ok(());
+            }
+        }
+        bail!("the disk of {} could not be shrunk", self.name)
+    }
+
+    pub async fn free_disk(&self) -> Result<()> {
+        let script = format!("mount -o remount,size={DISK_SIZE} disk; rm disk/filler");
+        self.run_disk_script(&script).await
+    }
+
+    /// Takes a crash-consistent snapshot, for which the machine is stopped.
+    pub async fn save_disk(&self) -> Result<()> {
+        let pids = stop_process_tree(self.get_pid()?);
+        let result = self.run_disk_script("cp -a disk snapshot").await;
+        send_signal(&pids, Signal::CONT);
+        result
+    }
+
+    pub async fn erase_disk(&self) -> Result<()> {
+        self.run_disk_script("find disk -mindepth 1 -delete").await
+    }
+
+    pub async fn restore_disk(&self) -> Result<()> {
+        self.erase_disk().await?;
+        self.run_disk_script("cp -a snapshot/. disk; rm -r snapshot")
+            .await
+    }
+}

@@ -1,0 +1,199 @@
+//! Faults, and seeded plans of them.
+
+use std::fmt::{self, Display, Formatter};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use clap::ValueEnum;
+
+use super::cluster::MACHINE_NAMES;
+
+const DATABASE_TARGETS: [&str; 4] = ["primary", "primary", "standby-0", "standby-1"];
+const SERVICE_NAMES: &[&str] = MACHINE_NAMES.split_at(3).1;
+const HOST_NAMES: &[&str] = MACHINE_NAMES.split_at(9).1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum FaultKind {
+    /// SIGKILL for every process of the machine. Peers see their connections reset.
+    Kill,
+    /// The same, but the machine is also silent until it restarts.
+    LoseMachine,
+    /// SIGKILL for one descendant of the node: a worker, or a process of the database.
+    KillChild,
+    /// SIGSTOP for every process of the machine.
+    Pause,
+    /// SIGSTOP for the node alone. Its workers or its database server keep running.
+    PauseNode,
+    /// Drops all packets between the machine and every other, the clients included.
+    Isolate,
+    /// Drops the packets between the machine and some others.
+    Partition,
+    /// The same, in one direction.
+    OneWayPartition,
+    PacketLoss,
+    FullDisk,
+    /// The machine restarts with the disk that it had the fault's duration ago.
+    OldDisk,
+    EmptyDisk,
+    /// The machine's real-time clock jumps by 2 s to 30 days in either direction, and later back.
+    ClockJump,
+    /// SIGKILL for both lease nodes. The target is ignored.
+    LeaseOutage,
+    /// SIGKILL for every machine. The target is ignored.
+    RestartCluster,
+}
+
+impl FaultKind {
+    fn affects_several_machines(self) -> bool {
+        matches!(self, Self::LeaseOutage | Self::RestartCluster)
+    }
+
+    fn damages_disk(self) -> bool {
+        matches!(self, Self::OldDisk | Self::EmptyDisk)
+    }
+}
+
+impl Display for FaultKind {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let value = self.to_possible_value().ok_or(fmt::Error)?;
+        formatter.write_str(value.get_name())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub target: String,
+    pub duration: Duration,
+    /// Determines the start delay, the peers, the loss rate and so on.
+    pub seed: u64,
+}
+
+/// Faults on different machines that overlap in time. The cluster is healthy before each round.
+///
+/// Its text form is `KIND:TARGET:DURATION[:SEED]` for each fault, separated by commas.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Round(pub Vec<Fault>);
+
+impl Display for Round {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let format_fault = |fault: &Fault| {
+            let duration_ms = fault.duration.as_millis();
+            format!(
+                "{}:{}:{duration_ms}ms:{}",
+                fault.kind, fault.target, fault.seed
+            )
+        };
+        formatter.write_str(
+            &self
+                .0
+                .iter()
+                .map(format_fault)
+                .collect::<Vec<_>>()
+                .join(","),
+        )
+    }
+}
+
+impl FromStr for Round {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_fault = |text: &str| {
+            let (kind, target, duration, seed) = match text.split(':').collect::<Vec<_>>()[..] {
+                [kind, target, duration] => (kind, target, duration, "0"),
+                [kind, target, duration, seed] => (kind, target, duration, seed),
+                _ => bail!("got {text:?}, expected KIND:TARGET:DURATION[:SEED]"),
+            };
+            Ok(Fault {
+                kind: FaultKind::from_str(kind, true).map_err(|message| anyhow!(message))?,
+                target: target.to_owned(),
+                duration: humantime::parse_duration(duration)?,
+                seed: seed.parse()?,
+            })
+        };
+        Ok(Self(
+            text.split(',').map(parse_fault).collect::<Result<_>>()?,
+        ))
+    }
+}
+
+fn generate_fault(generator: &mut fastrand::Rng) -> Fault {
+    let kinds = FaultKind::value_variants();
+    let kind = kinds[generator.usize(..kinds.len())];
+    let needs_children_or_disk = matches!(
+        kind,
+        FaultKind::KillChild | FaultKind::PauseNode | FaultKind::FullDisk
+    );
+    let targets = match generator.u8(..10) {
+        _ if kind.affects_several_machines() => &["all"],
+        _ if kind.damages_disk() => &DATABASE_TARGETS[..],
+        0..4 => &DATABASE_TARGETS,
+        4..8 if kind == FaultKind::FullDisk => &DATABASE_TARGETS,
+        _ if needs_children_or_disk => HOST_NAMES,
+        _ => SERVICE_NAMES,
+    };
+    // Below the failure detectors, around the attempt deadline, and past the host lease.
+    let duration_ms = match (kind, generator.u8(..4)) {
+        (FaultKind::Pause | FaultKind::PauseNode, 0 | 1) => 30_000,
+        (FaultKind::LeaseOutage, _) => generator.u64(4_000..18_000),
+        (_, 0) => generator.u64(10_000..16_000),
+        (_, 1) => generator.u64(3_000..10_000),
+        _ => generator.u64(100..3_000),
+    };
+    Fault {
+        kind,
+        target: targets[generator.usize(..targets.len())].to_owned(),
+        duration: Duration::from_millis(duration_ms),
+        seed: generator.u64(..1_000_000),
+    }
+}
+
+/// Returns rounds of one to four faults, `fault_count` in total.
+pub fn generate_plan(seed: u64, fault_count: usize) -> Vec<Round> {
+    let mut generator = fastrand::Rng::with_seed(seed);
+    let mut rounds = Vec::new();
+    let mut remaining_count = fault_count;
+    while remaining_count > 0 {
+        let mut faults = vec![generate_fault(&mut generator)];
+        let round_size = generator.usize(1..=4).min(remaining_count);
+        while faults.len() < round_size && !faults[0].kind.affects_several_machines() {
+            let candidate = generate_fault(&mut generator);
+            // The documented limit is one damaged disk at a time.
+            let conflicts_with = |fault: &Fault| {
+                fault.target == candidate.target
+                    || fault.kind.damages_disk() && candidate.kind.damages_disk()
+            };
+            if !candidate.kind.affects_several_machines() && !faults.iter().any(conflicts_with) {
+                faults.push(candidate);
+            }
+        }
+        remaining_count -= faults.len();
+        rounds.push(Round(faults));
+    }
+    rounds
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn printed_round_parses_to_the_same_faults() {
+        for round in generate_plan(1, 500) {
+            assert_eq!(round.to_string().parse::<Round>().unwrap(), round);
+        }
+    }
+
+    #[test]
+    fn plan_has_every_kind_and_the_requested_fault_count() {
+        let faults: Vec<Fault> = (generate_plan(2, 500).into_iter())
+            .flat_map(|round| round.0)
+            .collect();
+        assert_eq!(faults.len(), 500);
+        for &kind in FaultKind::value_variants() {
+            assert!(faults.iter().any(|fault| fault.kind == kind), "no {kind}");
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The short run, and one run for each seeded defect. `make history` is the long run.
+//!
+//! They use the `clonesafe` binary of the same build, so run them with `--workspace`.
+
+#![cfg(test)]
+
+use std::path::Path;
+use std::process::Command;
+
+/// Returns whether the run passed, and its output.
+fn run_with_faults(defects: &str, rounds: &[&str]) -> (bool, String) {
+    let output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let build_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("functions");
+    let output = Command::new(env!("CARGO_BIN_EXE_clonesafe-history"))
+        .arg("run")
+        .arg(output_directory.path())
+        .args(["--warm-rate=200", "--cold-rate=40", "--retry-timeout=5s"])
+        .arg(format!("--defects={defects}"))
+        .args(rounds.iter().map(|round| format!("--round={round}")))
+        .env("CARGO_BUILD_BUILD_DIR", build_directory)
+        .output()
+        .unwrap();
+    let mut text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() != defects.is_empty() {
+        text += &format!("The logs are in {}", output_directory.keep().display());
+    }
+    (output.status.success(), text)
+}
+
+fn assert_defect_is_caught(defects: &str, rounds: &[&str], expected_rule: &str) {
+    let (has_passed, output) = run_with_faults(defects, rounds);
+    let is_caught = output.contains(&format!("VIOLATION of {expected_rule}:"));
+    assert!(
+        is_caught && !has_passed,
+        "expected {expected_rule}:\n{output}"
+    );
+}
+
+#[test]
+fn promises_hold_through_every_kind_of_fault_under_load() {
+    let (has_passed, output) = run_with_faults(
+        "",
+        &[
+            "lose-machine:primary:3s:1,kill:ledger-0:1s:2,kill-child:host-0:0s:3,partition:host-1:3s:4",
+            "pause-node:host-2:12s:5,pause:primary:5s:6,isolate:lease-0:4s:7,packet-loss:gateway-0:5s:8",
+            "old-disk:primary:2s:9,one-way-partition:ledger-1:3s:10,clock-jump:gateway-1:2s:11",
+            "full-disk:primary:2s:12,clock-jump:host-0:2s:13",
+            "empty-disk:standby-0:1s:14,clock-jump:primary:2s:15",
+            "lease-outage:all:14s:16",
+            "restart-cluster:all:1s:17",
+        ],
+    );
+    assert!(has_passed, "{output}");
+}
+
+#[test]
+fn catches_workers_that_are_not_reseeded() {
+    assert_defect_is_caught("skip_reseed", &[], "P1, RepeatedOutput");
+}
+
+#[test]
+fn catches_a_request_after_a_failed_hook() {
+    assert_defect_is_caught("skip_hook_gate", &["kill:host-0:8s"], "P2, UnfinishedHook");
+}
+
+#[test]
+fn catches_an_acknowledgement_before_the_commit() {
+    let rounds = ["kill:ledger-0:0s,kill:ledger-1:0s"];
+    assert_defect_is_caught("acknowledge_before_commit", &rounds, "P3, LostWrite");
+}
+
+#[test]
+fn catches_a_missing_fence() {
+    let defects = "skip_fence,skip_local_fence,skip_credential_check";
+    assert_defect_is_caught(defects, &["pause:host-0:12s"], "P4, StaleWrite");
+}
+
+#[test]
+fn catches_missing_deduplication() {
+    assert_defect_is_caught("skip_deduplication", &[], "P5, WrongResponse");
+}
+
+#[test]
+fn catches_a_reused_generation() {
+    assert_defect_is_caught("reuse_generation", &[], "P6, CopiedIdentity");
+}
+
+#[test]
+fn catches_a_resume_without_a_grant() {
+    let rounds = ["lease-outage:all:6s"];
+    assert_defect_is_caught("serve_without_grant", &rounds, "P6, ResumeWithoutLease");
+}
+
+#[test]
+fn catches_a_late_response() {
+    let rounds = ["pause:ledger-0:11s,pause:ledger-1:11s"];
+    assert_defect_is_caught("extend_attempt_deadline", &rounds, "contract, LateResponse");
+}
