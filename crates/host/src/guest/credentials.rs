@@ -2,13 +2,14 @@
 
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::credential::derive_credential;
-use clonesafe_protocol::time::get_unix_time_ms;
+use tokio::time::Instant;
 
 use crate::lease::Grant;
 
 pub struct Credential {
     pub text: String,
     pub expires_at_unix_ms: u64,
+    expires_at: Instant,
 }
 
 pub struct Credentials {
@@ -25,13 +26,14 @@ impl Credentials {
 
     /// Returns the credential that the host's latest renewal allows.
     pub fn issue_credential(&mut self) -> &Credential {
-        let key = self.grant.epoch.get_credential_key();
-        let latest_expiry = self.issued.last().map(|last| last.expires_at_unix_ms);
-        if latest_expiry != Some(key.expires_at_unix_ms) {
+        let (key, expires_at) = self.grant.epoch.get_credential_key();
+        let latest_expiry = self.issued.last().map(|last| last.expires_at);
+        if latest_expiry != Some(expires_at) {
             self.issued.retain(is_unexpired);
             self.issued.push(Credential {
                 text: derive_credential(&self.grant.claims, &self.grant.proof, &key),
                 expires_at_unix_ms: key.expires_at_unix_ms,
+                expires_at,
             });
         }
         &self.issued[self.issued.len() - 1]
@@ -49,5 +51,5 @@ impl Credentials {
 }
 
 fn is_unexpired(credential: &Credential) -> bool {
-    get_unix_time_ms() < credential.expires_at_unix_ms || is_injected("skip_local_fence")
+    Instant::now() < credential.expires_at || is_injected("skip_local_fence")
 }

@@ -16,6 +16,9 @@ pub struct Epoch {
 pub struct Renewal {
     pub expires_at: Instant,
     pub credential_key: CredentialKey,
+    /// The key's expiry on the monotonic clock. Its own field is on the database's clock, from
+    /// which the host's real-time clock can differ by any amount.
+    pub credential_expires_at: Instant,
 }
 
 impl Epoch {
@@ -36,8 +39,13 @@ impl Epoch {
         self.renewal.read().expires_at
     }
 
-    pub fn get_credential_key(&self) -> CredentialKey {
-        self.renewal.read().credential_key.clone()
+    /// Returns the latest key and its `credential_expires_at`.
+    pub fn get_credential_key(&self) -> (CredentialKey, Instant) {
+        let renewal = self.renewal.read();
+        (
+            renewal.credential_key.clone(),
+            renewal.credential_expires_at,
+        )
     }
 
     /// Each caller gets a token of its own, so that polling it takes no shared lock.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::credential::MAX_CREDENTIAL_LIFETIME_MS;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
 use clonesafe_protocol::rpc::{HostLease, RegisterHostRequest, RenewHostRequest};
@@ -123,6 +124,7 @@ impl LeaseKeeper {
         let renewal = Renewal {
             expires_at: sent_at + Duration::from_millis(lease.ttl_ms.into()),
             credential_key: lease.credential_key.unwrap_or_default(),
+            credential_expires_at: sent_at + Duration::from_millis(MAX_CREDENTIAL_LIFETIME_MS),
         };
         Ok((lease.epoch, renewal))
     }
