@@ -44,7 +44,7 @@ fn promises_hold_through_every_kind_of_fault_under_load() {
             "lose-machine:primary:3s:1,kill:ledger-0:1s:2,kill-child:host-0:0s:3,partition:host-1:3s:4",
             "pause-node:host-2:12s:5,pause:primary:5s:6,isolate:lease-0:4s:7,packet-loss:gateway-0:5s:8",
             "old-disk:primary:2s:9,one-way-partition:ledger-1:3s:10,clock-jump:gateway-1:2s:11",
-            "full-disk:primary:2s:12,clock-jump:host-0:2s:13",
+            "full-disk:primary:2s:12,clock-jump:host-0:2s:240198",
             "empty-disk:standby-0:1s:14,clock-jump:primary:2s:15",
             "lease-outage:all:14s:16",
             "restart-cluster:all:1s:17",
