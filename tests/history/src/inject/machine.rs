@@ -17,6 +17,8 @@ pub const RUN_DIRECTORY: &str = "/run/history";
 /// The run's own namespace: the clients, and the router between the machines.
 pub const CLIENT_ADDRESS: &str = "10.0.0.1";
 const DISK_SIZE: &str = "32G";
+/// Ignores the current options: their `uid` is invalid inside the user namespace.
+const REMOUNT_COMMAND: &str = "mount --options-mode ignore -o remount";
 
 /// Prepares the run's own namespaces for machines.
 pub async fn prepare_environment() -> Result<()> {
@@ -195,7 +197,7 @@ impl Machine {
         // The remount fails if the disk has grown past the margin since df.
         for margin_kib in [1 << 12, 1 << 15, 1 << 18] {
             let script = format!(
-                "mount -o remount,size=$(($(df -k --output=used disk | tail -1) + {margin_kib}))k disk
+                "{REMOUNT_COMMAND},size=$(($(df -k --output=used disk | tail -1) + {margin_kib}))k disk
                  ! cat /dev/zero > disk/filler"
             );
             if self.run_disk_script(&script).await.is_ok() {
@@ -206,7 +208,7 @@ impl Machine {
     }
 
     pub async fn free_disk(&self) -> Result<()> {
-        let script = format!("mount -o remount,size={DISK_SIZE} disk; rm disk/filler");
+        let script = format!("{REMOUNT_COMMAND},size={DISK_SIZE} disk; rm disk/filler");
         self.run_disk_script(&script).await
     }
 
