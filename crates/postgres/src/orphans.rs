@@ -26,9 +26,7 @@ pub(crate) fn kill_server_processes(data_directory: &Path) -> Result<()> {
     };
     let deadline = Instant::now() + EXIT_TIMEOUT;
     loop {
-        let pids: Vec<i32> = fs::read_dir("/proc")
-            .with_path("list", "/proc")?
-            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        let pids: Vec<i32> = list_pids()?
             .filter(|pid| kill_if_server_process(*pid, &directory).is_some())
             .collect();
         if pids.is_empty() {
@@ -42,15 +40,23 @@ pub(crate) fn kill_server_processes(data_directory: &Path) -> Result<()> {
     }
 }
 
+pub(crate) fn list_pids() -> Result<impl Iterator<Item = i32>> {
+    let entries = fs::read_dir("/proc").with_path("list", "/proc")?;
+    Ok(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()))
+}
+
 /// Every process of a server has the data directory as its working directory.
+pub(crate) fn is_server_process(pid: i32, data_directory: &fs::Metadata) -> bool {
+    fs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name == b"postgres\n")
+        && fs::metadata(format!("/proc/{pid}/cwd")).is_ok_and(|directory| {
+            (directory.dev(), directory.ino()) == (data_directory.dev(), data_directory.ino())
+        })
+}
+
 fn kill_if_server_process(pid: i32, data_directory: &fs::Metadata) -> Option<()> {
     // The descriptor is opened before the checks, so a reused PID cannot receive the signal.
     let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
-    if fs::read(format!("/proc/{pid}/comm")).ok()? != b"postgres\n" {
-        return None;
-    }
-    let directory = fs::metadata(format!("/proc/{pid}/cwd")).ok()?;
-    if (directory.dev(), directory.ino()) != (data_directory.dev(), data_directory.ino()) {
+    if !is_server_process(pid, data_directory) {
         return None;
     }
     pidfd_send_signal(descriptor, Signal::KILL).ok()

@@ -21,6 +21,10 @@ pub(crate) enum ServerState {
     Unavailable,
     /// The server exits at each start.
     Broken,
+    /// The server has not yet accepted a connection. `segment` grows while it replays WAL.
+    Recovering {
+        segment: u64,
+    },
     Standby(StandbyState),
     Primary {
         timeline: u32,
@@ -299,6 +303,11 @@ impl Elector {
                 self.stall_duration = Duration::ZERO;
             }
             self.progress = progress;
+        } else if let ServerState::Recovering { segment } = *server
+            && self.progress != (0, segment)
+        {
+            self.progress = (0, segment);
+            self.stall_duration = Duration::ZERO;
         }
         self.status.suspects_leader =
             self.leader_silence > LEADER_TIMEOUT || (has_restarted && leader.is_none());
@@ -337,6 +346,10 @@ impl Elector {
             return Some(Action::Follow {
                 primary_index: source.member_index,
             });
+        }
+        // Rewound data needs WAL before it accepts connections, and the primary may have removed it.
+        if matches!(server, ServerState::Recovering { .. }) {
+            return (self.stall_duration > STREAMING_TIMEOUT).then_some(Action::Copy { source });
         }
         let ServerState::Standby(standby) = server else {
             self.stall_duration = Duration::ZERO;

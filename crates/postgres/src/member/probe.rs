@@ -1,16 +1,20 @@
 //! Observes the local server.
 
-use std::time::Duration;
+use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
-use super::context::{Context, SEED_MARKER};
+use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
+use crate::orphans::{is_server_process, list_pids};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Finding the startup process reads all of `/proc`.
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Columns are evaluated in order, so the LSNs are read after the processes' states.
 const PROBE_QUERY: &str = "
@@ -44,6 +48,9 @@ pub(super) struct Probe {
     detachment: Detachment,
     /// The last position, and the received LSN at which it was determined.
     position: Option<(Position, u64)>,
+    /// The highest WAL segment that was seen in recovery before the first connection.
+    recovery_segment: Option<u64>,
+    recovery_probe_time: Option<Instant>,
 }
 
 impl Probe {
@@ -65,8 +72,23 @@ impl Probe {
         let state = tokio::time::timeout(PROBE_TIMEOUT, self.query_state(context)).await;
         state.ok().flatten().unwrap_or_else(|| {
             self.connection = None;
-            ServerState::Unavailable
+            self.read_unconnected_state(context)
         })
+    }
+
+    fn read_unconnected_state(&mut self, context: &Context) -> ServerState {
+        if self.has_connected {
+            return ServerState::Unavailable;
+        }
+        let probe_time = self.recovery_probe_time.get_or_insert_with(Instant::now);
+        if probe_time.elapsed() > RECOVERY_PROBE_INTERVAL {
+            *probe_time = Instant::now();
+            self.recovery_segment = self.recovery_segment.max(read_recovery_segment(context));
+        }
+        self.recovery_segment
+            .map_or(ServerState::Unavailable, |segment| {
+                ServerState::Recovering { segment }
+            })
     }
 
     async fn query_state(&mut self, context: &Context) -> Option<ServerState> {
@@ -159,6 +181,24 @@ impl Probe {
         self.position = Some((position, standby.received_lsn));
         Some(position)
     }
+}
+
+/// Reads the startup process's title, which ends in the name of a WAL file. A server that accepts no
+/// connection reports its progress nowhere else.
+fn read_recovery_segment(context: &Context) -> Option<u64> {
+    let data_directory = context.get_path(DATA_DIRECTORY).metadata().ok()?;
+    let mut pids = list_pids()
+        .ok()?
+        .filter(|pid| is_server_process(*pid, &data_directory));
+    pids.find_map(|pid| {
+        let title = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+        let activity = title
+            .split_once(": startup ")?
+            .1
+            .trim_end_matches(['\0', ' ']);
+        // The first 8 of the name's 24 digits are the timeline.
+        u64::from_str_radix(activity.rsplit(' ').next()?.get(8..24)?, 16).ok()
+    })
 }
 
 fn get_lsn(row: &Row, column_name: &str) -> u64 {

@@ -5,7 +5,7 @@ use std::process::Command;
 use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
 use rustix::process::Signal;
 
-use crate::cluster::{Statuses, wait_until, watch_processes};
+use crate::cluster::{Statuses, connect, wait_until, watch_processes};
 use crate::writer::start_writing;
 
 #[tokio::test]
@@ -50,8 +50,9 @@ async fn failure_of_one_process_of_the_primary_is_repaired() {
     }
 }
 
-#[tokio::test]
-async fn diverged_primary_is_rewound() {
+/// Kills a primary that has unreplicated WAL, and starts it once its successor has written
+/// `segment_count` segments. Returns its log.
+async fn rejoin_diverged_primary(segment_count: usize) -> String {
     let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
     let client = cluster.connect(primary).await;
     client.batch_execute("CHECKPOINT").await.unwrap();
@@ -63,21 +64,38 @@ async fn diverged_primary_is_rewound() {
     cluster.signal_member(first, Signal::CONT);
     cluster.signal_member(second, Signal::CONT);
     writer.wait_for_writes().await;
+    let client = connect(&cluster.config.url()).await.unwrap();
+    for _ in 0..segment_count {
+        let statement = "SELECT pg_switch_wal(), pg_current_xact_id()";
+        client.batch_execute(statement).await.unwrap();
+    }
     cluster.start_member(primary);
     writer.assert_recovery(&cluster).await;
 
+    let client = cluster.connect(primary).await;
     let query = "SELECT to_regclass('unreplicated') IS NULL";
     assert!(
-        cluster
-            .connect(primary)
-            .await
+        client
             .query_one(query, &[])
             .await
             .unwrap()
             .get::<_, bool>(0)
     );
-    let log = cluster.read_log(primary);
+    cluster.read_log(primary)
+}
+
+#[tokio::test]
+async fn diverged_primary_is_rewound() {
+    let log = rejoin_diverged_primary(0).await;
     assert!(log.contains("rewinding the data") && !log.contains("cannot rewind"));
+}
+
+/// The checkpoint before the rewind removes that WAL: a small database keeps 32 segments.
+#[tokio::test]
+async fn rewound_member_is_rebuilt_if_the_wal_that_it_needs_is_gone() {
+    let log = rejoin_diverged_primary(40).await;
+    let (_, log_after_rewind) = log.split_once("rewinding the data").unwrap();
+    assert!(log_after_rewind.contains("copying the data"), "{log}");
 }
 
 #[tokio::test]
@@ -99,7 +117,7 @@ async fn standbys_with_an_old_and_an_empty_disk_are_rebuilt_and_can_take_over() 
     cluster.take_snapshot(first);
     // The primary removes the WAL that the snapshot would need.
     let client = cluster.connect(primary).await;
-    for _ in 0..7 {
+    for _ in 0..40 {
         client
             .batch_execute("SELECT pg_switch_wal()")
             .await
