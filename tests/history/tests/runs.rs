@@ -72,7 +72,7 @@ fn catches_an_acknowledgement_before_the_commit() {
 #[test]
 fn catches_a_missing_fence() {
     let defects = "skip_fence,skip_local_fence,skip_credential_check";
-    assert_defect_is_caught(defects, &["pause:host-0:12s"], "P4, StaleWrite");
+    assert_defect_is_caught(defects, &["lease-outage:all:12s"], "P4, StaleWrite");
 }
 
 #[test]
