@@ -14,7 +14,11 @@ use tonic::{Code, Status};
 use crate::connection::build_endpoint;
 use crate::{NodeIdentity, Role, TransportError};
 
-const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// A request can wait for two hedges, its lookup's and its commit's. The delay follows the mean
+/// latency within these bounds, so that an overload does not double the calls.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const HEDGE_LATENCY_FACTOR: u32 = 4;
 /// After this long, one call probes a replica that failed or lost to a hedge.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -24,7 +28,9 @@ pub struct ReplicaSet {
     role: Role,
     /// In order of preference, which differs between callers to spread their load.
     replicas: Arc<[Replica]>,
-    hedge_delay: Duration,
+    fixed_hedge_delay: Option<Duration>,
+    /// An exponential moving average over the attempts that were answered.
+    mean_latency: Arc<Mutex<Duration>>,
 }
 
 struct Replica {
@@ -83,7 +89,8 @@ impl ReplicaSet {
         Ok(Self {
             role: peer_role,
             replicas: replicas.into(),
-            hedge_delay: DEFAULT_HEDGE_DELAY,
+            fixed_hedge_delay: None,
+            mean_latency: Arc::new(Mutex::new(MAX_HEDGE_DELAY / HEDGE_LATENCY_FACTOR)),
         })
     }
 
@@ -95,14 +102,28 @@ impl ReplicaSet {
             .map(|replica| Replica::new(replica.endpoint.clone()));
         Self {
             replicas: replicas.collect(),
-            ..*self
+            ..self.clone()
         }
     }
 
     /// Sets how long a call waits for one replica before it also calls the next.
     pub fn with_hedge_delay(mut self, hedge_delay: Duration) -> Self {
-        self.hedge_delay = hedge_delay;
+        self.fixed_hedge_delay = Some(hedge_delay);
         self
+    }
+
+    /// Returns how long the next call waits for one replica.
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.fixed_hedge_delay.unwrap_or_else(|| {
+            let delay = *self.mean_latency.lock() * HEDGE_LATENCY_FACTOR;
+            delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+        })
+    }
+
+    fn record_latency(&self, latency: Duration) {
+        let mut mean_latency = self.mean_latency.lock();
+        // The cap keeps one database failover from delaying hedges for long afterwards.
+        *mean_latency = (*mean_latency * 7 + latency.min(MAX_HEDGE_DELAY)) / 8;
     }
 
     /// Returns the first answer of any replica, or `DEADLINE_EXCEEDED` after `timeout`.
@@ -145,19 +166,23 @@ impl ReplicaSet {
             if attempt_count < replica_count {
                 let attempt_index = attempt_count;
                 let response = send(get_replica(attempt_index).channel.clone());
-                attempts.push(async move { (attempt_index, response.await) });
+                let send_time = Instant::now();
+                attempts.push(async move { (attempt_index, send_time, response.await) });
                 attempt_count += 1;
             }
-            let (attempt_index, result) = tokio::select! {
+            let (attempt_index, send_time, result) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
-                () = sleep(self.hedge_delay), if attempt_count < replica_count => {
+                () = sleep(self.get_hedge_delay()), if attempt_count < replica_count => {
                     get_replica(attempt_count - 1).record_health(false);
                     continue;
                 }
             };
             let has_failed = result.as_ref().is_err_and(is_replica_failure);
             get_replica(attempt_index).record_health(!has_failed);
+            if !has_failed {
+                self.record_latency(send_time.elapsed());
+            }
             if !has_failed || (attempts.is_empty() && attempt_count == replica_count) {
                 return result;
             }

@@ -107,3 +107,22 @@ async fn refused_connection_moves_to_the_next_replica() {
         assert_eq!(node_names, "host-0 to live");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedge_delay_follows_the_latency_within_its_bounds() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let identity = authority.issue(Role::Host, "host-0").unwrap();
+    // No call uses the channel, so nothing connects to this address.
+    let replicas = ReplicaSet::new(&identity, Role::Ledger, ["127.0.0.1:1"]).unwrap();
+    for (latency_ms, expected_delay_ms) in [(2, 60), (30, 120), (5000, 250), (2, 60)] {
+        let send = |_| async move {
+            tokio::time::sleep(Duration::from_millis(latency_ms)).await;
+            Ok(())
+        };
+        for _ in 0..64 {
+            replicas.call(TIMEOUT, send).await.unwrap();
+        }
+        let delay_ms = replicas.get_hedge_delay().as_millis();
+        assert!(delay_ms.abs_diff(expected_delay_ms) <= 5, "{delay_ms} ms");
+    }
+}
