@@ -40,6 +40,7 @@ class Cluster:
             cwd=REPOSITORY,
         )
         if result.returncode != 0:
+            self.settings.details.append({"failed": arguments, "output": result.stdout})
             output = f"{result.stdout[-600:]}\n{result.stderr[-2000:]}"
             raise BenchmarkError(f"`clonesafe {' '.join(arguments)}` failed:\n{output}")
         return result

@@ -38,6 +38,7 @@ def take_sample(cluster: Cluster) -> Metrics:
 def monitor_cluster(cluster: Cluster, interval_s: float) -> Iterator[list[Metrics]]:
     """Yields a list that gets a sample every `interval_s` until the end of the block."""
     samples: list[Metrics] = []
+    cluster.settings.details.append({"samples": samples})
     is_stopped = threading.Event()
     start_time = time.monotonic()
 
@@ -54,4 +55,3 @@ def monitor_cluster(cluster: Cluster, interval_s: float) -> Iterator[list[Metric
         finally:
             is_stopped.set()
         sampling.result()
-    cluster.settings.details.append({"samples": samples})

@@ -46,7 +46,7 @@ def measure_drift(settings: Settings) -> Metrics:
         cluster.deploy_function("cold", is_cold=True)
         with monitor_cluster(cluster, SAMPLE_INTERVAL_S) as samples:
             options = f"--rate {scale_load(1000)} --duration {settings.drift_seconds}s --window 1s"
-            [report] = cluster.send_load("cold", options)
+            [report] = cluster.send_load("cold", f"{options} --accept-refusals")
         _, audit_seconds = cluster.audit_outputs()
     latencies = [window["latency"] for window in report["windows"]]
     checkpoint_times = [
