@@ -28,12 +28,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs Patroni without its detection of etcd's API version. A new etcd cluster reports version
 /// 3.0 until all three members have met, and Patroni would select an API that no longer exists.
+///
+/// It also may not remove or move the data directory, which it does after a failed bootstrap.
 const MAIN_SCRIPT: &str = "
 from patroni.__main__ import main
 from patroni.dcs.etcd3 import Etcd3Client
+from patroni.postgresql import Postgresql
 def select_version(client, *arguments, **options):
     client.version_prefix, client._cluster_version = '/v3', (3, 4, 0)
 Etcd3Client._ensure_version_prefix = select_version
+Postgresql.remove_data_directory = Postgresql.move_data_directory = lambda self: None
 main()
 ";
 

@@ -54,20 +54,29 @@ impl ProcessGroup {
     }
 
     pub(super) async fn wait(&mut self) -> std::io::Result<ExitStatus> {
-        self.leader.wait().await
+        let group_id = self.get_group_id();
+        let status = self.leader.wait().await;
+        // A leader that got SIGKILL has left its program running. The kernel does not reuse the ID
+        // while the group has a member.
+        kill_group(group_id);
+        status
+    }
+
+    /// Returns `None` once the leader was reaped, so the ID cannot belong to another group.
+    fn get_group_id(&self) -> Option<Pid> {
+        Pid::from_raw(self.leader.id()?.cast_signed())
     }
 }
 
 impl Drop for ProcessGroup {
     fn drop(&mut self) {
-        // The ID is unknown once the leader was reaped, so it cannot belong to another group.
-        if let Some(pid) = self
-            .leader
-            .id()
-            .and_then(|pid| Pid::from_raw(pid.cast_signed()))
-        {
-            let _ = kill_process_group(pid, Signal::KILL);
-        }
+        kill_group(self.get_group_id());
+    }
+}
+
+fn kill_group(group_id: Option<Pid>) {
+    if let Some(group_id) = group_id {
+        let _ = kill_process_group(group_id, Signal::KILL);
     }
 }
 

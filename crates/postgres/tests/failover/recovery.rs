@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::cluster::{Statuses, connect, wait_until, watch_processes};
 use crate::writer::start_writing;
@@ -48,6 +48,32 @@ async fn failure_of_one_process_of_the_primary_is_repaired() {
         cluster.signal_member(primary, Signal::CONT);
         writer.assert_recovery(&cluster).await;
     }
+}
+
+/// A second Patroni would outlive the server, and act on the data directory during a rebuild.
+#[tokio::test]
+async fn patroni_ends_with_the_leader_of_its_process_group() {
+    let (cluster, writer, [_, standby, _]) = start_writing("").await;
+    let is_patroni = |pid: &u32| {
+        std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|text| text.contains("patroni.json"))
+    };
+    let pids = wait_until("Patroni and its group's leader", async || {
+        let pids: Vec<u32> = cluster
+            .list_processes(standby)
+            .into_iter()
+            .filter(is_patroni)
+            .collect();
+        (pids.len() >= 2).then_some(pids)
+    })
+    .await;
+    let is_any_running = watch_processes(&pids);
+    kill_process(Pid::from_raw(pids[0].cast_signed()).unwrap(), Signal::KILL).unwrap();
+    wait_until("Patroni to exit", async || {
+        (!is_any_running()).then_some(())
+    })
+    .await;
+    writer.assert_recovery(&cluster).await;
 }
 
 /// Kills a primary that has unreplicated WAL, and starts it once its successor has written
