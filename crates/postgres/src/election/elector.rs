@@ -24,6 +24,8 @@ pub(crate) enum ServerState {
     /// The server has not yet accepted a connection. `segment` grows while it replays WAL.
     Recovering {
         segment: u64,
+        /// Whether the data was rewound or copied, and has not been consistent since.
+        is_incomplete: bool,
     },
     Standby(StandbyState),
     Primary {
@@ -58,6 +60,8 @@ pub(crate) enum Action {
     Rewind {
         source: Incarnation,
     },
+    /// Remove data that cannot become consistent without a primary.
+    Discard,
     /// Stop receiving WAL.
     Detach,
     Follow {
@@ -202,6 +206,7 @@ impl Elector {
         }
         match peers.iter().find(|peer| peer.is_leader()) {
             Some(leader) if !self.status.suspects_leader => self.follow(server, leader, &peers),
+            _ if self.is_rebuild_stalled(server, &peers) => Some(Action::Discard),
             _ => self.find_first_data(&peers).or_else(|| self.elect(&peers)),
         }
     }
@@ -303,7 +308,7 @@ impl Elector {
                 self.stall_duration = Duration::ZERO;
             }
             self.progress = progress;
-        } else if let ServerState::Recovering { segment } = *server
+        } else if let ServerState::Recovering { segment, .. } = *server
             && self.progress != (0, segment)
         {
             self.progress = (0, segment);
@@ -371,6 +376,16 @@ impl Elector {
             self.stall_duration = Duration::ZERO;
         }
         (self.stall_duration > STREAMING_TIMEOUT).then_some(Action::Copy { source })
+    }
+
+    /// Rewound data whose primary failed before it sent enough WAL has no position, so it would
+    /// block every election that needs all members. As after any interrupted rewind, the member
+    /// becomes empty, but only while both peers have data.
+    fn is_rebuild_stalled(&self, server: &ServerState, peers: &[&Status]) -> bool {
+        let detached_peers = peers.iter().filter(|peer| peer.get_position().is_some());
+        matches!(server, ServerState::Recovering { is_incomplete, .. } if *is_incomplete)
+            && self.stall_duration > STREAMING_TIMEOUT
+            && detached_peers.count() == MEMBER_COUNT - 1
     }
 
     /// Gives an empty member data when there is no primary to copy.

@@ -151,6 +151,7 @@ impl Simulation {
                     newest_timeline: 1,
                 });
             }
+            Some(Action::Discard) => unreachable!("a simulated rebuild completes in one step"),
             Some(Action::Copy { source } | Action::Rewind { source }) => {
                 member.restart_server();
                 let source_member = &self.members[source.member_index];

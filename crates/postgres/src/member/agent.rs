@@ -229,6 +229,7 @@ impl<'a> Agent<'a> {
                 data::initialize(context).await?;
                 return data::install_staged_data(context).await;
             }
+            Action::Discard => return data::discard_data(context),
             Action::Copy { source } => (source, None),
             Action::Rewind { source } => (source, self.probe.get_timeline()),
             _ => return Ok(()),

@@ -17,6 +17,20 @@ pub(super) fn read_system_id(context: &Context) -> Option<u64> {
     control_file.first_chunk().copied().map(u64::from_ne_bytes)
 }
 
+/// Returns whether the data was rewound or copied, and its recovery has not reached consistency.
+pub(super) async fn is_incomplete(context: &Context) -> bool {
+    read_control_data(context).await.is_ok_and(|control_data| {
+        find_field(&control_data, "Backup start location:").is_some_and(|lsn| lsn != "0/0")
+    })
+}
+
+/// Makes the member empty, by moving its data to the staging directory.
+pub(super) fn discard_data(context: &Context) -> Result<()> {
+    let staging_directory = context.get_path(STAGING_DIRECTORY);
+    remove_path(&staging_directory)?;
+    replace_directory(&context.get_path(DATA_DIRECTORY), &staging_directory)
+}
+
 /// Stages the data of a new database.
 pub(super) async fn initialize(context: &Context) -> Result<()> {
     let password_path = context.get_path(PASSWORD_FILE);
@@ -49,17 +63,10 @@ pub(super) async fn rebuild(
 ///
 /// The data moves to the staging directory, so an interrupted rewind leaves the member empty.
 async fn rewind(context: &Context, source_index: usize, timeline: u32) -> Result<()> {
-    let data_directory = context.get_path(DATA_DIRECTORY);
     // Before version 16, `pg_rewind` takes each side's timeline from its last checkpoint, and
     // silently does too little if that checkpoint precedes a timeline switch.
-    let mut command = context.create_command(context.program_directory.join("pg_controldata"));
-    command.arg(&data_directory);
-    let control_data = ProcessGroup::run("pg_controldata", command).await?;
-    let get_field = |name| {
-        control_data
-            .lines()
-            .find_map(|line| Some(line.strip_prefix(name)?.trim()))
-    };
+    let control_data = read_control_data(context).await?;
+    let get_field = |name| find_field(&control_data, name);
     if get_field("Latest checkpoint's TimeLineID:") != Some(&timeline.to_string())
         || get_field("Database cluster state:") != Some("shut down in recovery")
     {
@@ -72,16 +79,14 @@ async fn rewind(context: &Context, source_index: usize, timeline: u32) -> Result
     command.args(["--no-psqlrc", "--command=CHECKPOINT"]);
     ProcessGroup::run("psql", command).await?;
 
-    let staging_directory = context.get_path(STAGING_DIRECTORY);
-    remove_path(&staging_directory)?;
-    replace_directory(&data_directory, &staging_directory)?;
+    discard_data(context)?;
     let mut command = context.create_client_command("pg_rewind", source_index);
     command.args([
         "--no-ensure-shutdown",
         "--source-server=dbname=postgres",
         "-D",
     ]);
-    command.arg(&staging_directory);
+    command.arg(context.get_path(STAGING_DIRECTORY));
     ProcessGroup::run("pg_rewind", command).await.map(drop)
 }
 
@@ -92,6 +97,17 @@ pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
     tokio::task::spawn_blocking(move || replace_directory(&source, &target))
         .await
         .with_path("replace", context.get_path(DATA_DIRECTORY))?
+}
+
+async fn read_control_data(context: &Context) -> Result<String> {
+    let mut command = context.create_command(context.program_directory.join("pg_controldata"));
+    command.arg(context.get_path(DATA_DIRECTORY));
+    ProcessGroup::run("pg_controldata", command).await
+}
+
+fn find_field<'a>(control_data: &'a str, name: &str) -> Option<&'a str> {
+    let mut lines = control_data.lines();
+    lines.find_map(|line| Some(line.strip_prefix(name)?.trim()))
 }
 
 async fn fill_staging_directory(

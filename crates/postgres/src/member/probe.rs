@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
+use super::data;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
@@ -50,6 +51,7 @@ pub(super) struct Probe {
     position: Option<(Position, u64)>,
     /// The highest WAL segment that was seen in recovery before the first connection.
     recovery_segment: Option<u64>,
+    is_incomplete: bool,
     recovery_probe_time: Option<Instant>,
 }
 
@@ -70,13 +72,14 @@ impl Probe {
 
     pub(super) async fn read_state(&mut self, context: &Context) -> ServerState {
         let state = tokio::time::timeout(PROBE_TIMEOUT, self.query_state(context)).await;
-        state.ok().flatten().unwrap_or_else(|| {
-            self.connection = None;
-            self.read_unconnected_state(context)
-        })
+        if let Ok(Some(state)) = state {
+            return state;
+        }
+        self.connection = None;
+        self.read_unconnected_state(context).await
     }
 
-    fn read_unconnected_state(&mut self, context: &Context) -> ServerState {
+    async fn read_unconnected_state(&mut self, context: &Context) -> ServerState {
         if self.has_connected {
             return ServerState::Unavailable;
         }
@@ -84,10 +87,14 @@ impl Probe {
         if probe_time.elapsed() > RECOVERY_PROBE_INTERVAL {
             *probe_time = Instant::now();
             self.recovery_segment = self.recovery_segment.max(read_recovery_segment(context));
+            self.is_incomplete = data::is_incomplete(context).await;
         }
         self.recovery_segment
             .map_or(ServerState::Unavailable, |segment| {
-                ServerState::Recovering { segment }
+                ServerState::Recovering {
+                    segment,
+                    is_incomplete: self.is_incomplete,
+                }
             })
     }
 

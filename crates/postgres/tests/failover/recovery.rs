@@ -5,8 +5,8 @@ use std::process::Command;
 use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::cluster::{Statuses, connect, wait_until, watch_processes};
-use crate::writer::start_writing;
+use crate::cluster::{Cluster, Statuses, connect, find_primary, wait_until, watch_processes};
+use crate::writer::{Writer, start_writing};
 
 #[tokio::test]
 async fn killed_primary_is_replaced_and_rejoins() {
@@ -77,8 +77,8 @@ async fn patroni_ends_with_the_leader_of_its_process_group() {
 }
 
 /// Kills a primary that has unreplicated WAL, and starts it once its successor has written
-/// `segment_count` segments. Returns its log.
-async fn rejoin_diverged_primary(segment_count: usize) -> String {
+/// `segment_count` segments. Returns its index too.
+async fn start_diverged_primary(segment_count: usize) -> (Cluster, Writer, usize) {
     let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
     let client = cluster.connect(primary).await;
     client.batch_execute("CHECKPOINT").await.unwrap();
@@ -96,6 +96,12 @@ async fn rejoin_diverged_primary(segment_count: usize) -> String {
         client.batch_execute(statement).await.unwrap();
     }
     cluster.start_member(primary);
+    (cluster, writer, primary)
+}
+
+/// Returns the log of a diverged primary that has rejoined.
+async fn rejoin_diverged_primary(segment_count: usize) -> String {
+    let (cluster, writer, primary) = start_diverged_primary(segment_count).await;
     writer.assert_recovery(&cluster).await;
 
     let client = cluster.connect(primary).await;
@@ -122,6 +128,21 @@ async fn rewound_member_is_rebuilt_if_the_wal_that_it_needs_is_gone() {
     let log = rejoin_diverged_primary(40).await;
     let (_, log_after_rewind) = log.split_once("rewinding the data").unwrap();
     assert!(log_after_rewind.contains("copying the data"), "{log}");
+}
+
+#[tokio::test]
+async fn primary_can_restart_while_a_rewound_member_waits_for_its_wal() {
+    let (mut cluster, writer, rewound) = start_diverged_primary(40).await;
+    let is_waiting = async || {
+        let log = cluster.read_log(rewound);
+        let (_, log_after_rewind) = log.split_once("rewinding the data")?;
+        log_after_rewind.contains("redo starts").then_some(())
+    };
+    wait_until("the rewound server to start", is_waiting).await;
+    let primary = cluster.wait_for_statuses("a primary", find_primary).await;
+    cluster.kill_member(primary);
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
 }
 
 #[tokio::test]
