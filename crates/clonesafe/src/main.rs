@@ -21,6 +21,7 @@ use crate::commands::Command;
 
 /// A node shares its machine with workers, and its idle threads only add wakeups.
 const MAX_THREAD_COUNT: usize = 8;
+const MAX_PREALLOCATED_FD_COUNT: u64 = 1 << 16;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -84,5 +85,15 @@ fn initialize_logging() {
 fn raise_descriptor_limit() -> Result<()> {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
-    setrlimit(Resource::Nofile, limit).context("cannot raise RLIMIT_NOFILE to its hard limit")
+    setrlimit(Resource::Nofile, limit).context("cannot raise RLIMIT_NOFILE to its hard limit")?;
+    // Once there are threads, each doubling of the descriptor table waits for an RCU grace period,
+    // and every thread that opens a descriptor waits with it. The table never shrinks.
+    let table_size = limit
+        .maximum
+        .unwrap_or(u64::MAX)
+        .min(MAX_PREALLOCATED_FD_COUNT);
+    let highest_fd = i32::try_from(table_size - 1)?;
+    // A closed stderr costs only this optimization.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest_fd);
+    Ok(())
 }

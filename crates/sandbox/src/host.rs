@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::Mode;
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
-use rustix::process::{Resource, Rlimit, getegid, geteuid, getrlimit, setrlimit, umask};
+use rustix::process::{getegid, geteuid, umask};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use crate::cgroup::CgroupParent;
@@ -34,16 +34,7 @@ pub fn enter_host_namespaces() -> Result<(), SystemError> {
         "/",
         MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
     )
-    .context("stop mount propagation")?;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )
-    .context("raise the descriptor limit")
+    .context("stop mount propagation")
 }
 
 pub(crate) fn unshare_namespaces(flags: UnshareFlags) -> rustix::io::Result<()> {
