@@ -11,6 +11,7 @@ use clonesafe_sandbox::{Context, Host};
 use crate::error::EngineError;
 use crate::limit_poller::LimitPoller;
 use crate::slot_threads::SlotThreads;
+use crate::spare_budget::SpareBudget;
 
 /// The kernel serializes most of the work of creating and destroying namespaces.
 const MAX_CREATION_THREAD_COUNT: usize = 4;
@@ -26,6 +27,8 @@ pub struct EngineConfig {
     pub state_directory: PathBuf,
     /// Cgroups are used only if they are also writable.
     pub use_cgroups: bool,
+    /// The empty slots to keep ready, for all images together. The default depends on the cores.
+    pub spare_slot_count: Option<NonZero<usize>>,
 }
 
 #[derive(Clone)]
@@ -33,7 +36,7 @@ pub struct Engine(pub(crate) Arc<EngineState>);
 
 pub(crate) struct EngineState {
     pub host: Arc<Host>,
-    pub core_count: usize,
+    pub spare_budget: SpareBudget,
     pub creation_threads: SlotThreads,
     /// Separate threads, so that the slow creation of slots never delays their reuse.
     pub renewal_threads: SlotThreads,
@@ -54,7 +57,7 @@ impl Engine {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Ok(Self(Arc::new(EngineState {
             host: Arc::new(host),
-            core_count,
+            spare_budget: SpareBudget::new(config.spare_slot_count, core_count),
             creation_threads: SlotThreads::start(
                 "slot-create",
                 core_count.min(MAX_CREATION_THREAD_COUNT),

@@ -12,6 +12,7 @@ mod limit_poller;
 mod slot_handle;
 mod slot_pool;
 mod slot_threads;
+mod spare_budget;
 mod worker;
 
 pub use clonesafe_checkpoint::DumpReport as CheckpointReport;

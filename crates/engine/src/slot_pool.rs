@@ -16,10 +16,12 @@ use tokio::sync::oneshot;
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::slot_handle::SlotHandle;
+use crate::spare_budget::SpareShare;
 
 /// How long a slot beyond the spare ones stays unused before it is removed.
 const SURPLUS_SLOT_TIMEOUT: Duration = Duration::from_secs(300);
-const MAX_SPARE_COUNT: usize = 8;
+/// Spare slots are added only this often, so an image that is dropped at once never gets any.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// Renewal usually satisfies a waiter sooner than creation, so few slots are created at a time.
 const MAX_CONCURRENT_CREATIONS: usize = 4;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +41,10 @@ struct PoolState {
     ready: VecDeque<(ReadySlot, Instant)>,
     waiters: VecDeque<Waiter>,
     creating_count: usize,
+    /// Spare slots that the last maintenance ordered and that are not being created yet.
+    ordered_count: usize,
+    /// Creating a slot has failed since the last request.
+    has_failed: bool,
 }
 
 pub(crate) struct SlotPool {
@@ -47,7 +53,7 @@ pub(crate) struct SlotPool {
     pub engine: Engine,
     directory: CacheDirectory,
     limits: Limits,
-    spare_count: usize,
+    share: SpareShare,
 }
 
 impl SlotPool {
@@ -58,7 +64,7 @@ impl SlotPool {
         directory: CacheDirectory,
         limits: Limits,
     ) -> Result<Arc<Self>, EngineError> {
-        let spare_count = engine.0.core_count.min(MAX_SPARE_COUNT);
+        let share = engine.0.spare_budget.claim_share();
         let state = Mutex::default();
         let pool = Arc::new(Self {
             state,
@@ -66,10 +72,10 @@ impl SlotPool {
             engine,
             directory,
             limits,
-            spare_count,
+            share,
         });
         pool.add_ready_slot(pool.take_slot().await?);
-        tokio::spawn(remove_surplus_slots(Arc::downgrade(&pool)));
+        tokio::spawn(maintain_spare_slots(Arc::downgrade(&pool)));
         Ok(pool)
     }
 
@@ -78,6 +84,7 @@ impl SlotPool {
         loop {
             let taken = {
                 let mut state = self.state.lock();
+                state.has_failed = false;
                 let taken = state.ready.pop_back().ok_or_else(|| {
                     let (waiter, receiver) = oneshot::channel();
                     state.waiters.push_back(waiter);
@@ -101,9 +108,14 @@ impl SlotPool {
     }
 
     fn start_creations(self: &Arc<Self>, state: &mut PoolState) {
-        while state.ready.len() + state.creating_count < self.spare_count + state.waiters.len()
-            && state.creating_count < MAX_CONCURRENT_CREATIONS
-        {
+        while state.creating_count < MAX_CONCURRENT_CREATIONS {
+            if state.creating_count >= state.waiters.len() {
+                // Spare slots are created one at a time, to leave the kernel's locks to requests.
+                if state.ordered_count == 0 || state.creating_count > 0 {
+                    return;
+                }
+                state.ordered_count -= 1;
+            }
             state.creating_count += 1;
             let pool = self.clone();
             self.engine
@@ -142,6 +154,8 @@ impl SlotPool {
                 tracing::warn!(%error, "cannot create a slot");
                 let (mut state, error) = (self.state.lock(), Arc::new(error));
                 state.creating_count -= 1;
+                state.ordered_count = 0;
+                state.has_failed = true;
                 if state.creating_count == 0 {
                     state
                         .waiters
@@ -191,16 +205,17 @@ impl SlotPool {
     }
 }
 
-async fn remove_surplus_slots(pool: Weak<SlotPool>) {
+/// Keeps the pool's share of the spare slots ready, and removes slots beyond it that stay unused.
+async fn maintain_spare_slots(pool: Weak<SlotPool>) {
     loop {
-        tokio::time::sleep(SURPLUS_SLOT_TIMEOUT / 10).await;
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut state = pool.state.lock();
-        while state.ready.len() > pool.spare_count
-            && state
-                .ready
-                .pop_front_if(|(_, since)| since.elapsed() > SURPLUS_SLOT_TIMEOUT)
-                .is_some()
-        {}
+        let (mut state, spare_count) = (pool.state.lock(), pool.share.get_slot_count());
+        let is_unused = |(_, since): &mut (_, Instant)| since.elapsed() > SURPLUS_SLOT_TIMEOUT;
+        while state.ready.len() > spare_count && state.ready.pop_front_if(is_unused).is_some() {}
+        if !state.has_failed {
+            state.ordered_count = spare_count.saturating_sub(state.ready.len());
+            pool.start_creations(&mut state);
+        }
     }
 }

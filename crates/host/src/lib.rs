@@ -54,6 +54,8 @@ pub struct HostConfig {
     pub store_addresses: Vec<String>,
     pub state_directory: PathBuf,
     pub use_cgroups: bool,
+    /// Empty sandboxes that are kept ready. The default depends on the cores.
+    pub spare_slot_count: Option<std::num::NonZero<usize>>,
     /// Live workers of all functions. At least 1.
     pub max_workers: usize,
     /// Requests of one version that wait for a worker. At least 1.
@@ -88,6 +90,7 @@ pub async fn run(config: HostConfig, shutdown: CancellationToken) -> Result<(), 
     let engine = Engine::start(EngineConfig {
         state_directory: config.state_directory,
         use_cgroups: config.use_cgroups,
+        spare_slot_count: config.spare_slot_count,
     })?;
 
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);

@@ -145,6 +145,8 @@ impl Cluster {
         command.current_dir(self.path());
         command.args(["up", "--data-dir=data", "--port=0", "--small-database"]);
         command.arg(format!("--hosts={}", self.options.host_count.unwrap_or(1)));
+        // Many clusters share the machine.
+        command.arg("--spare-slots=4");
         command.args(&self.options.arguments);
         command.env("CLONESAFE_FAULTS", &self.options.faults);
         command

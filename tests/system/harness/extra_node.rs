@@ -61,7 +61,7 @@ impl Cluster {
         command.env("CLONESAFE_DATABASE_URL", &self.database_url);
         let peer_options: &[(&str, &str)] = match role {
             "host" => {
-                command.arg("--state-dir=state");
+                command.args(["--state-dir=state", "--spare-slots=4"]);
                 &[
                     ("--lease", "lease"),
                     ("--ledger", "ledger"),

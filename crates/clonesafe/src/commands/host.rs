@@ -1,6 +1,7 @@
 //! `clonesafe host`
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -50,6 +51,9 @@ pub struct WorkerOptions {
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_QUEUED_REQUESTS)]
     #[arg(value_parser = parse_limit())]
     max_queued_requests: usize,
+    /// The empty sandboxes that one host keeps ready for bursts [default: 8 for each core]
+    #[arg(long, value_name = "N")]
+    spare_slots: Option<NonZero<usize>>,
     /// Enforce memory and thread limits by polling, even where cgroups are writable
     #[arg(long)]
     no_cgroups: bool,
@@ -62,6 +66,10 @@ impl WorkerOptions {
             format!("--max-workers={}", self.max_workers),
             format!("--max-queued-requests={}", self.max_queued_requests),
         ];
+        arguments.extend(
+            self.spare_slots
+                .map(|count| format!("--spare-slots={count}")),
+        );
         arguments.extend(self.no_cgroups.then(|| "--no-cgroups".to_owned()));
         arguments
     }
@@ -88,6 +96,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         store_addresses: arguments.store,
         state_directory: std::path::absolute(arguments.state_dir)?,
         use_cgroups: !arguments.workers.no_cgroups,
+        spare_slot_count: arguments.workers.spare_slots,
         max_workers: arguments.workers.max_workers,
         max_queued_requests: arguments.workers.max_queued_requests,
     };
