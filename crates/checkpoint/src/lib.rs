@@ -18,4 +18,4 @@ mod vdso;
 
 pub use dump::{DumpReport, DumpTarget, dump_process};
 pub use error::CheckpointError;
-pub use restore::{GenerationFiles, Image};
+pub use restore::{GenerationFiles, Image, WorkingSet};

@@ -10,12 +10,34 @@ use clonesafe_sandbox::layout::PAGE_SIZE;
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const FILE_OR_SHARED: u64 = 1 << 61;
+const EXCLUSIVE: u64 = 1 << 56;
 const ENTRIES_PER_READ: u64 = 1 << 16;
 
-/// Returns the runs of pages in `addresses` that the process has touched and no file backs.
-pub(crate) fn find_private_pages(
+/// An entry of the pagemap.
+#[derive(Clone, Copy)]
+pub(crate) struct PageState(u64);
+
+impl PageState {
+    /// The process has touched the page, and no file backs it.
+    pub(crate) fn is_private(self) -> bool {
+        self.0 & (PRESENT | SWAPPED) != 0 && self.0 & FILE_OR_SHARED == 0
+    }
+
+    /// The page is private and no longer shared with the parent process.
+    pub(crate) fn is_exclusive_copy(self) -> bool {
+        self.is_private() && self.0 & EXCLUSIVE != 0
+    }
+
+    pub(crate) fn is_file_page(self) -> bool {
+        self.0 & PRESENT != 0 && self.0 & FILE_OR_SHARED != 0
+    }
+}
+
+/// Returns the runs of pages in `addresses` for which `is_selected` holds.
+pub(crate) fn find_pages(
     pagemap: &File,
     addresses: Range<u64>,
+    is_selected: fn(PageState) -> bool,
 ) -> io::Result<Vec<Range<u64>>> {
     let mut runs: Vec<Range<u64>> = Vec::new();
     let mut entries = Vec::new();
@@ -28,7 +50,7 @@ pub(crate) fn find_private_pages(
         );
         pagemap.read_exact_at(entries.as_flattened_mut(), address / PAGE_SIZE * 8)?;
         for entry in entries.iter().copied().map(u64::from_le_bytes) {
-            if entry & (PRESENT | SWAPPED) != 0 && entry & FILE_OR_SHARED == 0 {
+            if is_selected(PageState(entry)) {
                 append_range(&mut runs, address..address + PAGE_SIZE, 0);
             }
             address += PAGE_SIZE;

@@ -15,7 +15,7 @@ mod slot_threads;
 mod spare_budget;
 mod worker;
 
-pub use clonesafe_checkpoint::DumpReport as CheckpointReport;
+pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, WorkingSet};
 pub use clonesafe_sandbox::Limits;
 pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
 pub use error::EngineError;

@@ -20,6 +20,8 @@ pub(crate) struct SlotHandle {
     /// `None` only during the drop.
     slot: Option<AsyncFd<Slot>>,
     entry: LaunchEntry,
+    /// The slot's workers fault in the image's working set ahead.
+    pub has_working_set: bool,
     exit_reason: Option<ExitReason>,
     engine: Engine,
 }
@@ -34,6 +36,7 @@ impl SlotHandle {
         Ok(Self {
             slot: Some(slot),
             entry,
+            has_working_set: false,
             exit_reason: None,
             engine,
         })

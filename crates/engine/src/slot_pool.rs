@@ -8,7 +8,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image};
+use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, WorkingSet};
 use clonesafe_sandbox::{Limits, Slot, SlotConfig};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -133,12 +133,12 @@ impl SlotPool {
             clock_offsets: self.image.get_clock_offsets(),
         };
         let mut slot = Slot::create(&self.engine.0.host, &config)?;
+        let has_working_set = self.image.has_working_set();
         let entry = self.image.install(&mut slot)?;
         let files = self.image.prepare_generation(&mut slot)?;
-        Ok(ReadySlot {
-            handle: SlotHandle::new(slot, entry, self.engine.clone())?,
-            files,
-        })
+        let mut handle = SlotHandle::new(slot, entry, self.engine.clone())?;
+        handle.has_working_set = has_working_set;
+        Ok(ReadySlot { handle, files })
     }
 
     /// After a failure nothing is created until the next request, so a lasting one does not spin.
@@ -174,7 +174,20 @@ impl SlotPool {
                 _ => return,
             }
         }
-        state.ready.push_back((slot, Instant::now()));
+        if slot.handle.has_working_set == self.image.has_working_set() {
+            state.ready.push_back((slot, Instant::now()));
+        }
+    }
+
+    /// Stores the working set in the image, and removes the slots that were created without it.
+    pub(crate) fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
+        self.image
+            .store_working_set(samples, self.directory.path())?;
+        self.state
+            .lock()
+            .ready
+            .retain(|(slot, _)| slot.handle.has_working_set);
+        Ok(())
     }
 
     /// Returns the slot of a killed worker to the pool, if it proves to be empty.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use clonesafe_checkpoint::Image;
-use clonesafe_sandbox::{Context, Limits, WorkerProcess};
+use clonesafe_checkpoint::{Image, WorkingSet};
+use clonesafe_sandbox::{Context, Limits, WorkerProcess, list_children};
 use tokio::net::TcpStream;
 
 use crate::engine::{CacheDirectory, Engine};
@@ -36,6 +36,12 @@ impl LoadedImage {
     /// Returns whether some threads of a worker wait for [`Worker::release_threads`].
     pub fn holds_threads(&self) -> bool {
         self.0.image.holds_threads()
+    }
+
+    /// Adds the pages that all of `samples` have to the image's files. Later restores fault them in
+    /// while the worker is still stopped.
+    pub fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
+        self.0.store_working_set(samples)
     }
 
     /// Restores a worker, which stays stopped until [`Worker::start`]. Also returns the connection
@@ -82,6 +88,20 @@ impl Worker {
             .get_slot()
             .get_generation_page()
             .release_threads();
+    }
+
+    /// Returns the pages of the image that the worker has touched, unless it has exited.
+    pub async fn sample_working_set(&self) -> Option<WorkingSet> {
+        let (pool, launcher_pid) = (
+            self.pool.clone(),
+            self.get_handle().get_slot().get_launcher_pid(),
+        );
+        let sample = move || {
+            pool.image
+                .sample_working_set(*list_children(launcher_pid).first()?)
+                .ok()
+        };
+        tokio::task::spawn_blocking(sample).await.ok()?
     }
 
     /// Cancel-safe.

@@ -25,8 +25,9 @@ pub fn enter_host_namespaces() -> Result<(), SystemError> {
             "create a user namespace (run as root, or allow unprivileged user namespaces)",
         )?;
         write_setting("/proc/self/setgroups", "deny")?;
-        write_setting("/proc/self/uid_map", &format!("{uid} {uid} 1"))?;
-        write_setting("/proc/self/gid_map", &format!("{gid} {gid} 1"))?;
+        // The namespace's root owns the /proc files of workers, which cannot be dumped.
+        write_setting("/proc/self/uid_map", &format!("0 {uid} 1"))?;
+        write_setting("/proc/self/gid_map", &format!("0 {gid} 1"))?;
     }
     unshare_namespaces(UnshareFlags::NEWNS)
         .context("create a mount namespace (the host needs CAP_SYS_ADMIN or a user namespace)")?;

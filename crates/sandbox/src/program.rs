@@ -14,6 +14,8 @@ pub(crate) const STEP_SIZE: usize = 64;
 pub(crate) enum StepKind {
     /// Makes the system call, again after `EINTR`. Any other error is reported and ends the process.
     Call,
+    /// Makes the system call and ignores its result.
+    Try,
     /// As `Call`. The new process or thread, which sees 0, continues at the operand.
     Spawn,
     /// As `Call`. A result of 0 (end of file) ends the process.
@@ -50,6 +52,11 @@ impl Routine {
         arguments: &[u64],
     ) {
         self.push(StepKind::Call, operation, number, arguments, 0);
+    }
+
+    /// Adds a system call whose failure does not matter.
+    pub fn try_call(&mut self, number: c_long, arguments: &[u64]) {
+        self.push(StepKind::Try, "", number, arguments, 0);
     }
 
     /// Adds a `clone3` call with `clone_args`, whose child runs the routine at `child_entry`.

@@ -13,7 +13,7 @@ use super::tracer::Tracer;
 use super::{convert_to_guest_path, read_proc_file};
 use crate::error::CheckpointError;
 use crate::format::{Backing, Mapping, ProcessImage};
-use crate::pagemap::{find_private_pages, merge_nearby_ranges};
+use crate::pagemap::{PageState, find_pages, merge_nearby_ranges};
 use crate::proc_maps::MemoryArea;
 use crate::vdso::read_vdso;
 
@@ -66,8 +66,8 @@ fn dump_area(
     let is_in_tmp = path.as_ref().is_some_and(|path| path.starts_with("/tmp/"));
     let mut stored_ranges = Vec::new();
     if area.has_private_pages && !is_wiped_on_fork {
-        let pages =
-            find_private_pages(pagemap, area.start..area.end).context("read the pagemap")?;
+        let pages = find_pages(pagemap, area.start..area.end, PageState::is_private)
+            .context("read the pagemap")?;
         stored_ranges = merge_nearby_ranges(pages, MAX_STORED_GAP);
     }
     let offset = area.offset;

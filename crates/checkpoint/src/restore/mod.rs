@@ -9,14 +9,17 @@ mod generation_files;
 mod memory;
 mod threads;
 mod tmp;
+mod working_set;
 
 use std::fs::File;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use clonesafe_sandbox::{ChildRoutine, ClockOffsets, Context, LaunchEntry, Routine, Slot};
 
 pub use self::generation_files::GenerationFiles;
 use self::memory::MemoryPlan;
+pub use self::working_set::WorkingSet;
 use crate::cpu::{self, VectorLayout};
 use crate::error::CheckpointError;
 use crate::format::{Clocks, DATA_FILE_NAME, ProcessImage};
@@ -28,6 +31,7 @@ pub struct Image {
     memory_plan: MemoryPlan,
     vector_layout: VectorLayout,
     clock_offsets: ClockOffsets,
+    working_set: OnceLock<WorkingSet>,
 }
 
 impl Image {
@@ -40,6 +44,8 @@ impl Image {
             memory_plan: MemoryPlan::create(&process, &data)?,
             vector_layout: VectorLayout::detect()?,
             clock_offsets: process.clocks.compute_offsets(&Clocks::read()),
+            working_set: WorkingSet::read_from(directory)?
+                .map_or_else(OnceLock::new, OnceLock::from),
             process,
             data,
         })
@@ -57,6 +63,28 @@ impl Image {
     /// Returns whether some threads wait for `GenerationPage::release_threads`.
     pub fn holds_threads(&self) -> bool {
         self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
+    }
+
+    /// Returns the pages of the image that the worker with `pid` has touched.
+    pub fn sample_working_set(&self, pid: u32) -> Result<WorkingSet, CheckpointError> {
+        let sample = WorkingSet::sample_worker(pid, &self.process.mappings);
+        Ok(sample.context("sample a worker's pages")?)
+    }
+
+    /// Adds the pages that all of `samples` have to the image in `directory`, unless it has a
+    /// working set. Slots that are installed afterwards fault them in ahead.
+    pub fn store_working_set(
+        &self,
+        samples: &[WorkingSet],
+        directory: &Path,
+    ) -> Result<(), CheckpointError> {
+        self.working_set
+            .get_or_init(|| WorkingSet::intersect_samples(samples))
+            .write_to(directory)
+    }
+
+    pub fn has_working_set(&self) -> bool {
+        self.working_set.get().is_some()
     }
 
     /// Maps the image in a new slot and seals the slot. Returns the routine that restores a worker
@@ -91,6 +119,9 @@ impl Image {
                 libc::SYS_setitimer,
                 &[*kind, program.add_words(value)],
             );
+        }
+        if let Some(working_set) = self.working_set.get() {
+            working_set.add_prefault_steps(&mut child.steps);
         }
         threads::add_threads(&self.process, &self.vector_layout, program, &mut child);
         let entry = child.finish(program);

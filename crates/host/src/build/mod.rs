@@ -125,6 +125,7 @@ impl Build {
                 .await;
             self.check_clones([&image_a.version, &image_b.version])
                 .await?;
+            self.record_working_set(&image_a.version).await?;
             image_a
         };
         if !image.other_thread_names.is_empty() {

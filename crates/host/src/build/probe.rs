@@ -13,6 +13,8 @@ use crate::worker::{HandlerOutput, Worker, WorkerError};
 
 /// The outputs of all clones are in memory together.
 const MAX_OUTPUT_BYTES_PER_CLONE: usize = 64 * 1024 * 1024;
+/// The workers from which the working set is taken.
+const SAMPLE_COUNT: usize = 3;
 
 impl Build {
     /// Clones get real grants, but their results are never committed.
@@ -31,6 +33,23 @@ impl Build {
         let compare = move || compare_outputs(&outputs[0], &outputs[1], &rules);
         let result = tokio::task::spawn_blocking(compare).await?;
         result.map_err(|error| BuildError::Function(error.to_string()))
+    }
+
+    /// Records in the image which pages a worker touches up to its first response.
+    pub(super) async fn record_working_set(&self, image: &Arc<Version>) -> Result<(), BuildError> {
+        let slot = self.pool.reserve_slot();
+        let mut samples = Vec::new();
+        for payload in self.settings.probes.iter().cycle().take(SAMPLE_COUNT) {
+            let mut worker = self.resume_clone(image, slot.index).await?;
+            if let Ok(HandlerOutput {
+                result: HandlerResult::Response(_),
+                ..
+            }) = run_probe(&mut worker, image, payload).await
+            {
+                samples.extend(worker.process.sample_working_set().await);
+            }
+        }
+        Ok(image.image.store_working_set(&samples)?)
     }
 
     /// A worker that terminates after a result, as `max_invocations_per_worker` can require, is

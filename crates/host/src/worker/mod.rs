@@ -63,7 +63,7 @@ pub struct HandlerOutput {
 }
 
 pub struct Worker {
-    process: clonesafe_engine::Worker,
+    pub process: clonesafe_engine::Worker,
     pub session: Session,
     version: Arc<Version>,
     lifecycle: Lifecycle,

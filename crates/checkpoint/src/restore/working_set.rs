@@ -1,0 +1,143 @@
+//! The pages that nearly every worker touches on its way to a first response.
+//!
+//! A restore faults them in with a few system calls, while the host still waits for the worker's
+//! generation. The worker has one thread then, so a copy-on-write needs no TLB shootdown.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use clonesafe_sandbox::layout::PAGE_SIZE;
+use clonesafe_sandbox::{Context, Routine};
+use serde::{Deserialize, Serialize};
+
+use crate::error::CheckpointError;
+use crate::format::{Backing, MIN_HUGE_EXTENT_LENGTH, Mapping};
+use crate::pagemap::{PageState, find_pages, merge_nearby_ranges};
+
+const FILE_NAME: &str = "working-set.json";
+/// Beyond this, faulting pages in ahead would delay the hooks by milliseconds.
+const MAX_PAGE_COUNT: usize = 4096;
+/// Of a larger mapping, such as a reservation of address space, only the extents are sampled.
+const MAX_SAMPLED_MAPPING_LENGTH: u64 = 64 << 20;
+
+#[derive(Serialize, Deserialize, Default)]
+pub struct WorkingSet {
+    written_ranges: Vec<Range<u64>>,
+    read_ranges: Vec<Range<u64>>,
+}
+
+impl WorkingSet {
+    /// Returns the pages of `mappings` that the worker with `pid` has touched.
+    pub(super) fn sample_worker(pid: u32, mappings: &[Mapping]) -> io::Result<Self> {
+        let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
+        let mut sample = Self::default();
+        for mapping in mappings {
+            if matches!(mapping.backing, Backing::TmpFile { .. }) || mapping.protection == 0 {
+                continue;
+            }
+            let extents = mapping.extents.iter();
+            let ranges: Vec<_> = if mapping.length > MAX_SAMPLED_MAPPING_LENGTH {
+                extents
+                    .map(|extent| extent.position..extent.position + extent.length)
+                    .collect()
+            } else {
+                std::iter::once(mapping.address..mapping.address + mapping.length).collect()
+            };
+            for range in ranges {
+                let written = find_pages(&pagemap, range.clone(), PageState::is_exclusive_copy)?;
+                sample.written_ranges.extend(written);
+                // Which parts of a model are read depends on the request.
+                if range.end - range.start < MIN_HUGE_EXTENT_LENGTH {
+                    sample.read_ranges.extend(find_pages(
+                        &pagemap,
+                        range,
+                        PageState::is_file_page,
+                    )?);
+                }
+            }
+        }
+        Ok(sample)
+    }
+
+    /// Returns the pages that all of `samples` have.
+    pub(super) fn intersect_samples(samples: &[Self]) -> Self {
+        let intersect = |get_ranges: fn(&Self) -> &[Range<u64>]| {
+            let mut counts = BTreeMap::<u64, usize>::new();
+            for range in samples.iter().flat_map(get_ranges) {
+                for page_index in range.start / PAGE_SIZE..range.end / PAGE_SIZE {
+                    *counts.entry(page_index * PAGE_SIZE).or_default() += 1;
+                }
+            }
+            let common = counts
+                .into_iter()
+                .filter(|(_, count)| *count == samples.len());
+            let pages = common
+                .take(MAX_PAGE_COUNT)
+                .map(|(address, _)| address..address + PAGE_SIZE);
+            merge_nearby_ranges(pages.collect(), 0)
+        };
+        Self {
+            written_ranges: intersect(|sample| &sample.written_ranges),
+            read_ranges: intersect(|sample| &sample.read_ranges),
+        }
+    }
+
+    /// An image that was built without probes has no working set.
+    pub(super) fn read_from(directory: &Path) -> Result<Option<Self>, CheckpointError> {
+        match fs::read(directory.join(FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => serde_json::from_slice(&result.context("read the working set")?)
+                .map_err(|_| CheckpointError::Corrupt("the working set is invalid")),
+        }
+    }
+
+    pub(super) fn write_to(&self, directory: &Path) -> Result<(), CheckpointError> {
+        let json = serde_json::to_vec(self).expect("ranges are serializable");
+        Ok(fs::write(directory.join(FILE_NAME), json).context("write the working set")?)
+    }
+
+    /// A sampled worker may have replaced or unprotected a mapping, so these calls may fail.
+    pub(super) fn add_prefault_steps(&self, routine: &mut Routine) {
+        for (ranges, advice) in [
+            (&self.written_ranges, libc::MADV_POPULATE_WRITE),
+            (&self.read_ranges, libc::MADV_POPULATE_READ),
+        ] {
+            for range in ranges {
+                let arguments = [
+                    range.start,
+                    range.end - range.start,
+                    advice.cast_unsigned().into(),
+                ];
+                routine.try_call(libc::SYS_madvise, &arguments);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pages_of_every_sample_are_kept() {
+        let create_sample = |ranges: &[(u64, u64)]| WorkingSet {
+            written_ranges: ranges
+                .iter()
+                .map(|(start, end)| start * PAGE_SIZE..end * PAGE_SIZE)
+                .collect(),
+            read_ranges: Vec::new(),
+        };
+        let samples = [
+            create_sample(&[(1, 5), (8, 9), (20, 21)]),
+            create_sample(&[(3, 9)]),
+        ];
+        let expected = create_sample(&[(3, 5), (8, 9)]);
+        assert_eq!(
+            WorkingSet::intersect_samples(&samples).written_ranges,
+            expected.written_ranges
+        );
+    }
+}
