@@ -106,6 +106,8 @@ impl<State: Send> Function<State> {
         // The C library keeps this thread's stack and heap arena for the next thread, so no worker
         // has to map its own. It initializes the thread-local storage again.
         run_on_new_thread(|| Ok(()))?;
+        // The first query fills the standard library's cache with CPUID, which is slow in a VM.
+        std::hint::black_box(is_x86_feature_detected!("avx2"));
         wait_for_restore()?;
         if faults::is_injected("keep_thread") {
             seed_thread();
