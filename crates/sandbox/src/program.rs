@@ -59,6 +59,10 @@ impl Routine {
         self.push(StepKind::Try, "", number, arguments, 0);
     }
 
+    pub fn append(&mut self, other: Self) {
+        self.steps.extend(other.steps);
+    }
+
     /// Adds a `clone3` call with `clone_args`, whose child runs the routine at `child_entry`.
     pub fn spawn(&mut self, program: &mut Program, clone_args: [u64; 11], child_entry: u64) {
         let arguments = [

@@ -120,10 +120,18 @@ impl Image {
                 &[*kind, program.add_words(value)],
             );
         }
+        let mut leader_work = Routine::default();
         if let Some(working_set) = self.working_set.get() {
-            working_set.add_prefault_steps(&mut child.steps);
+            working_set.add_write_faults(&mut child.steps);
+            working_set.add_read_faults(&mut leader_work);
         }
-        threads::add_threads(&self.process, &self.vector_layout, program, &mut child);
+        threads::add_threads(
+            &self.process,
+            &self.vector_layout,
+            leader_work,
+            program,
+            &mut child,
+        );
         let entry = child.finish(program);
         slot.run(launcher, &[])?;
         slot.seal()?;

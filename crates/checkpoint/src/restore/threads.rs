@@ -30,9 +30,11 @@ const TLS: usize = 7;
 const SET_TID: usize = 8;
 const SET_TID_SIZE: usize = 9;
 
+/// The leader runs `leader_work` without capabilities, possibly while the guest runs.
 pub(super) fn add_threads(
     process: &ProcessImage,
     vector_layout: &VectorLayout,
+    leader_work: Routine,
     program: &mut Program,
     child: &mut ChildRoutine,
 ) {
@@ -78,6 +80,7 @@ pub(super) fn add_threads(
     child.report_started(program);
     child.steps.drop_capabilities(program);
     child.steps.set_flag(leader_flag);
+    child.steps.append(leader_work);
     // All signals are blocked in the leader, so this never returns.
     child.steps.call("idle", libc::SYS_pause, &[]);
 

@@ -1,7 +1,8 @@
 //! The pages that nearly every worker touches on its way to a first response.
 //!
-//! A restore faults them in with a few system calls, while the host still waits for the worker's
-//! generation. The worker has one thread then, so a copy-on-write needs no TLB shootdown.
+//! A restore faults them in while the host still waits for the worker's generation. Written pages
+//! come first, while the worker has one thread and a copy needs no TLB shootdown. The idle leader
+//! maps the other pages, beside the guest.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -20,6 +21,8 @@ use crate::pagemap::{PageState, find_pages, merge_nearby_ranges};
 const FILE_NAME: &str = "working-set.json";
 /// Beyond this, faulting pages in ahead would delay the hooks by milliseconds.
 const MAX_PAGE_COUNT: usize = 4096;
+/// One read fault maps all pages of an aligned block of this size.
+const FAULT_AROUND_BYTES: u64 = 64 << 10;
 /// Of a larger mapping, such as a reservation of address space, only the extents are sampled.
 const MAX_SAMPLED_MAPPING_LENGTH: u64 = 64 << 20;
 
@@ -99,22 +102,35 @@ impl WorkingSet {
         Ok(fs::write(directory.join(FILE_NAME), json).context("write the working set")?)
     }
 
-    /// A sampled worker may have replaced or unprotected a mapping, so these calls may fail.
-    pub(super) fn add_prefault_steps(&self, routine: &mut Routine) {
-        for (ranges, advice) in [
-            (&self.written_ranges, libc::MADV_POPULATE_WRITE),
-            (&self.read_ranges, libc::MADV_POPULATE_READ),
-        ] {
-            for range in ranges {
-                let arguments = [
-                    range.start,
-                    range.end - range.start,
-                    advice.cast_unsigned().into(),
-                ];
-                routine.try_call(libc::SYS_madvise, &arguments);
+    pub(super) fn add_write_faults(&self, routine: &mut Routine) {
+        for range in &self.written_ranges {
+            add_populate_step(routine, range.clone(), libc::MADV_POPULATE_WRITE);
+        }
+    }
+
+    pub(super) fn add_read_faults(&self, routine: &mut Routine) {
+        for range in &self.read_ranges {
+            let mut address = range.start;
+            while address < range.end {
+                add_populate_step(
+                    routine,
+                    address..address + PAGE_SIZE,
+                    libc::MADV_POPULATE_READ,
+                );
+                address = (address + 1).next_multiple_of(FAULT_AROUND_BYTES);
             }
         }
     }
+}
+
+/// A sampled worker may have replaced or unprotected a mapping, so the call may fail.
+fn add_populate_step(routine: &mut Routine, range: Range<u64>, advice: i32) {
+    let arguments = [
+        range.start,
+        range.end - range.start,
+        advice.cast_unsigned().into(),
+    ];
+    routine.try_call(libc::SYS_madvise, &arguments);
 }
 
 #[cfg(test)]
