@@ -23,6 +23,8 @@ const FILE_NAME: &str = "working-set.json";
 const MAX_PAGE_COUNT: usize = 4096;
 /// One read fault maps all pages of an aligned block of this size.
 const FAULT_AROUND_BYTES: u64 = 64 << 10;
+/// A guest's `mmap` waits for at most one such block.
+const DENSE_BLOCK_BYTES: u64 = 32 << 20;
 /// Of a larger mapping, such as a reservation of address space, only the extents are sampled.
 const MAX_SAMPLED_MAPPING_LENGTH: u64 = 64 << 20;
 
@@ -30,6 +32,9 @@ const MAX_SAMPLED_MAPPING_LENGTH: u64 = 64 << 20;
 pub struct WorkingSet {
     written_ranges: Vec<Range<u64>>,
     read_ranges: Vec<Range<u64>>,
+    /// Large regions, such as a model, of which a request reads most huge pages. Which ones depends
+    /// on the request, so such a region is mapped whole or not at all.
+    dense_ranges: Vec<Range<u64>>,
 }
 
 impl WorkingSet {
@@ -52,13 +57,12 @@ impl WorkingSet {
             for range in ranges {
                 let written = find_pages(&pagemap, range.clone(), PageState::is_exclusive_copy)?;
                 sample.written_ranges.extend(written);
-                // Which parts of a model are read depends on the request.
-                if range.end - range.start < MIN_HUGE_EXTENT_LENGTH {
-                    sample.read_ranges.extend(find_pages(
-                        &pagemap,
-                        range,
-                        PageState::is_file_page,
-                    )?);
+                let read = find_pages(&pagemap, range.clone(), PageState::is_file_page)?;
+                let length = range.end - range.start;
+                if length < MIN_HUGE_EXTENT_LENGTH {
+                    sample.read_ranges.extend(read);
+                } else if 2 * read.iter().map(|run| run.end - run.start).sum::<u64>() > length {
+                    sample.dense_ranges.push(range);
                 }
             }
         }
@@ -82,7 +86,20 @@ impl WorkingSet {
                 .map(|(address, _)| address..address + PAGE_SIZE);
             merge_nearby_ranges(pages.collect(), 0)
         };
+        let first_dense_ranges = samples
+            .iter()
+            .take(1)
+            .flat_map(|sample| &sample.dense_ranges);
+        let is_always_dense = |range: &&_| {
+            samples
+                .iter()
+                .all(|sample| sample.dense_ranges.contains(range))
+        };
         Self {
+            dense_ranges: first_dense_ranges
+                .filter(is_always_dense)
+                .cloned()
+                .collect(),
             written_ranges: intersect(|sample| &sample.written_ranges),
             read_ranges: intersect(|sample| &sample.read_ranges),
         }
@@ -120,6 +137,15 @@ impl WorkingSet {
                 address = (address + 1).next_multiple_of(FAULT_AROUND_BYTES);
             }
         }
+        // Downwards, so that the leader does not fault on the same pages as a guest that scans upwards.
+        for range in &self.dense_ranges {
+            let mut end = range.end;
+            while end > range.start {
+                let start = end.saturating_sub(DENSE_BLOCK_BYTES).max(range.start);
+                add_populate_step(routine, start..end, libc::MADV_POPULATE_READ);
+                end = start;
+            }
+        }
     }
 }
 
@@ -144,7 +170,7 @@ mod tests {
                 .iter()
                 .map(|(start, end)| start * PAGE_SIZE..end * PAGE_SIZE)
                 .collect(),
-            read_ranges: Vec::new(),
+            ..WorkingSet::default()
         };
         let samples = [
             create_sample(&[(1, 5), (8, 9), (20, 21)]),
