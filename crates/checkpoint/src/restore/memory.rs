@@ -27,9 +27,9 @@ const MAX_COPIED_BYTES: u64 = 768 << 10;
 const USER_ADDRESS_END: u64 = 0x7fff_ffff_f000;
 
 // The launcher's descriptors while it maps the image.
-const DATA_FD: u64 = 2040;
-const SMALL_PAGES_FD: u64 = 2041;
-const MAPPED_FILE_FD: u64 = 0;
+const DATA_FD: u64 = 0;
+const SMALL_PAGES_FD: u64 = 1;
+const MAPPED_FILE_FD: u64 = 2;
 
 const READ_WRITE: u64 = (libc::PROT_READ | libc::PROT_WRITE) as u64;
 const PRIVATE: u64 = (libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
@@ -112,8 +112,9 @@ impl MemoryPlan {
             USER_ADDRESS_END - RESERVED_ADDRESSES.end,
         ];
         routine.call("unmap the launcher's stack", libc::SYS_munmap, &upper_range);
-        routine.call("keep the data file", libc::SYS_dup2, &[0, DATA_FD]);
-        routine.call("keep the small pages", libc::SYS_dup2, &[1, SMALL_PAGES_FD]);
+        for mapping in &self.mappings {
+            self.add_mapping(mapping, program, &mut routine);
+        }
         // The last word is an auxv_size of 0 and an exe_fd of -1.
         let layout = [&process.memory_layout[..], &[0, u64::from(u32::MAX) << 32]].concat();
         let (option, address) = (libc::PR_SET_MM as u64, program.add_words(&layout));
@@ -125,12 +126,6 @@ impl MemoryPlan {
         ];
         routine.call("set the heap's bounds", libc::SYS_prctl, &arguments);
         Ok(slot.run(routine, &[data.as_fd(), self.small_pages.as_fd()])?)
-    }
-
-    pub(super) fn add_mappings(&self, program: &mut Program, routine: &mut Routine) {
-        for mapping in &self.mappings {
-            self.add_mapping(mapping, program, routine);
-        }
     }
 
     fn add_mapping(&self, mapping: &Mapping, program: &mut Program, routine: &mut Routine) {

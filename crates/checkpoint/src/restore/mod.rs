@@ -110,7 +110,6 @@ impl Image {
         child
             .steps
             .call(format!("enter {directory}"), libc::SYS_chdir, &[path]);
-        self.memory_plan.add_mappings(program, &mut child.steps);
         memory::add_worker_mappings(&self.process, program, &mut child.steps);
         descriptors::add_descriptors(&self.process, program, &mut child);
         tmp::add_unlink_steps(&self.process, program, &mut child.steps);
