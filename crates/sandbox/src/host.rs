@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::Mode;
-use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{getegid, geteuid, umask};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
@@ -69,8 +69,15 @@ impl Host {
     /// Mounts a tmpfs on `memory_directory`, an absolute path. The mount ends with the process.
     pub fn create(memory_directory: PathBuf, use_cgroups: bool) -> Result<Self, SandboxError> {
         let path = memory_directory.display();
-        let _ = fs::remove_dir_all(&memory_directory);
         fs::create_dir_all(&memory_directory).with_context(|| format!("create {path}"))?;
+        let mount_tmpfs = |options| {
+            let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+            mount("clonesafe", &memory_directory, "tmpfs", flags, options)
+        };
+        // A kernel without transparent huge pages rejects the option.
+        mount_tmpfs(c"mode=700,size=90%,huge=within_size")
+            .or_else(|_| mount_tmpfs(c"mode=700,size=90%"))
+            .with_context(|| format!("mount a tmpfs on {path}"))?;
 
         let can_switch_user =
             fs::read_to_string("/proc/self/setgroups").is_ok_and(|policy| policy.trim() == "allow");

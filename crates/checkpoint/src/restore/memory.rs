@@ -76,10 +76,6 @@ impl MemoryPlan {
             Ok(small_pages)
         };
         let small_pages = copy_extents().context("copy the image's small extents")?;
-        // The cache gets huge pages only when a mapping with MADV_HUGEPAGE fills it.
-        data.sync_all().context("flush the image's data")?;
-        rustix::fs::fadvise(data, 0, None, rustix::fs::Advice::DontNeed)
-            .context("drop the cache")?;
         Ok(Self {
             max_copied_length: choose_max_copied_length(&mappings),
             mappings,
@@ -189,13 +185,6 @@ impl MemoryPlan {
                     routine,
                     [position, length, protection, PRIVATE, fd, data_offset],
                 );
-            }
-        }
-        for extent in &mapping.extents {
-            if extent.length >= MIN_HUGE_EXTENT_LENGTH {
-                for advice in [libc::MADV_HUGEPAGE as u64, libc::MADV_POPULATE_READ as u64] {
-                    routine.try_call(libc::SYS_madvise, &[extent.position, extent.length, advice]);
-                }
             }
         }
         if protection != mapping.protection {
