@@ -19,7 +19,7 @@ Restoring code has to keep running while its whole address space is replaced.
 | A `no_std` restorer, compiled by a build script | Real control flow, but a second toolchain invocation, shared structure layouts and code that clippy never sees. Not built. |
 | **An interpreter of system call lists** | 60 lines of assembly. All decisions stay in safe Rust in the host, and a failed step reports its own description. Chosen. |
 
-The interpreter has six kinds of step, no stack and no conditionals apart from "the child continues
+The interpreter has seven kinds of step, no stack and no conditionals apart from "the child continues
 there". That turned out to be enough for sandbox setup, `execve` of the initializer, and the restore,
 so the initializer and the workers get the same sandbox from the same code.
 
