@@ -81,19 +81,30 @@ async fn patroni_ends_with_the_leader_of_its_process_group() {
 async fn start_diverged_primary(segment_count: usize) -> (Cluster, Writer, usize) {
     let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
     let client = cluster.connect(primary).await;
-    client.batch_execute("CHECKPOINT").await.unwrap();
+    client
+        .batch_execute("CHECKPOINT")
+        .await
+        .expect("an available database");
     cluster.isolate_standby(first, primary).await;
     cluster.isolate_standby(second, primary).await;
     let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated ()";
-    client.batch_execute(statement).await.unwrap();
+    client
+        .batch_execute(statement)
+        .await
+        .expect("an available database");
     cluster.kill_member(primary);
     cluster.signal_member(first, Signal::CONT);
     cluster.signal_member(second, Signal::CONT);
     writer.wait_for_writes().await;
-    let client = connect(&cluster.config.url()).await.unwrap();
+    let client = connect(&cluster.config.url())
+        .await
+        .expect("an available database");
     for _ in 0..segment_count {
         let statement = "SELECT pg_switch_wal(), pg_current_xact_id()";
-        client.batch_execute(statement).await.unwrap();
+        client
+            .batch_execute(statement)
+            .await
+            .expect("an available database");
     }
     cluster.start_member(primary);
     (cluster, writer, primary)
@@ -110,7 +121,7 @@ async fn rejoin_diverged_primary(segment_count: usize) -> String {
         client
             .query_one(query, &[])
             .await
-            .unwrap()
+            .expect("an available database")
             .get::<_, bool>(0)
     );
     cluster.read_log(primary)

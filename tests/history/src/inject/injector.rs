@@ -97,11 +97,18 @@ impl Injector<'_> {
             }
         }
         self.log(fault, &targets, "ends");
-        if let (true, ("gateway", index)) = (is_silent_to_clients, split_name(&machine.name)) {
+        if is_silent_to_clients {
+            self.record_silence(machine, started_at_us);
+        }
+        Ok(())
+    }
+
+    /// Exempts a gateway from the 8 s bound, from `started_at_us` until now.
+    fn record_silence(&self, machine: &Machine, started_at_us: u64) {
+        if let ("gateway", index) = split_name(&machine.name) {
             let interval = started_at_us..self.recorder.get_time_us();
             self.outages.lock().gateway_outages.push((index, interval));
         }
-        Ok(())
     }
 
     fn log(&self, fault: &Fault, targets: &[&Machine], event: &str) {
@@ -114,7 +121,12 @@ impl Injector<'_> {
     }
 
     async fn restart_machines(&self, machines: &[&Machine], fault: &Fault) -> Result<()> {
+        let started_at_us = self.recorder.get_time_us();
         try_join_all(machines.iter().map(|machine| machine.kill())).await?;
+        // A machine is stopped while its processes are listed for the kill.
+        for machine in machines {
+            self.record_silence(machine, started_at_us);
+        }
         let killed_at_us = self.recorder.get_time_us();
         if fault.kind == FaultKind::EmptyDisk {
             try_join_all(machines.iter().map(|machine| machine.erase_disk())).await?;
