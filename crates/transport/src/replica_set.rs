@@ -21,6 +21,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const HEDGE_LATENCY_FACTOR: u32 = 4;
 /// After this long, one call probes a replica that failed or lost to a hedge.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A probe is hedged this many times sooner, because its replica is likely to be stalled still.
+const PROBE_HEDGE_DIVISOR: u32 = 25;
 
 /// The replicas of one role. Clones share connections and health.
 #[derive(Clone)]
@@ -60,6 +62,10 @@ impl Replica {
             }
             Some(_) => false,
         }
+    }
+
+    fn is_healthy(&self) -> bool {
+        self.next_probe_time.lock().is_none()
     }
 
     fn record_health(&self, is_healthy: bool) {
@@ -160,6 +166,8 @@ impl ReplicaSet {
         let get_replica = |attempt_index| {
             &self.replicas[(first_index.unwrap_or(0) + attempt_index) % replica_count]
         };
+        let is_probe =
+            first_index.is_some() && !get_replica(0).is_healthy() && get_replica(1).is_healthy();
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
         loop {
@@ -170,10 +178,14 @@ impl ReplicaSet {
                 attempts.push(async move { (attempt_index, send_time, response.await) });
                 attempt_count += 1;
             }
+            let hedge_delay = match attempt_count {
+                1 if is_probe => self.get_hedge_delay() / PROBE_HEDGE_DIVISOR,
+                _ => self.get_hedge_delay(),
+            };
             let (attempt_index, send_time, result) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
-                () = sleep(self.get_hedge_delay()), if attempt_count < replica_count => {
+                () = sleep(hedge_delay), if attempt_count < replica_count => {
                     get_replica(attempt_count - 1).record_health(false);
                     continue;
                 }

@@ -65,6 +65,20 @@ async fn stalled_replica_is_hedged_and_then_avoided() {
 }
 
 #[tokio::test]
+async fn probe_of_a_stalled_replica_is_hedged_early() {
+    let (replicas, servers) = start_replicas().await;
+    *servers[0].behavior.lock() = Behavior::Fail(Code::Unavailable);
+    replicas.call(TIMEOUT, get_node_names).await.unwrap();
+    *servers[0].behavior.lock() = Behavior::Hang;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(10)).await;
+    tokio::time::resume();
+    // The ordinary hedge delay exceeds the timeout.
+    replicas.call(TIMEOUT, get_node_names).await.unwrap();
+    assert_eq!(take_call_counts(&servers), [2, 2]);
+}
+
+#[tokio::test]
 async fn application_error_is_not_sent_to_another_replica() {
     let (replicas, servers) = start_replicas().await;
     *servers[0].behavior.lock() = Behavior::Fail(Code::FailedPrecondition);
