@@ -1,7 +1,7 @@
-//! Requests generations from the lease service, in one batched call at a time.
+//! Requests generations from the lease service, in batches.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use clonesafe_engine::WorkerIdentity;
@@ -20,7 +20,7 @@ use super::{CALL_TIMEOUT, Epoch, create_backoff};
 const BATCH_LIMITS: BatchLimits = BatchLimits {
     max_items: 512,
     max_bytes: usize::MAX,
-    max_in_flight: 1,
+    max_in_flight: 3,
     queue_capacity: 65_536,
 };
 
@@ -66,7 +66,8 @@ impl GrantClient {
         let sender = Arc::new(BatchSender {
             service: service.clone(),
             highest_generation: AtomicU64::new(0),
-            backoff: Mutex::new(create_backoff()),
+            is_failing: AtomicBool::new(false),
+            backoff: tokio::sync::Mutex::new(create_backoff()),
         });
         Self {
             host_id: host_id.to_owned(),
@@ -142,15 +143,22 @@ impl GrantClient {
 struct BatchSender {
     service: ReplicaSet,
     highest_generation: AtomicU64,
-    backoff: Mutex<Backoff>,
+    /// Whether the last call yielded no grant.
+    is_failing: AtomicBool,
+    backoff: tokio::sync::Mutex<Backoff>,
 }
 
 impl BatchSender {
-    /// After a failure, the delay occupies the only in-flight batch, which paces all waiters.
+    /// After a failure, batches hold `backoff` during their call and delay. A lease service that has
+    /// just come back therefore gets one call at a time from each host.
     async fn send_batch(
         self: Arc<Self>,
         items: Vec<(u64, SlotRequest)>,
     ) -> Vec<Option<rpc::Grant>> {
+        let mut backoff = None;
+        if self.is_failing.load(Ordering::Relaxed) {
+            backoff = Some(self.backoff.lock().await);
+        }
         let epoch = items.iter().map(|item| item.0).max().unwrap_or_default();
         let current_items = items.iter().filter(|item| item.0 == epoch);
         // Hedged copies have the same sequences, so the slower one cannot fence the faster one.
@@ -168,16 +176,16 @@ impl BatchSender {
                 Vec::new()
             }
         };
-        match grants.iter().map(|grant| grant.generation).max() {
-            Some(generation @ 1..) => {
-                self.highest_generation
-                    .fetch_max(generation, Ordering::Relaxed);
-                self.backoff.lock().reset();
-            }
-            _ => {
-                let delay = self.backoff.lock().next_delay();
-                tokio::time::sleep(delay).await;
-            }
+        let generations = grants.iter().map(|grant| grant.generation);
+        let highest_generation = generations.max().unwrap_or_default();
+        self.highest_generation
+            .fetch_max(highest_generation, Ordering::Relaxed);
+        let has_failed = highest_generation == 0;
+        self.is_failing.store(has_failed, Ordering::Relaxed);
+        match backoff {
+            Some(mut backoff) if has_failed => backoff.wait().await,
+            Some(mut backoff) => backoff.reset(),
+            None => {}
         }
         let mut grants = grants.into_iter();
         let outputs = items.iter().map(|item| {
