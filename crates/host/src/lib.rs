@@ -41,6 +41,8 @@ const MAX_QUEUED_BYTES: usize = 1024 * 1024 * 1024;
 /// A start spends most of its time waiting for its grant, so one for each core would leave the
 /// cores idle.
 const STARTS_PER_CORE: usize = 4;
+/// Lets a small host grow a pool, or replace its paused workers, in a few rounds of starts.
+const MIN_WARM_VERSION_STARTS: usize = 8;
 
 pub struct HostConfig {
     /// Its node name is the host ID.
@@ -97,6 +99,7 @@ pub async fn run(config: HostConfig, shutdown: CancellationToken) -> Result<(), 
     let limits = PoolLimits {
         max_workers: config.max_workers,
         max_starts: STARTS_PER_CORE * core_count,
+        max_warm_version_starts: core_count.max(MIN_WARM_VERSION_STARTS),
         max_queued_requests: config.max_queued_requests,
         max_queued_bytes: MAX_QUEUED_BYTES,
     };

@@ -9,12 +9,18 @@ use super::slots::SlotAllocator;
 
 /// A queue's service rate is measured for this long before it is used to refuse requests.
 const MIN_MEASURED_BACKLOG: Duration = Duration::from_secs(1);
+/// A queue that has outlasted that measurement is an overload and not a burst. A longer wait then
+/// adds no throughput, and holds memory and connections.
+const MAX_STANDING_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimits {
     pub max_workers: usize,
     /// Concurrent cold starts.
     pub max_starts: usize,
+    /// For each version that reuses workers. Its queue also drains without starts, and a short stall
+    /// of its commits must not occupy every core with resumes.
+    pub max_warm_version_starts: usize,
     /// For each version.
     pub max_queued_requests: usize,
     /// For all versions. Each may hold no more than remains free, so one cannot exclude the rest.
@@ -61,10 +67,13 @@ struct VersionState<Request, Worker> {
     /// Requests with their sizes.
     queue: BTreeMap<Ticket, (Request, usize)>,
     queued_bytes: usize,
+    /// Requests whose own worker is not restored and granted yet.
+    parked: BTreeMap<Ticket, Request>,
     /// Workers with their slot indexes.
     idle: BTreeMap<Ticket, (Worker, u32)>,
     worker_count: usize,
     start_count: usize,
+    reuses_workers: bool,
     backlog_start: Instant,
     served_since_backlog_start: u32,
 }
@@ -133,9 +142,11 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         let version = entry.or_insert_with(|| VersionState {
             queue: BTreeMap::new(),
             queued_bytes: 0,
+            parked: BTreeMap::new(),
             idle: BTreeMap::new(),
             worker_count: 0,
             start_count: 0,
+            reuses_workers: false,
             backlog_start: now,
             served_since_backlog_start: 0,
         });
@@ -154,7 +165,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             self.forget_unused_version(demand.version_id);
             return Admission::Refused(Refusal::QueueFull);
         }
-        if version.estimate_wait(now) > Some(demand.max_wait) {
+        if version.estimate_wait(now) > Some(demand.max_wait.min(MAX_STANDING_WAIT)) {
             return Admission::Refused(Refusal::WaitTooLong);
         }
         version.queue.insert(ticket, (request, demand.byte_count));
@@ -184,7 +195,9 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         }
         let candidates = self.versions.iter().filter_map(|(id, version)| {
             let oldest = *version.queue.first_key_value()?.0;
-            Some((version.start_count, version.worker_count, oldest, *id))
+            let is_limited = version.reuses_workers
+                && version.start_count >= self.limits.max_warm_version_starts;
+            (!is_limited).then_some((version.start_count, version.worker_count, oldest, *id))
         });
         let (.., version_id) = candidates.min()?;
         if self.is_full() {
@@ -198,6 +211,21 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         let slot_index = self.slots.allocate_index();
         self.counted_slots.insert(slot_index, version_id);
         Some((request, slot_index))
+    }
+
+    /// Lets any worker of the version take the request of a start, until `reclaim_request`. Both
+    /// calls come before that start's `finish_start`.
+    pub fn park_request(&mut self, version_id: u64, request: Request) -> Ticket {
+        let ticket = self.issue_ticket();
+        if let Some(version) = self.versions.get_mut(&version_id) {
+            version.parked.insert(ticket, request);
+        }
+        ticket
+    }
+
+    /// Returns `None` if another worker has taken the request.
+    pub fn reclaim_request(&mut self, version_id: u64, ticket: Ticket) -> Option<Request> {
+        self.versions.get_mut(&version_id)?.parked.remove(&ticket)
     }
 
     pub fn finish_start(&mut self, version_id: u64) {
@@ -227,7 +255,12 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             self.uncount_slot(slot_index);
             return Placement::Evicted;
         }
-        if let Some(request) = self.take_oldest_request(version_id) {
+        // A parked request is older than any queued one.
+        let parked = self.versions.get_mut(&version_id).and_then(|version| {
+            version.reuses_workers = true;
+            Some(version.parked.pop_first()?.1)
+        });
+        if let Some(request) = parked.or_else(|| self.take_oldest_request(version_id)) {
             return Placement::Assigned(request, worker);
         }
         let ticket = self.issue_ticket();

@@ -14,6 +14,7 @@ type TestScheduler = Scheduler<(u64, usize), u32>;
 const LIMITS: PoolLimits = PoolLimits {
     max_workers: 4,
     max_starts: 2,
+    max_warm_version_starts: 2,
     max_queued_requests: 100,
     max_queued_bytes: 1000,
 };
@@ -154,6 +155,21 @@ fn slow_queue_refuses_at_once_and_stalled_queue_does_not() {
 }
 
 #[test]
+fn burst_is_queued_and_a_standing_queue_is_limited_to_one_second() {
+    let mut scheduler = create_scheduler(LIMITS);
+    submit_requests(&mut scheduler, 1, 8);
+    assert_eq!(complete_starts(&mut scheduler).len(), 4);
+    submit_requests(&mut scheduler, 1, 1);
+    // Five requests wait, and four were served in one second.
+    let later = Instant::now() + Duration::from_secs(1);
+    let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
+    assert!(matches!(
+        admission,
+        Admission::Refused(Refusal::WaitTooLong)
+    ));
+}
+
+#[test]
 fn suspension_stops_starts_but_not_warm_workers() {
     let mut scheduler = create_full_scheduler(&[]);
     scheduler.release_slot(3);
@@ -166,6 +182,40 @@ fn suspension_stops_starts_but_not_warm_workers() {
     ));
     scheduler.allow_starts(true, Instant::now());
     assert_eq!(scheduler.take_start(), Some(((1, 0), 3)));
+}
+
+#[test]
+fn ready_worker_takes_the_request_of_an_unfinished_start_before_a_queued_one() {
+    let mut scheduler = create_scheduler(LIMITS);
+    submit_requests(&mut scheduler, 1, 1);
+    complete_starts(&mut scheduler);
+    submit_requests(&mut scheduler, 1, 3);
+    let tickets = [1, 2].map(|serial| {
+        assert!(scheduler.take_start().is_some());
+        scheduler.park_request(1, (1, serial))
+    });
+    assert!(matches!(
+        scheduler.offer_worker(0, 0),
+        Placement::Assigned((1, 1), 0)
+    ));
+    let requests = tickets.map(|ticket| scheduler.reclaim_request(1, ticket));
+    assert_eq!(requests, [None, Some((1, 2))]);
+}
+
+#[test]
+fn version_that_reuses_workers_gets_fewer_starts() {
+    let mut scheduler = create_scheduler(PoolLimits {
+        max_warm_version_starts: 1,
+        ..LIMITS
+    });
+    submit_requests(&mut scheduler, 1, 1);
+    complete_starts(&mut scheduler);
+    submit_requests(&mut scheduler, 1, 5);
+    scheduler.offer_worker(0, 0);
+    assert!(scheduler.take_start().is_some());
+    assert_eq!(scheduler.take_start(), None);
+    submit_requests(&mut scheduler, 2, 1);
+    assert_eq!(complete_starts(&mut scheduler), [2]);
 }
 
 proptest! {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::invocation::{Invocation, Request};
 use super::scheduler::Ticket;
@@ -18,10 +18,10 @@ use crate::commit::{CommitOutcome, Rejection};
 use crate::convert_to_unix_ms;
 use crate::guest::{HandlerResult, encode_error_document};
 use crate::version::Version;
-use crate::worker::{Worker, WorkerError};
+use crate::worker::{StartTimings, Worker, WorkerError};
 
-/// A start that is unfinished this long after its grant is presumably blocked, and stops counting
-/// toward `max_starts`. One that waits for its grant counts, so a stall causes no further restores.
+/// Hooks that run for this long are presumably blocked, and stop counting toward `max_starts`. A
+/// start that waits for its restore or its grant counts, so a stall causes no further restores.
 const START_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long an outcome waits for the guest's next `invocation/next`. A worker that is idle before
@@ -40,11 +40,11 @@ pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u
         worker: None,
         timings: Vec::new(),
     };
-    let last_reply = match task.resume_worker(&invocation.request).await {
-        Ok(()) => task.serve_requests(invocation).await,
-        Err(error) => {
+    let last_reply = match task.resume_worker(invocation).await {
+        (Ok(()), invocation) => task.serve_requests(invocation).await,
+        (Err(error), invocation) => {
             tracing::warn!(function = %task.version.function_name, %error, "a resume failed");
-            Some((invocation, Outcome::Refused(error.to_string())))
+            invocation.map(|invocation| (invocation, Outcome::Refused(error.to_string())))
         }
     };
     // The slot is free before the client can send its next request.
@@ -71,54 +71,69 @@ struct Offer {
 }
 
 impl WorkerTask {
-    /// Returns once the hooks have finished.
-    async fn resume_worker(&mut self, request: &Request) -> Result<(), WorkerError> {
-        let (pool, version) = (&self.slot.pool, &self.version);
-        let (admitted_at, deadline) = (Instant::now(), request.get_resume_deadline());
-        let (worker, start) = {
-            let granted = Notify::new();
-            let mut resume = pin!(async {
-                let grant = async {
-                    let grant = pool.grants.acquire_grant(self.slot.index, deadline).await;
-                    granted.notify_one();
-                    grant
-                };
-                let (mut worker, start) = Worker::resume(version, grant).await?;
-                worker.wait_until_ready().await?;
-                Ok::<_, WorkerError>((worker, start))
-            });
-            let permit_expiry = async {
-                granted.notified().await;
-                sleep(START_PERMIT_TIMEOUT).await;
-            };
-            let early_result = tokio::select! {
-                biased;
-                result = &mut resume => Some(result),
-                () = permit_expiry => None,
-            };
-            pool.update_scheduler(|scheduler| scheduler.finish_start(version.id));
-            match early_result {
-                Some(result) => result?,
-                None => timeout_at(deadline, resume)
-                    .await
-                    .or(Err(WorkerError::ResumeDeadline))??,
+    /// Returns once the hooks have finished, with the invocation unless another worker took it.
+    async fn resume_worker(
+        &mut self,
+        invocation: Invocation,
+    ) -> (Result<(), WorkerError>, Option<Invocation>) {
+        let received_at = invocation.request.received_at;
+        let deadline = invocation.request.get_resume_deadline();
+        self.record_phase("queue", received_at.elapsed());
+        let (pool, version_id) = (&self.slot.pool, self.version.id);
+        let ticket = pool.scheduler.lock().park_request(version_id, invocation);
+        let grant = pool.grants.acquire_grant(self.slot.index, deadline);
+        let resumed = Worker::resume(&self.version, grant).await;
+        let invocation = pool.scheduler.lock().reclaim_request(version_id, ticket);
+        let result = match resumed {
+            Ok((worker, start)) => self.wait_for_hooks(worker, start, deadline).await,
+            Err(error) => {
+                self.release_start_permit();
+                Err(error)
             }
         };
+        self.record_phase("resume", received_at.elapsed());
+        (result, invocation)
+    }
+
+    async fn wait_for_hooks(
+        &mut self,
+        mut worker: Worker,
+        start: StartTimings,
+        deadline: Instant,
+    ) -> Result<(), WorkerError> {
+        let early_result = timeout(START_PERMIT_TIMEOUT, worker.wait_until_ready()).await;
+        self.release_start_permit();
+        match early_result {
+            Ok(result) => result?,
+            Err(_) => timeout_at(deadline, worker.wait_until_ready())
+                .await
+                .or(Err(WorkerError::ResumeDeadline))??,
+        }
         self.worker = Some(worker);
-        self.record_phase("queue", admitted_at - request.received_at);
         self.record_phase("restore", start.restore);
         self.record_phase("lease", start.lease);
         self.record_phase("hooks", start.started_at.elapsed());
-        self.record_phase("resume", request.received_at.elapsed());
         Ok(())
+    }
+
+    fn release_start_permit(&self) {
+        let pool = &self.slot.pool;
+        pool.update_scheduler(|scheduler| scheduler.finish_start(self.version.id));
     }
 
     /// Returns when the worker is terminated, with the reply that is still to be sent.
     async fn serve_requests(
         &mut self,
-        mut invocation: Invocation,
+        cold_invocation: Option<Invocation>,
     ) -> Option<(Invocation, Outcome)> {
-        let mut is_cold_start = true;
+        let mut is_cold_start = cold_invocation.is_some();
+        let mut invocation = match cold_invocation {
+            Some(invocation) => invocation,
+            None => {
+                let offer = self.offer_worker().await?;
+                self.wait_for_invocation(offer).await?
+            }
+        };
         loop {
             let outcome = if invocation.reply.is_closed() {
                 if self.version.limits.max_invocations == 1 {
@@ -146,8 +161,6 @@ impl WorkerTask {
             };
             invocation = self.wait_for_invocation(offer).await?;
             is_cold_start = false;
-            self.timings.clear();
-            self.record_phase("queue", invocation.request.received_at.elapsed());
         }
     }
 
@@ -257,7 +270,12 @@ impl WorkerTask {
 
     async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {
         let error = match self.worker.as_mut()?.serve_until(&mut offer.receiver).await {
-            Ok(invocation) => return invocation.ok(),
+            Ok(invocation) => {
+                let invocation = invocation.ok()?;
+                self.timings.clear();
+                self.record_phase("queue", invocation.request.received_at.elapsed());
+                return Some(invocation);
+            }
             Err(error) => error,
         };
         tracing::debug!(function = %self.version.function_name, %error, "an idle worker ended");
