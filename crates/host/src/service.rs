@@ -7,14 +7,16 @@ use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_i
 use clonesafe_protocol::rpc::host_server::Host;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{
-    BuildImageEvent, BuildImageRequest, FunctionVersion, InvokeRequest, InvokeResponse,
-    LoadImageResponse, PingRequest, PingResponse,
+    BuildImageEvent, BuildImageRequest, FunctionVersion, InvokeCall, InvokeRequest, InvokeResponse,
+    InvokeResult, LoadImageResponse, PingRequest, PingResponse,
 };
-use clonesafe_transport::{Role, authorize_peer};
+use clonesafe_transport::{Role, authorize_peer, serve_calls};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
+use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Request, Response, Status};
+use tonic::codegen::BoxStream;
+use tonic::{Request, Response, Status, Streaming};
 
 use crate::build::Build;
 use crate::images::ImageCache;
@@ -22,6 +24,7 @@ use crate::pool::{self, Pool};
 
 const MAX_CONCURRENT_BUILDS: usize = 8;
 
+#[derive(Clone)]
 pub struct HostService {
     pool: Arc<Pool>,
     images: Arc<ImageCache>,
@@ -37,25 +40,16 @@ impl HostService {
             build_permits,
         }
     }
-}
 
-#[tonic::async_trait]
-impl Host for HostService {
-    type BuildImageStream = ReceiverStream<Result<BuildImageEvent, Status>>;
-
-    async fn invoke(
-        &self,
-        call: Request<InvokeRequest>,
-    ) -> Result<Response<InvokeResponse>, Status> {
+    async fn run_invocation(&self, message: InvokeRequest) -> Result<InvokeResponse, Status> {
         let received_at = Instant::now();
-        let message = accept_call(call)?;
         let version_id = message.version_id;
         // The request ID becomes a header value.
         let key = message
             .key
             .filter(|key| is_valid_request_id(&key.request_id));
         let key = key.ok_or_else(|| Status::invalid_argument("the request ID is invalid"))?;
-        let outcome = match self.images.get_version(version_id) {
+        let result = match self.images.get_version(version_id) {
             Some(version) if version.function_name == key.function_name => {
                 let request = pool::Request {
                     version,
@@ -67,13 +61,46 @@ impl Host for HostService {
                 };
                 self.pool.run_request(request).await
             }
-            _ => Outcome::Refused(format!("the host has not loaded version {version_id}")),
+            _ => Ok(Outcome::Refused(format!(
+                "the host has not loaded version {version_id}"
+            ))),
         };
         let idle_worker_count = self.pool.count_idle_workers(version_id);
-        Ok(Response::new(InvokeResponse {
-            outcome: Some(outcome),
+        Ok(InvokeResponse {
+            is_overloaded: result.is_err(),
+            outcome: Some(result.unwrap_or_else(|refusal| Outcome::Refused(refusal.to_string()))),
             idle_worker_count: u32::try_from(idle_worker_count).unwrap_or(u32::MAX),
-        }))
+        })
+    }
+}
+
+#[tonic::async_trait]
+impl Host for HostService {
+    type BuildImageStream = ReceiverStream<Result<BuildImageEvent, Status>>;
+    type InvokeManyStream = BoxStream<InvokeResult>;
+
+    async fn invoke(
+        &self,
+        call: Request<InvokeRequest>,
+    ) -> Result<Response<InvokeResponse>, Status> {
+        self.run_invocation(accept_call(call)?)
+            .await
+            .map(Response::new)
+    }
+
+    async fn invoke_many(
+        &self,
+        call: Request<Streaming<InvokeCall>>,
+    ) -> Result<Response<Self::InvokeManyStream>, Status> {
+        let calls =
+            accept_call(call)?.map_while(|call| call.ok().map(|call| (call.call_id, call.request)));
+        let service = self.clone();
+        let results = serve_calls(calls, move |request| {
+            let service = service.clone();
+            async move { service.run_invocation(request).await.ok() }
+        });
+        let results = results.map(|(call_id, response)| Ok(InvokeResult { call_id, response }));
+        Ok(Response::new(Box::pin(results)))
     }
 
     async fn ping(&self, call: Request<PingRequest>) -> Result<Response<PingResponse>, Status> {

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod batcher;
+mod call_stream;
 mod certificate;
 mod connection;
 mod error;
@@ -12,6 +13,7 @@ mod role;
 
 pub use backoff::Backoff;
 pub use batcher::{BatchError, BatchLimits, Batcher};
+pub use call_stream::{CallMessage, CallStream, serve_calls};
 pub use certificate::{CertificateAuthority, NodeIdentity, write_private_file};
 pub use connection::{accept_connections, authorize_peer, build_server, connect_lazily};
 pub use error::TransportError;

@@ -199,6 +199,7 @@ impl Attempt {
             .filter(|&kind| kind == BudgetKind::Retry || duration < dispatch.start_time);
         // A slow failure indicates a slow dependency rather than load shedding.
         let token_deadline = now + duration * 4;
+        let is_other_running = self.get_running_dispatches().next().is_some();
         let cause;
         (cause, self.next_purpose, self.token_deadline) = match result {
             DispatchResult::Acknowledged(acknowledgement) => {
@@ -214,7 +215,12 @@ impl Attempt {
                 self.answer = Some((Outcome::Conflict, now));
                 return;
             }
-            DispatchResult::Refused(cause) => {
+            DispatchResult::Overloaded(cause) if !is_other_running => {
+                self.refusal_count = MAX_REFUSAL_COUNT;
+                self.last_cause = Some(cause);
+                return;
+            }
+            DispatchResult::Refused(cause) | DispatchResult::Overloaded(cause) => {
                 self.refusal_count += 1;
                 (
                     cause,

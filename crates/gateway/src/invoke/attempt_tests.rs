@@ -9,7 +9,9 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::attempt::{Action, Attempt, Conditions};
-use super::outcome::DispatchResult::{Aborted, Disconnected, NotSent, Refused, Unknown};
+use super::outcome::DispatchResult::{
+    Aborted, Disconnected, NotSent, Overloaded, Refused, Unknown,
+};
 use super::outcome::{Acknowledgement, DispatchResult, LookupResult, Outcome};
 use crate::routing::BudgetKind;
 
@@ -186,6 +188,7 @@ prop_compose! {
             1 => Just(DispatchResult::Conflict),
             4 => Just(create_function_error()),
             8 => Just(Refused(String::new())),
+            2 => Just(Overloaded(String::new())),
             3 => Just(Aborted(String::new())),
             2 => Just(Unknown(String::new())),
             3 => Just(NotSent(String::new())),
@@ -227,7 +230,7 @@ proptest! {
         let History { outcome, end_time, dispatches, .. } = script.run();
         prop_assert!(end_time <= Duration::from_millis(DEADLINE_MS));
         prop_assert!(dispatches.len() <= 8);
-        let is_unexecuted = |result: &_| matches!(result, &Some(Refused(_) | NotSent(_)));
+        let is_unexecuted = |result: &_| matches!(result, &Some(Refused(_) | Overloaded(_) | NotSent(_)));
         let is_uncommitted = |result: &_| {
             is_unexecuted(result)
                 || matches!(result, Some(Aborted(_) | DispatchResult::FunctionError(_)))

@@ -4,12 +4,15 @@ use std::error::Error;
 use std::sync::Arc;
 
 use clonesafe_protocol::rpc::invoke_response::Outcome as HostOutcome;
-use clonesafe_protocol::rpc::{self, InvokeRequest};
+use clonesafe_protocol::rpc::{self, InvokeRequest, InvokeResponse};
 use tokio::time::Instant;
 use tonic::{ConnectError, Status};
 
 use super::outcome::{Acknowledgement, DispatchResult};
-use crate::routing::{HostCall, Route};
+use crate::routing::{Host, HostCall, Route};
+
+/// A larger payload gets a unary call, so that it does not delay the other calls of the stream.
+const MAX_STREAMED_PAYLOAD_BYTES: usize = 16 * 1024;
 
 /// Dropping the future cancels the call.
 pub async fn send_dispatch(
@@ -19,10 +22,9 @@ pub async fn send_dispatch(
 ) -> DispatchResult {
     let host = call.host();
     let start_time = Instant::now();
-    let response = match host.create_client().invoke(request).await {
-        Ok(response) => response.into_inner(),
-        Err(status) => {
-            let result = convert_status(&status, host.id());
+    let response = match invoke_host(host, request).await {
+        Ok(response) => response,
+        Err(result) => {
             if matches!(result, DispatchResult::Unknown(_)) {
                 route.record_refusal(host);
             } else {
@@ -41,7 +43,34 @@ pub async fn send_dispatch(
         DispatchResult::Refused(_) | DispatchResult::Unknown(_) => route.record_refusal(host),
         _ => {}
     }
-    result
+    match result {
+        DispatchResult::Refused(cause) if response.is_overloaded && !route.has_accepting_host() => {
+            DispatchResult::Overloaded(cause)
+        }
+        result => result,
+    }
+}
+
+/// Prefers the host's stream. A unary call also connects, and can prove that nothing was sent.
+async fn invoke_host(
+    host: &Host,
+    mut request: InvokeRequest,
+) -> Result<InvokeResponse, DispatchResult> {
+    if request.payload.len() <= MAX_STREAMED_PAYLOAD_BYTES {
+        match host.stream.send_call(request).await {
+            Ok(response) => return response.ok_or_else(|| describe_disconnection(host.id())),
+            Err(unsent) => request = unsent,
+        }
+    }
+    // Boxed, so that the state of the rare unary call does not enlarge every dispatch.
+    match Box::pin(host.create_client().invoke(request)).await {
+        Ok(response) => Ok(response.into_inner()),
+        Err(status) => Err(convert_status(&status, host.id())),
+    }
+}
+
+fn describe_disconnection(host_id: &str) -> DispatchResult {
+    DispatchResult::Disconnected(format!("the connection to host {host_id} failed"))
 }
 
 fn convert_outcome(outcome: Option<HostOutcome>, host_id: &str) -> DispatchResult {
@@ -75,7 +104,7 @@ fn convert_status(status: &Status, host_id: &str) -> DispatchResult {
     } else if sources.any(|error| error.is::<ConnectError>()) {
         DispatchResult::NotSent(format!("host {host_id} is unreachable"))
     } else {
-        DispatchResult::Disconnected(format!("the connection to host {host_id} failed"))
+        describe_disconnection(host_id)
     }
 }
 

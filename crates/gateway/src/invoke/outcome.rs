@@ -48,6 +48,8 @@ pub enum DispatchResult {
     Conflict,
     /// No handler ran.
     Refused(String),
+    /// No handler ran, because the host is overloaded, and no other host is likely to do better.
+    Overloaded(String),
     /// A handler started and commits nothing.
     Aborted(String),
     /// The dispatch may have committed, or may still commit.

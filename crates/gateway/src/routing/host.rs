@@ -5,13 +5,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
-use clonesafe_protocol::rpc::PingRequest;
 use clonesafe_protocol::rpc::host_client::HostClient;
-use clonesafe_transport::Backoff;
+use clonesafe_protocol::rpc::{
+    InvokeCall, InvokeRequest, InvokeResponse, InvokeResult, PingRequest,
+};
+use clonesafe_transport::{Backoff, CallStream};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
 use tonic::transport::Channel;
 
 /// A host that has calls in flight and sends no response for this long is pinged.
@@ -21,6 +26,9 @@ const SILENCE_INTERVAL: Duration = Duration::from_millis(50);
 const PING_INTERVAL_COUNT: usize = 2;
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(250);
+const STREAM_REOPEN_DELAY: Duration = Duration::from_secs(1);
+
+pub type InvokeStream = CallStream<InvokeRequest, InvokeResponse>;
 
 /// Identifies one epoch of one host within this process.
 pub type HostKey = u64;
@@ -29,7 +37,8 @@ pub struct Host {
     key: HostKey,
     channel: Channel,
     health: Arc<Health>,
-    _monitor: AbortOnDropHandle<()>,
+    pub stream: Arc<InvokeStream>,
+    _tasks: [AbortOnDropHandle<()>; 2],
 }
 
 #[derive(Default)]
@@ -53,11 +62,14 @@ impl Host {
             ..Health::default()
         });
         let monitor = tokio::spawn(monitor_host(Arc::clone(&health), channel.clone()));
+        let stream = Arc::<InvokeStream>::default();
+        let stream_task = tokio::spawn(keep_stream_open(Arc::clone(&stream), channel.clone()));
         Arc::new(Self {
             key: NEXT_KEY.fetch_add(1, Relaxed),
             channel,
             health,
-            _monitor: AbortOnDropHandle::new(monitor),
+            stream,
+            _tasks: [monitor, stream_task].map(AbortOnDropHandle::new),
         })
     }
 
@@ -70,7 +82,7 @@ impl Host {
     }
 
     pub fn create_client(&self) -> HostClient<Channel> {
-        HostClient::new(self.channel.clone()).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES)
+        create_client(self.channel.clone())
     }
 
     pub fn start_call(self: &Arc<Self>) -> HostCall {
@@ -144,6 +156,31 @@ impl Health {
         }
         !self.has_responded.load(Relaxed)
     }
+}
+
+fn create_client(channel: Channel) -> HostClient<Channel> {
+    HostClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES)
+}
+
+async fn keep_stream_open(stream: Arc<InvokeStream>, channel: Channel) {
+    loop {
+        let client = create_client(channel.clone());
+        let open = |messages: BoxStream<'static, _>| {
+            let calls = messages.map(|(call_id, request)| InvokeCall { call_id, request });
+            open_stream(client, calls.boxed())
+        };
+        stream.run_stream(open).await;
+        sleep(STREAM_REOPEN_DELAY).await;
+    }
+}
+
+async fn open_stream(
+    mut client: HostClient<Channel>,
+    calls: BoxStream<'static, InvokeCall>,
+) -> Result<BoxStream<'static, Result<(u64, InvokeResponse), Status>>, Status> {
+    let results = client.invoke_many(calls).boxed().await?.into_inner();
+    let convert = |result: InvokeResult| (result.call_id, result.response.unwrap_or_default());
+    Ok(results.map_ok(convert).boxed())
 }
 
 /// Sends nothing to a host that is idle or that answers its calls.

@@ -66,6 +66,10 @@ impl Route {
         self.selector.lock().has_available_host()
     }
 
+    pub fn has_accepting_host(&self) -> bool {
+        self.selector.lock().has_accepting_host(Instant::now())
+    }
+
     /// Selects a host, and one for which `is_tried` holds only if there is no other.
     pub fn start_call(
         &self,

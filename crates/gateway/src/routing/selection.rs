@@ -64,6 +64,12 @@ impl HostSelector {
             .any(|candidate| candidate.host.is_responsive())
     }
 
+    /// Returns whether a host is responsive and not avoided.
+    pub fn has_accepting_host(&self, now: Instant) -> bool {
+        self.scan_candidates()
+            .any(|candidate| candidate.host.is_responsive() && candidate.avoid_until <= Some(now))
+    }
+
     /// Returns the less loaded of two hosts that have an idle worker, and reserves that worker.
     pub fn select_warm_host(
         &mut self,

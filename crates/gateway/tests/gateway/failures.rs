@@ -84,6 +84,15 @@ async fn refusals_and_crashes_cause_no_retry_storm() -> TestResult {
 }
 
 #[tokio::test]
+async fn only_host_is_not_retried_when_it_is_overloaded() -> TestResult {
+    let cluster = Cluster::start(1).await?;
+    let refusal = cluster.gateway.invoke("a", "overload").await;
+    assert_error(refusal, 429, "the queue is full").await;
+    assert_eq!(cluster.get_dispatch_count(), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_handler_runs_until_the_ledger_answers() -> TestResult {
     let cluster = Cluster::start(1).await?;
     cluster.ledger.is_unavailable.store(true, SeqCst);

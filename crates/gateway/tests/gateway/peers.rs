@@ -10,7 +10,7 @@ use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::*;
-use clonesafe_transport::{NodeIdentity, accept_connections, build_server};
+use clonesafe_transport::{NodeIdentity, accept_connections, build_server, serve_calls};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tonic::service::Routes;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 
 pub type RpcResult<T> = Result<Response<T>, Status>;
 
@@ -139,12 +139,13 @@ impl ledger_server::Ledger for TestLedger {
     }
 }
 
-/// Echoes each payload, except `error`, `crash` and `refuse`, which select those outcomes.
+/// Echoes each payload, except `error`, `crash`, `refuse` and `overload`, which select those outcomes.
+#[derive(Clone)]
 pub struct TestHost {
     pub id: String,
     pub ledger: Arc<TestLedger>,
     pub database: Database,
-    pub state: HostState,
+    pub state: Arc<HostState>,
 }
 
 #[derive(Default)]
@@ -167,6 +168,29 @@ impl TestHost {
 #[tonic::async_trait]
 impl host_server::Host for TestHost {
     type BuildImageStream = BoxStream<'static, Result<BuildImageEvent, Status>>;
+    type InvokeManyStream = BoxStream<'static, Result<InvokeResult, Status>>;
+
+    async fn invoke_many(
+        &self,
+        request: Request<Streaming<InvokeCall>>,
+    ) -> RpcResult<Self::InvokeManyStream> {
+        let calls = request
+            .into_inner()
+            .scan((), |(), call| std::future::ready(call.ok()));
+        let host = self.clone();
+        let start_call = move |request| {
+            let host = host.clone();
+            async move {
+                host.invoke(Request::new(request))
+                    .await
+                    .ok()
+                    .map(Response::into_inner)
+            }
+        };
+        let results = serve_calls(calls.map(|call| (call.call_id, call.request)), start_call);
+        let results = results.map(|(call_id, response)| Ok(InvokeResult { call_id, response }));
+        Ok(Response::new(results.boxed()))
+    }
 
     async fn invoke(&self, request: Request<InvokeRequest>) -> RpcResult<InvokeResponse> {
         static NEXT_GENERATION: AtomicU64 = AtomicU64::new(1);
@@ -177,10 +201,11 @@ impl host_server::Host for TestHost {
         }
         let mut is_blocked = self.state.is_blocked.subscribe();
         let _ = is_blocked.wait_for(|is_blocked| !is_blocked).await;
+        let is_overloaded = request.payload == "overload";
         let outcome = match &request.payload[..] {
             b"error" => Outcome::FunctionError("{}".into()),
             b"crash" => Outcome::Aborted("the worker exited".to_owned()),
-            b"refuse" => Outcome::Refused("the queue is full".to_owned()),
+            b"refuse" | b"overload" => Outcome::Refused("the queue is full".to_owned()),
             _ => {
                 let response = StoredResponse {
                     generation: NEXT_GENERATION.fetch_add(1, SeqCst),
@@ -194,6 +219,7 @@ impl host_server::Host for TestHost {
         Ok(Response::new(InvokeResponse {
             outcome: Some(outcome),
             idle_worker_count: 0,
+            is_overloaded,
         }))
     }
 

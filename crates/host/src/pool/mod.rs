@@ -42,14 +42,14 @@ impl Pool {
         }
     }
 
-    /// Runs the request's handler at most once.
+    /// Runs the request's handler at most once. An error means that the queue did not admit it.
     ///
     /// Dropping the future withdraws a request that no handler has seen. A handler that has started
     /// runs to its end in the worker's task, and its result is committed.
-    pub async fn run_request(self: &Arc<Self>, mut request: Request) -> Outcome {
+    pub async fn run_request(self: &Arc<Self>, mut request: Request) -> Result<Outcome, Refusal> {
         loop {
-            match self.submit_request(request).await {
-                Reply::Finished(outcome) => return outcome,
+            match self.submit_request(request).await? {
+                Reply::Finished(outcome) => return Ok(outcome),
                 Reply::Declined(declined) => request = declined,
             }
         }
@@ -74,8 +74,8 @@ impl Pool {
         Slot { pool, index }
     }
 
-    async fn submit_request(self: &Arc<Self>, request: Request) -> Reply {
-        let refuse = |refusal: Refusal| Reply::Finished(Outcome::Refused(refusal.to_string()));
+    async fn submit_request(self: &Arc<Self>, request: Request) -> Result<Reply, Refusal> {
+        let refuse = |refusal: Refusal| Ok(Reply::Finished(Outcome::Refused(refusal.to_string())));
         let (now, queue_deadline) = (Instant::now(), request.get_queue_deadline());
         if now >= queue_deadline {
             return refuse(Refusal::Expired);
@@ -91,7 +91,7 @@ impl Pool {
         let admission =
             self.update_scheduler(|scheduler| scheduler.submit_request(invocation, &demand, now));
         let reply = match admission {
-            Admission::Refused(refusal) => return refuse(refusal),
+            Admission::Refused(refusal) => return Err(refusal),
             Admission::Assigned(invocation, worker) => {
                 assign_invocation(invocation, worker);
                 receiver.await
@@ -113,7 +113,7 @@ impl Pool {
             }
         };
         let lost = || Outcome::Unknown("the worker's task ended without a result".to_owned());
-        reply.unwrap_or_else(|_| Reply::Finished(lost()))
+        Ok(reply.unwrap_or_else(|_| Reply::Finished(lost())))
     }
 
     /// Returns the ticket if the worker became idle.
