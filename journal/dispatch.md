@@ -98,5 +98,5 @@ oversubscribed. The gateway used 190 to 280 µs of CPU a request.
 With the system allocator the gateway used 165 µs a request on one thread and 200 to 400 µs on four,
 the higher figures at lower rates. At 15,000 requests/s the profile was 44% kernel (over half of it
 thread wakeups, which are slow in this VM), 16% libc (mostly `malloc`), 11% Tokio, 7% HTTP/2, and 2%
-this crate. Four threads did not sustain 30,000 requests/s. The next step is to batch dispatches on one
-stream for each host, as lookups already are: a unary call costs several task wakeups and a write.
+this crate. Four threads did not sustain 30,000 requests/s. A unary call costs several task wakeups
+and a write, so dispatches now share one stream for each host: see [the request path](request-path.md).

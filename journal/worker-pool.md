@@ -26,7 +26,7 @@ with the hanging hook would collect them all.
 
 The first version released a permit 100 ms after the restore began. That bounds the harm of a hanging
 hook, but a stalled lease service would then let another round of restores begin every 100 ms. The
-timer now starts at the grant.
+timer now starts when the guest runs (see [the request path](request-path.md)).
 
 Cold requests/s on one host, with `tests/functions/raw-client` and 256 closed-loop clients that call
 the Host service. Test profile, 32 cores shared with other work (load average 94 to 123), so only large
@@ -52,9 +52,9 @@ the same run, which cancels most of the noise.
 | **1** | 1.32, 1.27, 1.31 | 0.97, 1.23, 1.10 |
 | 4 | 1.01, 0.96, 1.02 | 0.95, 0.98, 0.99 |
 
-Four calls save about a quarter of the grant time at moderate load. We keep one, because it also bounds
+Four calls save about a quarter of the grant time at moderate load. We first kept one, because it also bounds
 what a fleet sends to a lease service that has just come back. Allowing four while the service is
-healthy is the next thing to try for latency; sequence numbers already make overlapping calls safe.
+healthy was the next thing to try, and [the request path](request-path.md) now allows three.
 
 ## Lease outage
 
@@ -66,7 +66,7 @@ lease expired. The host made one grant call and one renewal or registration abou
 ## Refusing early
 
 A queued request waits at most 5 s, or 70% of its timeout. A new one is refused at once if the queue's
-length, divided by its service rate, exceeds that. The rate counts only after 1 s of continuous backlog,
+length, divided by its service rate, exceeds that or 1 s. The rate counts only after 1 s of continuous backlog,
 because the start of a burst is slow while slots are being created. A queue that is not served at all
 has no estimate: during a database failover, requests should wait and not fail.
 
