@@ -197,3 +197,11 @@ async fn host_without_a_cpu_feature_names_it_and_gets_no_requests() {
     assert!([429, 503, 504].contains(&response.status), "{response:?}");
     assert_eq!(older_host.list_workers(), []);
 }
+
+#[tokio::test]
+async fn pending_call_keeps_its_connection_close_header() {
+    let cluster = Cluster::start().await;
+    cluster.deploy("tests/functions/closing-client", &[]).await;
+    let response = resume_worker(&cluster, "closing-client", 0).await;
+    assert_eq!(response.parse_json(), "served");
+}

@@ -29,6 +29,9 @@ pub enum PendingRoute {
 #[derive(Serialize, Deserialize)]
 pub struct GuestState {
     pub pending_route: PendingRoute,
+    /// The pending call has `Connection: close`, so its client may read until the end of the stream.
+    #[serde(default)]
+    pub is_closing: bool,
 }
 
 impl GuestState {
@@ -55,7 +58,7 @@ pub struct Version {
     pub id: u64,
     pub function_name: String,
     pub image: LoadedImage,
-    pub pending_route: PendingRoute,
+    pub guest: GuestState,
     pub limits: LifecycleLimits,
     pub log: Arc<FunctionLog>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
@@ -70,13 +73,13 @@ impl Version {
         function_name: &str,
         config: &FunctionConfig,
     ) -> Result<Arc<Self>, VersionError> {
-        let pending_route = GuestState::load_from_image(&directory)?.pending_route;
+        let guest = GuestState::load_from_image(&directory)?;
         let limits = create_engine_limits(config, config.memory_mib);
         Ok(Arc::new(Self {
             id,
             function_name: function_name.to_owned(),
             image: engine.load_image(directory, limits).await?,
-            pending_route,
+            guest,
             limits: create_lifecycle_limits(config),
             log: Arc::new(FunctionLog::new(function_name)),
             is_retired: AtomicBool::new(false),

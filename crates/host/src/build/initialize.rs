@@ -56,7 +56,7 @@ impl Build {
         let mut session = Session::new(endpoints, grant, log);
 
         let init_timeout = Duration::from_millis(self.settings.init_timeout_ms.into());
-        let (pending_route, pending_call) = timeout(
+        let (guest, pending_call) = timeout(
             init_timeout,
             wait_for_pending_call(&mut initializer, &mut session),
         )
@@ -68,7 +68,7 @@ impl Build {
         grants
             .revoke_grant(&session.credentials.grant, compute_grant_deadline())
             .await?;
-        let saved = GuestState { pending_route }.save_to_image(&directory);
+        let saved = guest.save_to_image(&directory);
         saved.map_err(VersionError::GuestState)?;
         Ok((directory, report))
     }
@@ -105,7 +105,7 @@ impl Build {
 async fn wait_for_pending_call(
     initializer: &mut Initializer,
     session: &mut Session,
-) -> Result<(PendingRoute, PendingCall), InitializationError> {
+) -> Result<(GuestState, PendingCall), InitializationError> {
     loop {
         let (connection, call) = tokio::select! {
             biased;
@@ -128,7 +128,10 @@ async fn wait_for_pending_call(
         };
         if let Some(client_port) = session.server.get_peer_port(connection) {
             return Ok((
-                route,
+                GuestState {
+                    pending_route: route,
+                    is_closing: session.server.is_closing(connection),
+                },
                 PendingCall {
                     client_port,
                     reseed_thread_id,

@@ -69,8 +69,8 @@ impl GuestServer {
     }
 
     /// Adds a connection whose request was read before the checkpoint.
-    pub fn adopt_pending_call(&mut self, stream: TcpStream) -> ConnectionId {
-        self.add_connection(stream, true)
+    pub fn adopt_pending_call(&mut self, stream: TcpStream, is_closing: bool) -> ConnectionId {
+        self.add_connection(stream, true, is_closing)
     }
 
     /// Cancel-safe.
@@ -97,6 +97,12 @@ impl GuestServer {
     pub fn get_peer_port(&self, id: ConnectionId) -> Option<u16> {
         let connection = self.connections.iter().find(|other| other.id == id)?;
         Some(connection.stream.peer_addr().ok()?.port())
+    }
+
+    /// Returns whether the connection's request asks for a close after the response.
+    pub fn is_closing(&self, id: ConnectionId) -> bool {
+        let mut connections = self.connections.iter();
+        connections.any(|other| other.id == id && other.is_closing)
     }
 
     pub fn reset_event_budget(&mut self) {
@@ -129,14 +135,19 @@ impl GuestServer {
         if let Poll::Ready(result) = self.listener.poll_accept(context) {
             let (stream, _) = result.map_err(ServerError::Accept)?;
             if self.connections.len() < MAX_CONNECTION_COUNT {
-                self.add_connection(stream, false);
+                self.add_connection(stream, false, false);
             }
             return Poll::Ready(Ok(None));
         }
         self.output.poll_lines(context).map(|()| Ok(None))
     }
 
-    fn add_connection(&mut self, stream: TcpStream, is_response_due: bool) -> ConnectionId {
+    fn add_connection(
+        &mut self,
+        stream: TcpStream,
+        is_response_due: bool,
+        is_closing: bool,
+    ) -> ConnectionId {
         let id = ConnectionId(self.next_connection_id);
         self.next_connection_id += 1;
         self.connections.push(Connection {
@@ -146,7 +157,7 @@ impl GuestServer {
             parser: RequestParser::default(),
             unsent: Bytes::new().chain(Bytes::new()),
             is_response_due,
-            is_closing: false,
+            is_closing,
         });
         id
     }

@@ -104,7 +104,10 @@ impl Worker {
             are_threads_held: version.image.holds_threads(),
         };
         let started_at = Instant::now();
-        let pending_call = worker.session.server.adopt_pending_call(stream);
+        let pending_call = worker
+            .session
+            .server
+            .adopt_pending_call(stream, version.guest.is_closing);
         worker.start_guest(pending_call)?;
         Ok((
             worker,
@@ -187,7 +190,7 @@ impl Worker {
         self.check_lease()?;
         self.apply_input(Input::Started)?;
         // The guest finds the response in its socket and does not block again.
-        if self.version.pending_route == PendingRoute::NextRestore {
+        if self.version.guest.pending_route == PendingRoute::NextRestore {
             let mut response = Response::new("200 OK", "");
             if self.are_threads_held {
                 response = response.add_header("Clonesafe-Report-Reseed", true);
@@ -196,7 +199,7 @@ impl Worker {
         }
         let identity = self.get_grant().create_identity();
         self.process.start(&identity)?;
-        if self.version.pending_route == PendingRoute::NextInvocation {
+        if self.version.guest.pending_route == PendingRoute::NextInvocation {
             self.handle_call(pending_call, Call::NextInvocation)?;
         }
         Ok(())
