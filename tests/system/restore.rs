@@ -98,6 +98,8 @@ async fn state_that_cannot_be_restored_fails_the_deployment_by_name() {
         ("lock", "a lock on /tmp/locked"),
         ("posix_timer", "a POSIX timer"),
         ("pending_signal", "a pending signal, number 12"),
+        ("fds_in_flight", "unreceived descriptors"),
+        ("named_datagram", "connected to a name"),
         ("pidfd", "pidfd"),
     ] {
         let output = try_deploy(&cluster, "unsupported", &format!("KIND={kind}")).await;

@@ -182,3 +182,11 @@ async fn host_survives_its_descendants_and_they_die_with_it() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn descriptors_in_flight_do_not_block_other_restores() {
+    let cluster = Cluster::start().await;
+    cluster.deploy(FUNCTION_DIRECTORY, &[]).await;
+    invoke(&cluster, "hold", json!({"action": "hold_fds_in_flight"})).await;
+    cluster.deploy_example(&[]).await;
+}

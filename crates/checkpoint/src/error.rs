@@ -33,13 +33,14 @@ pub enum CheckpointError {
 impl CheckpointError {
     /// Returns whether the cause lies in the function or its image, so that a retry is useless.
     pub fn is_function_fault(&self) -> bool {
-        matches!(
-            self,
-            Self::Unsupported(_)
-                | Self::RunningThread(_)
-                | Self::ProcessExited
-                | Self::MissingCpuFeatures(_)
-                | Self::UnknownVersion { .. }
-        )
+        matches!(self, Self::System(error) if error.cause.kind() == std::io::ErrorKind::FileTooLarge)
+            || matches!(
+                self,
+                Self::Unsupported(_)
+                    | Self::RunningThread(_)
+                    | Self::ProcessExited
+                    | Self::MissingCpuFeatures(_)
+                    | Self::UnknownVersion { .. }
+            )
     }
 }

@@ -39,6 +39,7 @@ pub struct Initializer {
     slot: SlotHandle,
     directory: CacheDirectory,
     output_inode: u64,
+    limits: Limits,
 }
 
 impl Engine {
@@ -49,6 +50,7 @@ impl Engine {
         spec: InitializerSpec,
     ) -> Result<(Initializer, GuestEndpoints), EngineError> {
         let (engine, root) = (self.clone(), directory.root_path());
+        let limits = spec.limits;
         let create_slot = move || {
             prepare_root(&root)?;
             let program = spec.command.first();
@@ -99,6 +101,7 @@ impl Engine {
                 slot,
                 directory,
                 output_inode,
+                limits,
             },
             endpoints,
         ))
@@ -127,6 +130,7 @@ impl Initializer {
                 output_inode: initializer.output_inode,
                 pending_call_port: call.client_port,
                 reseed_thread_id: call.reseed_thread_id,
+                max_data_bytes: initializer.limits.memory_bytes + initializer.limits.tmp_bytes,
             };
             let report = dump_process(&target, initializer.directory.path());
             slot.kill();

@@ -81,9 +81,7 @@ impl ChildRoutine {
 
     /// Sends [`crate::Report::Started`] and closes the launcher's descriptors.
     pub fn report_started(&mut self, program: &mut Program) {
-        self.steps
-            .set_resource_limit(program, libc::RLIMIT_NOFILE, GUEST_FD_LIMIT);
-        self.steps.report_started(program);
+        self.steps.report_started_and_limit_fds(program);
         self.steps.close_range(CONTROL_FD, u32::MAX.into());
     }
 
@@ -105,6 +103,15 @@ impl ChildRoutine {
         // A command's orphans become children of the launcher too.
         parent.report_exit(program, (!is_worker).then_some(self.own_pid));
         LaunchEntry(program.add_routine(parent))
+    }
+}
+
+impl Routine {
+    /// The report passes a descriptor. The kernel refuses that if the user, whom all workers share,
+    /// has more of them in flight than the sender's limit, so the limit is lowered afterwards.
+    fn report_started_and_limit_fds(&mut self, program: &mut Program) {
+        self.report_started(program);
+        self.set_resource_limit(program, libc::RLIMIT_NOFILE, GUEST_FD_LIMIT);
     }
 }
 
@@ -132,8 +139,7 @@ impl Command<'_> {
         steps.wait_for_start_gate();
         steps.set_hostname_from_generation_page();
         steps.drop_capabilities(program);
-        steps.set_resource_limit(program, libc::RLIMIT_NOFILE, GUEST_FD_LIMIT);
-        steps.report_started(program);
+        steps.report_started_and_limit_fds(program);
         // The control socket stays open until exec succeeds, so that its failure is reported.
         let range = [
             CONTROL_FD,

@@ -54,9 +54,14 @@ impl UsageMonitor {
     /// with no page fault and no new thread since the last call is not measured again.
     pub fn enforce_limits(&self, is_thorough: bool) {
         let usage = match &self.cgroup {
+            // The kernel may have killed only a child of the worker.
             Some(cgroup) => Usage {
                 thread_count: cgroup.read_task_count().unwrap_or(0),
-                memory_bytes: 0,
+                memory_bytes: if is_thorough && cgroup.has_killed_for_memory() {
+                    u64::MAX
+                } else {
+                    0
+                },
             },
             None => self.measure_processes(is_thorough),
         };
@@ -99,11 +104,15 @@ impl UsageMonitor {
             thread_count: 1,
             memory_bytes: 0,
         };
-        let mut index = 0;
+        let (mut index, mut tids) = (0, Vec::new());
         while let Some(&pid) = pids.get(index) {
             let status = read_proc_file(pid, "status");
             usage.thread_count += read_number(&status, "Threads:");
-            usage.memory_bytes += measure_memory(pid, &status, read_number(&status, "RssAnon:"));
+            // A leader that has exited shows no memory, so the newest thread is asked.
+            let tid = list_threads(pid).pop().unwrap_or(pid);
+            let status = read_proc_file(tid, "status");
+            usage.memory_bytes += measure_memory(tid, &status, read_number(&status, "RssAnon:"));
+            tids.push(tid);
             pids.extend(list_children(pid));
             index += 1;
         }
@@ -117,7 +126,7 @@ impl UsageMonitor {
                 let anonymous_kib = read_number(&read_proc_file(*pid, "smaps_rollup"), "Pss_Anon:");
                 measure_memory(*pid, &read_proc_file(*pid, "status"), anonymous_kib)
             };
-            usage.memory_bytes = pids.iter().map(measure).sum();
+            usage.memory_bytes = tids.iter().map(measure).sum();
         }
         usage
     }

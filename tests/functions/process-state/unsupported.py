@@ -5,6 +5,7 @@ import fcntl
 import hashlib
 import os
 import signal
+import socket
 import threading
 import time
 
@@ -30,5 +31,12 @@ elif kind == "posix_timer":
 elif kind == "pending_signal":
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
     signal.raise_signal(signal.SIGUSR2)
+elif kind == "fds_in_flight":
+    pair = socket.socketpair()
+    socket.send_fds(pair[0], [b"x"], [0])
+elif kind == "named_datagram":
+    server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2))
+    server.bind("/tmp/server")
+    client.connect("/tmp/server")
 elif kind == "pidfd":
     os.pidfd_open(os.getpid())

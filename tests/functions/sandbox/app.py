@@ -101,6 +101,12 @@ def exceed_limit(event):
     time.sleep(1000)
 
 
+def hold_fds_in_flight(event):
+    retained.append(socket.socketpair())
+    for _ in range(5):
+        socket.send_fds(retained[-1][0], [b"x"], [0] * 253)
+
+
 def read_model(event):
     return model.count(b"m")
 

@@ -18,14 +18,16 @@ const MAX_COPY_THREAD_COUNT: usize = 4;
 pub(super) struct DataWriter {
     file: File,
     length: u64,
+    max_length: u64,
 }
 
 impl DataWriter {
-    pub(super) fn create(directory: &Path) -> Result<Self, SystemError> {
+    pub(super) fn create(directory: &Path, max_length: u64) -> Result<Self, SystemError> {
         let file = File::create_new(directory.join(DATA_FILE_NAME));
         Ok(Self {
             file: file.context("create the image's data file")?,
             length: 0,
+            max_length,
         })
     }
 
@@ -52,6 +54,11 @@ impl DataWriter {
             data_offset: self.length + padding,
         };
         self.length = (extent.data_offset + length).next_multiple_of(PAGE_SIZE);
+        if self.length > self.max_length {
+            let limit_mib = self.max_length >> 20;
+            return Err(io::ErrorKind::FileTooLarge)
+                .with_context(|| format!("store an image of more than {limit_mib} MiB"));
+        }
         // tmpfs allocates huge pages only within a file's length.
         self.file
             .set_len(self.length)

@@ -1,6 +1,7 @@
 //! The checkpoint of a descriptor table.
 
 use std::fs::{self, File};
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
@@ -60,13 +61,15 @@ pub(super) fn dump_files(
             )));
         }
         let flags = i32::try_from(parse_field(fdinfo, "flags:", 8)?).unwrap_or(0) & KEPT_FLAGS;
-        let file_type = file.metadata().context("inspect a descriptor")?.file_type();
+        let metadata = file.metadata().context("inspect a descriptor")?;
+        let file_type = metadata.file_type();
         let kind = match (link.as_str(), convert_to_guest_path(link)) {
             (_, Some(path)) if !super::is_unlinked(&path) => OpenFileKind::Path {
                 path,
                 offset: parse_field(fdinfo, "pos:", 10)?,
             },
-            (_, Some(_)) if file_type.is_file() => {
+            // With another name left, a copy would no longer be the same file.
+            (_, Some(_)) if file_type.is_file() && metadata.nlink() == 0 => {
                 let readable = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()));
                 let path =
                     tmp.add_unlinked_file(&readable.context("open a deleted file")?, writer)?;
@@ -82,6 +85,9 @@ pub(super) fn dump_files(
                 add_pipe_end(file, *inode, flags, &mut pipe_inodes, &mut table.channels)?
             }
             (_, None) if file_type.is_socket() => {
+                if read_proc_field(fdinfo, "scm_fds:").is_some_and(|count| count != "0") {
+                    return Err(refuse("unreceived descriptors in a socket"));
+                }
                 let kind = classify_socket(file.as_fd(), target.pending_call_port)?;
                 if kind == OpenFileKind::ResetConnection {
                     connections.push((index, file.as_fd()));
@@ -91,7 +97,7 @@ pub(super) fn dump_files(
             ("anon_inode:[eventpoll]", _) => parse_epoll(inspected, &table.descriptors, &files)?,
             ("anon_inode:[eventfd]", _) => OpenFileKind::Event {
                 count: parse_field(fdinfo, "eventfd-count:", 16)?,
-                is_semaphore: read_proc_field(fdinfo, "eventfd-semaphore:") == Some("1"),
+                is_semaphore: is_semaphore(file).context("inspect an eventfd")?,
             },
             ("anon_inode:[timerfd]", _) => parse_timer(fdinfo, &Clocks::read())?,
             ("anon_inode:[signalfd]", _) => OpenFileKind::Signal {
@@ -151,6 +157,16 @@ fn inspect_descriptors(pid: u32) -> Result<(Vec<Descriptor>, Vec<InspectedFile>)
         });
     }
     Ok((descriptors, files))
+}
+
+/// Changes the counter. Kernels before 6.5 do not show the mode in `fdinfo`.
+fn is_semaphore(mut eventfd: &File) -> io::Result<bool> {
+    let mut value = 2u64.to_ne_bytes();
+    rustix::io::ioctl_fionbio(eventfd, true)?;
+    // The write fails only if the counter is already large.
+    let _ = eventfd.write(&value);
+    eventfd.read_exact(&mut value)?;
+    Ok(u64::from_ne_bytes(value) == 1)
 }
 
 fn is_same_file(pid: u32, first_fd: u32, second_fd: u32) -> bool {

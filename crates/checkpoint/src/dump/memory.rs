@@ -37,6 +37,11 @@ pub(super) fn dump_memory(
             let description = format!("memory in the reserved range {RESERVED_ADDRESSES:#x?}");
             return Err(CheckpointError::Unsupported(description));
         }
+        if area.has_flag("ht") {
+            return Err(CheckpointError::Unsupported(
+                "a MAP_HUGETLB mapping".to_owned(),
+            ));
+        }
         if !area.belongs_to_vdso() && area.name != "[vsyscall]" {
             let mut mapping = dump_area(&tracer.memory, &pagemap, area, tmp, writer)?;
             if area.name == "[stack]" {

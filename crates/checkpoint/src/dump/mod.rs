@@ -30,6 +30,8 @@ pub struct DumpTarget<'a> {
     /// The local port of the connection on which the process waits for the Runtime API.
     pub pending_call_port: u16,
     pub reseed_thread_id: Option<u32>,
+    /// An image also stores pages that cost the process nothing: zero pages and small gaps.
+    pub max_data_bytes: u64,
 }
 
 pub struct DumpReport {
@@ -66,7 +68,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     threads::dump_threads(&tracer, &mut image)?;
     dump_filesystem_state(pid, &mut image)?;
 
-    let mut writer = DataWriter::create(directory)?;
+    let mut writer = DataWriter::create(directory, target.max_data_bytes)?;
     let mut tmp = TmpSnapshot::create(target.tmp_directory, &mut writer)?;
     image.files = descriptors::dump_files(pid, target, &mut tmp, &mut writer)?;
     memory::dump_memory(&tracer, &areas, &mut tmp, &mut writer, &mut image)?;

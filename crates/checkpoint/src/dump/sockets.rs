@@ -4,17 +4,30 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
 
-use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS, SystemError};
+use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS};
 use socket2::{Domain, SockAddr, SockRef, Type};
 
+use crate::error::CheckpointError;
 use crate::format::{HexBytes, OpenFileKind, SocketAddress, UnpairedSocket};
 
 /// Every other connection is a `ResetConnection`, until its peer is found inside the process.
 pub(super) fn classify_socket(
     fd: BorrowedFd,
     pending_call_port: u16,
-) -> Result<OpenFileKind, SystemError> {
+) -> Result<OpenFileKind, CheckpointError> {
     let socket = SockRef::from(&fd);
+    let peer_name = socket
+        .peer_addr()
+        .ok()
+        .as_ref()
+        .and_then(convert_bound_address);
+    if matches!(
+        (socket.r#type(), peer_name),
+        (Ok(Type::DGRAM), Some(SocketAddress::Unix(_)))
+    ) {
+        let description = "a Unix datagram socket that is connected to a name".to_owned();
+        return Err(CheckpointError::Unsupported(description));
+    }
     let classify = || -> io::Result<OpenFileKind> {
         let (domain, socket_type) = (socket.domain()?, socket.r#type()?);
         let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr().ok());
@@ -37,7 +50,7 @@ pub(super) fn classify_socket(
             is_listening: socket.is_listener()?,
         }))
     };
-    classify().context("inspect a socket")
+    Ok(classify().context("inspect a socket")?)
 }
 
 fn convert_bound_address(address: &SockAddr) -> Option<SocketAddress> {

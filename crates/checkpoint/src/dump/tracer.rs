@@ -280,10 +280,15 @@ fn try_stop_threads(
 /// Returns the signal of the thread's next stop, 0 for `PTRACE_INTERRUPT`, or `None` if it exited.
 fn wait_for_stop(tid: u32) -> Result<Option<i32>, SystemError> {
     let mut status = 0;
-    // SAFETY: waitpid writes one integer to `status`.
-    while unsafe { libc::waitpid(tid.cast_signed(), &mut status, libc::__WALL) } < 0 {
+    // A killed leader is reported only after its other threads, which only this thread can reap.
+    let options = libc::__WALL | libc::__WNOTHREAD;
+    loop {
+        // SAFETY: waitpid writes one integer to `status`.
+        let reported_tid = unsafe { libc::waitpid(-1, &mut status, options) };
         let error = io::Error::last_os_error();
-        if error.kind() != io::ErrorKind::Interrupted {
+        if reported_tid == tid.cast_signed() {
+            break;
+        } else if reported_tid < 0 && error.kind() != io::ErrorKind::Interrupted {
             return Err(error).context("wait for a traced thread");
         }
     }

@@ -150,7 +150,8 @@ fn create_channel(channel: &Channel, network: &SlotNetwork) -> io::Result<[Optio
     let ends: [OwnedFd; 2] = match channel.kind {
         ChannelKind::Pipe { capacity } => {
             let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
-            fcntl_setpipe_size(&writer, capacity)?;
+            // An ordinary user has a quota of pipe pages. A smaller pipe still works.
+            let _ = fcntl_setpipe_size(&writer, capacity);
             [reader, writer]
         }
         ChannelKind::Unix { socket_type } => {
