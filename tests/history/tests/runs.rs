@@ -93,6 +93,7 @@ fn catches_a_resume_without_a_grant() {
 
 #[test]
 fn catches_a_late_response() {
-    let rounds = ["pause:ledger-0:11s,pause:ledger-1:11s"];
+    // Longer than the doubled deadline, so that stalls of the recorder cannot account for it.
+    let rounds = ["pause:ledger-0:16s,pause:ledger-1:16s"];
     assert_defect_is_caught("extend_attempt_deadline", &rounds, "contract, LateResponse");
 }

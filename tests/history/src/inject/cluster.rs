@@ -66,7 +66,7 @@ fn format_node_arguments(name: &str, address: &str) -> String {
         "ledger" => format!("{node} {database} --listen {address}:9030"),
         _ => format!(
             "{node} --listen {address}:9040 --state-dir {disk}/state --no-cgroups --max-workers 200 \
-             --lease {leases} --ledger {ledgers} --store {stores}"
+             --spare-slots 32 --lease {leases} --ledger {ledgers} --store {stores}"
         ),
     }
 }

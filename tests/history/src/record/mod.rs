@@ -160,6 +160,18 @@ impl Recorder {
         }
     }
 
+    /// The checker subtracts stalls from a response time, so an attempt that was given up by the
+    /// wall clock could pass as punctual.
+    async fn sleep_without_stalls(&self, duration: Duration) {
+        let (mut remaining, mut stall_us) = (duration, self.total_stall_us.load(Ordering::Relaxed));
+        while !remaining.is_zero() {
+            sleep(remaining).await;
+            let earlier_stall_us = stall_us;
+            stall_us = self.total_stall_us.load(Ordering::Relaxed);
+            remaining = Duration::from_micros(stall_us - earlier_stall_us);
+        }
+    }
+
     /// Returns an attempt that is final and has `outcome`, unless the caller changes that.
     fn start_attempt(&self, request: &Request, outcome: Outcome) -> Attempt {
         let behavior = self.keys.get_behavior(request.key_index, request.variant);
@@ -218,7 +230,7 @@ impl Recorder {
         let mut attempt = tokio::select! {
             biased;
             attempt = self.gateways.invoke_function(&self.keys, unanswered) => attempt,
-            () = sleep(timeout) => unanswered,
+            () = self.sleep_without_stalls(timeout) => unanswered,
             () = self.gateways.wait_for_silence(gateway_index), if leaves_silent_gateway => unanswered,
         };
         let duration_us = self.get_time_us() - attempt.sent_at_us;
