@@ -27,7 +27,8 @@ const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
 /// How long the source of a copy may be unreachable before the copy is abandoned.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// After this many consecutive exits during startup, the data counts as broken.
+/// After this many consecutive exits of a server that has not caught up, the data counts as broken.
+/// WAL replay can fail after the server has begun to accept connections.
 const MAX_START_FAILURES: u32 = 3;
 
 pub(super) struct Agent<'a> {
@@ -160,7 +161,7 @@ impl<'a> Agent<'a> {
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
                 tracing::warn!("PostgreSQL exited");
-                self.start_failure_count += u32::from(!self.probe.has_connected());
+                self.start_failure_count += u32::from(!self.elector.get_status().is_trusted);
                 break;
             }
             if !self.probe.has_connected() && !postmaster.has_started(self.context) {
@@ -173,7 +174,10 @@ impl<'a> Agent<'a> {
                 self.probe.read_state(self.context).await
             };
             if self.probe.has_connected() {
-                (self.start_failure_count, self.has_new_data) = (0, false);
+                self.has_new_data = false;
+                if self.elector.get_status().is_trusted {
+                    self.start_failure_count = 0;
+                }
             }
             match self.step(&state) {
                 None => {}

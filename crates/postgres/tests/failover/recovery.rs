@@ -259,6 +259,26 @@ async fn corrupt_data_is_replaced_and_the_data_of_another_database_is_kept() {
 }
 
 #[tokio::test]
+async fn standby_whose_replay_fails_after_it_accepts_connections_is_rebuilt() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
+    cluster.kill_member(standby);
+    let client = cluster.connect(primary).await;
+    // Replaying these rows gives the agent time to connect after each start.
+    let statement =
+        "CREATE TABLE filler AS SELECT generate_series(1, 500000); CREATE TABLE last ()";
+    client.batch_execute(statement).await.unwrap();
+    let row = client.query_one("SELECT pg_relation_filepath('last')", &[]);
+    let table_path: String = row.await.unwrap().get(0);
+    // The standby cannot create the table's file.
+    std::fs::create_dir(cluster.get_directory(standby).join("data").join(table_path)).unwrap();
+    cluster.start_member(standby);
+    writer.assert_recovery(&cluster).await;
+    let log = cluster.read_log(standby);
+    let (_, log_after_failure) = log.split_once("could not create file").unwrap();
+    assert!(log_after_failure.contains("copying the data"), "{log}");
+}
+
+#[tokio::test]
 async fn whole_cluster_recovers_from_a_crash_just_before_a_rewind() {
     let (mut cluster, writer, [former, first, second]) = start_writing("").await;
     let client = cluster.connect(former).await;
