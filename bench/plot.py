@@ -117,9 +117,11 @@ def draw_drift(runs: list[Document]) -> str:
     series = []
     for name, color in [("p99", ORANGE), ("p50", BLUE)]:
         values = [row[f"{name}_ms"] for row in latencies]
+        # A second in which every request was refused has no latency, which is reported as 0.
         points = [
-            ((start + 1) / 60, median(values[start : start + DRIFT_WINDOW_SECONDS]))
+            ((start + 1) / 60, median(window))
             for start in range(0, len(values), DRIFT_WINDOW_SECONDS)
+            if (window := list(filter(None, values[start : start + DRIFT_WINDOW_SECONDS])))
         ]
         series.append((name, color, points))
     return draw_lines("Client latency under steady resumes, ms", "minutes", series)
