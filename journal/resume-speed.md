@@ -66,6 +66,12 @@ The page cache would let the kernel evict an unused image, and would survive a h
 because its huge pages depend on the filesystem and on how the cache was filled, and because an evicted
 page turns a resume into a disk read. Its burst figures may include writeback of the new files.
 
+## A collapse under starvation
+
+In a drift run that other work starved of CPU, the host refused 221,460 requests over six minutes. A
+restore that timed out destroyed its slot, so the pool emptied, and creating slots costs more than
+restoring. A cancelled restore now returns its slot. That run was not repeated.
+
 ## What remains
 
 - Mappings are not merged. A Rust worker has 45, and copying them takes 180 µs.

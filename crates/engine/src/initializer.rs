@@ -5,8 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use clonesafe_checkpoint::{DumpTarget, dump_process};
 use clonesafe_sandbox::{
-    ClockOffsets, Command, Context, Limits, Slot, SlotConfig, WorkerProcess, prepare_root,
-    resolve_executable,
+    ClockOffsets, Command, Context, Limits, Slot, SlotConfig, prepare_root, resolve_executable,
 };
 use tokio::sync::oneshot;
 
@@ -35,7 +34,6 @@ pub struct PendingCall {
 
 /// Dropping it kills the process.
 pub struct Initializer {
-    _process: WorkerProcess,
     slot: SlotHandle,
     directory: CacheDirectory,
     output_inode: u64,
@@ -94,10 +92,9 @@ impl Engine {
             .into_nonblocking_fd()
             .context("configure the output pipe")?;
         let endpoints = GuestEndpoints::register(listener, reader)?;
-        let process = slot.launch(vec![writer.into()]).await?;
+        slot.launch(vec![writer.into()]).await?;
         Ok((
             Initializer {
-                _process: process,
                 slot,
                 directory,
                 output_inode,

@@ -20,6 +20,8 @@ pub(crate) struct SlotHandle {
     /// `None` only during the drop.
     slot: Option<AsyncFd<Slot>>,
     entry: LaunchEntry,
+    /// The running process, from its start report on.
+    process: Option<WorkerProcess>,
     /// The slot's workers fault in the image's working set ahead.
     pub has_working_set: bool,
     exit_reason: Option<ExitReason>,
@@ -36,6 +38,7 @@ impl SlotHandle {
         Ok(Self {
             slot: Some(slot),
             entry,
+            process: None,
             has_working_set: false,
             exit_reason: None,
             engine,
@@ -60,7 +63,7 @@ impl SlotHandle {
     }
 
     /// Starts the slot's process, and returns once it has reported its start.
-    pub(crate) async fn launch(&mut self, fds: Vec<OwnedFd>) -> Result<WorkerProcess, EngineError> {
+    pub(crate) async fn launch(&mut self, fds: Vec<OwnedFd>) -> Result<(), EngineError> {
         self.exit_reason = None;
         let slot = self.get_slot();
         slot.launch(
@@ -73,9 +76,19 @@ impl SlotHandle {
             .limit_poller
             .watch(slot.get_launcher_pid(), slot.get_monitor());
         match self.receive_report().await {
-            Ok(Report::Started(process)) => Ok(process),
-            other => Err(EngineError::ExitedEarly(self.explain_exit(other))),
+            Ok(Report::Started(process)) => self.process = Some(process),
+            other => {
+                let reason = self.explain_exit(other);
+                return Err(EngineError::ExitedEarly(
+                    self.exit_reason.insert(reason).clone(),
+                ));
+            }
         }
+        Ok(())
+    }
+
+    pub(crate) fn kill_process(&mut self) {
+        self.process = None;
     }
 
     /// Cancel-safe.
@@ -92,7 +105,13 @@ impl SlotHandle {
     pub(crate) async fn wait_until_empty(&mut self) -> bool {
         let is_empty = match &self.exit_reason {
             Some(reason) => matches!(reason, ExitReason::Exited(_)),
-            None => matches!(self.receive_report().await, Ok(Report::Exited(_))),
+            None => loop {
+                match self.receive_report().await {
+                    // The launch was cancelled. Dropping the handle kills the process.
+                    Ok(Report::Started(process)) => drop(process),
+                    other => break matches!(other, Ok(Report::Exited(_))),
+                }
+            },
         };
         self.engine
             .0

@@ -24,7 +24,8 @@ const SURPLUS_SLOT_TIMEOUT: Duration = Duration::from_secs(300);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// Renewal usually satisfies a waiter sooner than creation, so few slots are created at a time.
 const MAX_CONCURRENT_CREATIONS: usize = 4;
-const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a stopped launcher takes this long. A starved one must not cost its slot.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_BIND_ATTEMPT_COUNT: usize = 200;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use clonesafe_checkpoint::{Image, WorkingSet};
-use clonesafe_sandbox::{Context, Limits, WorkerProcess, list_children};
+use clonesafe_sandbox::{Context, Limits, list_children};
 use tokio::net::TcpStream;
 
 use crate::engine::{CacheDirectory, Engine};
@@ -47,12 +47,14 @@ impl LoadedImage {
     /// Restores a worker, which stays stopped until [`Worker::start`]. Also returns the connection
     /// on which it awaits the response to the call that was pending at the checkpoint. Cancel-safe.
     pub async fn restore(&self) -> Result<(Worker, GuestEndpoints, TcpStream), EngineError> {
-        let ReadySlot { mut handle, files } = self.0.take_slot().await?;
-        let process = handle.launch(files.guest_fds).await?;
-        let worker = Worker {
-            running: Some((process, handle)),
+        let ReadySlot { handle, files } = self.0.take_slot().await?;
+        // The worker exists before the launch, so that a cancelled restore returns its slot. An
+        // overloaded host would otherwise lose slots faster than it can create them.
+        let mut worker = Worker {
+            handle: Some(handle),
             pool: self.0.clone(),
         };
+        worker.get_handle_mut().launch(files.guest_fds).await?;
         let endpoints = GuestEndpoints::register(files.listener, files.output)?;
         let pending_call =
             TcpStream::from_std(files.pending_call).context("register a connection")?;
@@ -63,17 +65,21 @@ impl LoadedImage {
 /// Dropping a worker kills it. Its slot is reused once its endpoints are dropped too.
 pub struct Worker {
     /// `None` only during the drop.
-    running: Option<(WorkerProcess, SlotHandle)>,
+    handle: Option<SlotHandle>,
     pool: Arc<SlotPool>,
 }
 
 impl Worker {
     fn get_handle(&self) -> &SlotHandle {
-        &self
-            .running
+        self.handle
             .as_ref()
-            .expect("the worker is present until the drop")
-            .1
+            .expect("the slot is present until the drop")
+    }
+
+    fn get_handle_mut(&mut self) -> &mut SlotHandle {
+        self.handle
+            .as_mut()
+            .expect("the slot is present until the drop")
     }
 
     /// Writes the generation page, with fresh entropy, and lets the guest run.
@@ -106,19 +112,14 @@ impl Worker {
 
     /// Cancel-safe.
     pub async fn wait_for_exit(&mut self) -> ExitReason {
-        self.running
-            .as_mut()
-            .expect("the worker is present until the drop")
-            .1
-            .wait_for_exit()
-            .await
+        self.get_handle_mut().wait_for_exit().await
     }
 }
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        if let Some((process, handle)) = self.running.take() {
-            drop(process);
+        if let Some(mut handle) = self.handle.take() {
+            handle.kill_process();
             self.pool
                 .engine
                 .0
