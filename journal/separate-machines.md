@@ -49,6 +49,24 @@ such a member still cannot vote.
 Three of five clusters returned 31,000 function errors while a host's clock was ahead. The
 [history checker](history-checker.md) had found the same on one machine. With its fix, the same seeds had none.
 
+## Stalls of seconds under steady load
+
+This is open. The hour's warm p99 in ms, for each 5 minutes, was 356, 359, 317, 574, 388, 803, 1,753,
+110, 1,937, 103, 1,945 and 118. That run began before the two latency changes above. In another cluster,
+with 2 MiB segments and one standby, backends waited in `SyncRep` for 5 s with no CPU steal or I/O wait.
+
+The suspect is autovacuum of `requests`. It runs after each 20% of growth, which fits the widening gaps,
+and its last run ended in the eleventh period. A manual `VACUUM (FREEZE)` under load, for 16 s each time,
+did not reproduce a stall of seconds, so no setting was changed:
+
+| `vacuum_cost_limit` | Warm p99 ms |
+|---|---|
+| No vacuum | 48 |
+| 200 | 66, 128 |
+| 2,000 (autovacuum's setting) | 270, 149 |
+
+Next: log autovacuum and checkpoints during such a run, and try a limit of 200 for that table.
+
 ## Not fixed
 
 - After a lease outage, 12 host cores commit at most 10,000 requests/s, so 20,000 waiting requests take 8
