@@ -59,11 +59,46 @@ no rule: it was noticed because the injector's own snapshot failed.
 
 ## Overload
 
-All runs shared a 32-core machine with other work, at a load average of 300 to 700, so their
+The first runs shared a 32-core machine with other work, at a load average of 300 to 700, so their
 latencies mean nothing. Two observations need a quiet machine:
 
 - With 20,000 waiting clients, one cluster needed 62 s to recover from a 5 s lease outage. Its hosts
   started a worker for each queued request, and one logged 2,826 restores that exceeded `hook_timeout`.
 - A run at 6,600 requests/s failed with 13 responses later than 8 s. The recorder itself had not run
   for 9.6 s during several of them. For others, at 8.2 s, a starved gateway and a starved recorder
-  cannot be told apart. The limit was not changed. On the final code the same seed had one, at 8.01 s.
+  cannot be told apart. The limit was not changed. In the first long run the same seed had one, at 8.01 s.
+
+## The first long run
+
+These figures are from the 15 runs of `make history` and five more seeds, on one 32-core virtual
+machine that other work held at a load average of 500 to 770.
+
+| | Runs | Faults | Requests | Commits |
+|---|---|---|---|---|
+| All | 20 | 698 | 4,142,089 | 3,535,103 |
+| Without a reported violation | 17 | 612 | 3,692,609 | |
+
+No run lost, repeated or misreported a write, and the cluster recovered from every round: in 2.9 s
+at the median and 36 s at most. The recorder skipped 23.6 million further requests at its limit of
+open ones, so the runs show overload and not the nominal rates. Three runs failed a rule that depends
+on time:
+
+| Seed | Report | Evidence |
+|---|---|---|
+| 1, at 6,600 requests/s | One response after 8.01 s | Unexplained; the recorder stalled for another 0.7 s in that attempt |
+| 11 | 13 attempts without a response for up to 12 s | Those examined were open during a `restart-cluster`, in which the injector stops a gateway before it kills it. That time is now exempt. |
+| 15 | 53 commits by workers that started in a lease outage | Those examined are of one worker. It got its grant 40 ms before the outage, and started 2.6 s later. |
+
+[The second long run](../docs/guarantees.md#the-long-run) used seeds 1 to 15 on later code, with the
+same limits and the exemption above, and had no report.
+
+## Known gaps
+
+- An attempt is exempt from the 8 s rule if any part of it overlaps a gateway outage, even if it was
+  already late when the outage began. The interval before a kill lasts until every machine of that
+  fault is dead.
+- At 3,000 open requests and 3,000 new ones a second, the load stops growing about 1 s into an outage.
+  Only the run at the peak rate allows a larger backlog.
+- Hosts run with `--spare-slots 32`, not the default of 8 for each core.
+- The failover tests remove a killed member's shared memory, as a reboot would. The history checker's
+  kills do not.
