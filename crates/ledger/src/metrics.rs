@@ -15,6 +15,7 @@ define_label! {
         DeadlineExceeded = "deadline_exceeded",
         InvalidCredential = "invalid_credential",
         InvalidEntry = "invalid_entry",
+        RepeatedValue = "repeated_value",
         Unknown = "unknown",
     }
 }
@@ -39,8 +40,20 @@ pub(crate) fn record_commit(result: &CommitResult) {
         CommitStatus::DeadlineExceeded => Status::DeadlineExceeded,
         CommitStatus::InvalidCredential => Status::InvalidCredential,
         CommitStatus::InvalidEntry => Status::InvalidEntry,
+        CommitStatus::RepeatedValue => Status::RepeatedValue,
         CommitStatus::Unspecified => Status::Unknown,
     });
+}
+
+pub fn collect_commit_metrics(metrics: &mut MetricSet) {
+    let help = "This node's commits, SQL transactions included, by result.";
+    metrics.add_counters("clonesafe_ledger_commits", help, &[], &COMMITS);
+    let help = "The time to commit one host's batch, or one execution in a gateway.";
+    metrics.add_histogram("clonesafe_ledger_call_seconds", help, &[], &CALL_DURATIONS);
+}
+
+pub fn count_fenced_commits() -> u64 {
+    COMMITS.get_count(Status::Fenced)
 }
 
 pub(crate) struct LedgerProbe(pub(crate) Database);
@@ -52,13 +65,10 @@ impl Probe for LedgerProbe {
     }
 
     async fn collect_metrics(&self, metrics: &mut MetricSet) {
-        let help = "Commits of hosts, SQL transactions included, by result.";
-        metrics.add_counters("clonesafe_ledger_commits", help, &[], &COMMITS);
-        let help = "The time to answer one host's batch of commits.";
-        metrics.add_histogram("clonesafe_ledger_call_seconds", help, &[], &CALL_DURATIONS);
+        collect_commit_metrics(metrics);
     }
 
     fn count_fenced_commits(&self) -> u64 {
-        COMMITS.get_count(Status::Fenced)
+        count_fenced_commits()
     }
 }

@@ -1,25 +1,19 @@
 //! The gRPC methods and their authorization.
 
-use std::sync::Arc;
-use std::time::Instant;
-
 use clonesafe_database::{Database, Keys};
 use clonesafe_protocol::limits::MAX_CALL_ITEM_COUNT;
 use clonesafe_protocol::rpc::ledger_server::Ledger;
 use clonesafe_protocol::rpc::{
-    CommitRequest, CommitResponse, LookupRequest, LookupResponse, LookupResult, ScanRequestsRequest,
+    CommitRequest, CommitResponse, LookupRequest, LookupResponse, ScanRequestsRequest,
 };
 use clonesafe_transport::{Role, authorize_peer};
 use tonic::{Request, Response, Status};
 
-use crate::commit::Commits;
-use crate::lookup::{Lookups, Record};
-use crate::metrics::record_batch;
+use crate::EmbeddedLedger;
 use crate::scan::{Pages, scan_requests};
 
 pub(crate) struct LedgerService {
-    pub(crate) commits: Arc<Commits>,
-    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) ledger: EmbeddedLedger,
     pub(crate) database: Database,
     pub(crate) keys: Keys,
 }
@@ -34,9 +28,7 @@ impl Ledger for LedgerService {
     ) -> Result<Response<CommitResponse>, Status> {
         let host_id = authorize_peer(&request, Role::Host)?;
         let items = check_item_count(request.into_inner().items)?;
-        let start_time = Instant::now();
-        let results = self.commits.commit_items(&host_id, items).await?;
-        record_batch(&results, start_time);
+        let results = self.ledger.commit_items(&host_id, items).await?;
         Ok(Response::new(CommitResponse { results }))
     }
 
@@ -46,16 +38,7 @@ impl Ledger for LedgerService {
     ) -> Result<Response<LookupResponse>, Status> {
         authorize_peer(&request, Role::Gateway)?;
         let keys = check_item_count(request.into_inner().keys)?;
-        let build_result = |record| LookupResult {
-            is_conflict: matches!(record, Record::Conflict),
-            is_deferred: matches!(record, Record::Deferred),
-            stored_response: match record {
-                Record::Stored { response, .. } => Some(response),
-                _ => None,
-            },
-        };
-        let records = self.lookups.find_records(keys).await?;
-        let results = records.into_iter().map(build_result).collect();
+        let results = self.ledger.look_up_requests(keys).await?;
         Ok(Response::new(LookupResponse { results }))
     }
 
@@ -64,8 +47,12 @@ impl Ledger for LedgerService {
         request: Request<ScanRequestsRequest>,
     ) -> Result<Response<Pages>, Status> {
         authorize_peer(&request, Role::Gateway)?;
-        let pages = scan_requests(self.database.clone(), self.keys.clone());
-        pages.await.map(Response::new)
+        let pages = scan_requests(
+            self.database.clone(),
+            self.keys.clone(),
+            request.into_inner(),
+        );
+        Ok(Response::new(pages))
     }
 }
 

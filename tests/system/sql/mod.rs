@@ -1,8 +1,10 @@
 //! The SQL endpoint, through drivers inside real sandboxes.
 
 mod credentials;
+mod deferral;
 mod drivers;
 mod failures;
+mod image_connections;
 mod isolation;
 mod load;
 mod locks;
@@ -79,7 +81,7 @@ async fn execute_script(cluster: &Cluster, script: &str) {
 }
 
 /// Replaces `original` in a routine of the runner, and returns the script that restores it.
-async fn mutate_routine(
+pub async fn mutate_routine(
     cluster: &Cluster,
     name: &str,
     original: &str,

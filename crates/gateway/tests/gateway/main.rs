@@ -8,5 +8,7 @@ mod http;
 mod isolation;
 mod management;
 mod peers;
+mod qualifiers;
 mod stalls;
+mod status;
 mod versions;

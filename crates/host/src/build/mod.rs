@@ -1,7 +1,10 @@
 //! Builds, checks and stores the image of a new version.
 
+mod environment;
 mod initialize;
 mod probe;
+mod probed_clone;
+mod resume_cost;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -70,6 +73,7 @@ impl From<BuildError> for Status {
         message.truncate(message.floor_char_boundary(MAX_STATUS_BYTES));
         match is_function_fault {
             true => Self::failed_precondition(message),
+            false if matches!(error, BuildError::OutOfMemory) => Self::resource_exhausted(message),
             false => Self::unavailable(message),
         }
     }
@@ -164,6 +168,7 @@ impl Build {
                 &self.pool.grants.service,
                 directory,
                 self.version_id,
+                self.version_number,
                 name,
                 &self.config,
             )

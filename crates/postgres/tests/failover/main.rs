@@ -1,10 +1,11 @@
-//! A replicated database under faults, with real PostgreSQL, Patroni and etcd processes.
+//! A replicated database under faults, with real agent and PostgreSQL processes.
 
 #![allow(clippy::unwrap_used)]
 
 mod authentication;
 mod cluster;
 mod fork_segment;
+mod mixed_versions;
 mod processes;
 mod rebuild;
 mod recovery;

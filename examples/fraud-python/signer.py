@@ -1,0 +1,1 @@
+../tokenize-python/signer.py

@@ -1,0 +1,30 @@
+package clonesafe.crac;
+
+import clonesafe.Clonesafe;
+import java.lang.ref.Reference;
+import java.lang.reflect.Proxy;
+import java.util.Objects;
+
+/** Turns each resource of {@code org.crac} into two hooks. */
+public final class Context {
+    /** The function's resources. {@code org.crac} holds them weakly, and skips one that was collected. */
+    private record Registration(Resource proxy, Object resource) {
+        void runBeforeCheckpoint() throws Exception {
+            proxy.beforeCheckpoint(Core.getGlobalContext());
+        }
+
+        void runAfterRestore() throws Exception {
+            proxy.afterRestore(Core.getGlobalContext());
+        }
+    }
+
+    public void register(Resource proxy) {
+        Object resource = proxy;
+        if (Proxy.isProxyClass(proxy.getClass()) && Proxy.getInvocationHandler(proxy) instanceof Reference<?> weak) {
+            resource = Objects.requireNonNullElse(weak.get(), proxy);
+        }
+        Registration registration = new Registration(proxy, resource);
+        Clonesafe.registerBeforeCheckpoint(registration::runBeforeCheckpoint);
+        Clonesafe.registerAfterRestore(resource.getClass().getName() + ".afterRestore", registration::runAfterRestore);
+    }
+}
