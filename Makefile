@@ -2,8 +2,6 @@
 # build directories, because Cargo locks one for the whole build.
 
 STANDALONE_DIRECTORIES = 'sdk examples bench/functions tests/functions'
-# The default JDK of Ubuntu 22.04 is too old, and newer distributions have no version 17.
-JDK_PACKAGE = $(if $(shell grep -s jammy /etc/os-release),openjdk-17,default)-jdk-headless
 
 help: ## Lists the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' Makefile
@@ -14,12 +12,9 @@ demo: build-release ## Deploys the 2 GiB example, sends a burst and audits every
 test: prepare-tests ## Runs all tests
 	scripts/run-tests.sh
 
-test-newest-postgresql: setup build-released-version ## Runs the database and failover tests with PostgreSQL 18
-	scripts/test-newest-postgresql.sh
+lint: lint-python lint-workspace lint-standalone ## Checks formatting, lints and types
 
-lint: lint-java lint-node lint-python lint-workspace lint-standalone ## Checks formatting, lints and types
-
-setup: install-released-tools install-monitoring-tools install-python-tools install-s3-server install-go ## Installs what the tests need
+setup: install-ha-tools install-monitoring-tools install-python-tools install-s3-server ## Installs what the tests need
 
 bench: setup build-release ## Runs the benchmarks, as in BENCH_ARGUMENTS="burst idle --runs 1"
 	cc -O2 -Wall -Werror -static -o target/floor bench/floor.c
@@ -27,11 +22,6 @@ bench: setup build-release ## Runs the benchmarks, as in BENCH_ARGUMENTS="burst 
 
 history: setup ## Runs the history checker through 500 faults and over 5 million requests
 	scripts/run-history.sh
-
-history-upgrade: setup build-released-version ## Runs the history checker through a rolling upgrade from the last release, and then faults
-	target/debug/clonesafe-history run target/history/upgrade --source-directory target/released \
-		--program target/released/clonesafe --next-program target/debug/clonesafe \
-		--warm-rate 300 --cold-rate 40 --sql-rate 40 --fault-count 12 $(HISTORY_ARGUMENTS)
 
 fuzz: install-packages ## Fuzzes the parsers, as in FUZZ_TARGETS=manifest FUZZ_SECONDS=600
 	scripts/run-fuzzers.sh $(FUZZ_TARGETS)
@@ -45,10 +35,7 @@ test-packages: packages ## Runs the demonstration from the Debian package and fr
 build-release: install-packages
 	cargo build --release --locked --target-dir target --package clonesafe
 
-prepare-tests: setup test-java test-python test-standalone build-functions build-go-function build-tests build-released-version
-
-test-java: install-test-packages
-	scripts/$@.sh
+prepare-tests: setup test-python test-standalone build-functions build-tests
 
 test-python: install-python-tools
 	.tools/python/bin/pytest --quiet
@@ -60,29 +47,13 @@ test-standalone: install-packages
 build-functions: install-packages
 	scripts/run-standalone-cargo.sh target/functions 'examples tests/functions' build --release --locked --target-dir target
 
-# This fills Go's build cache, for the same reason.
-build-go-function: install-go
-	CGO_ENABLED=0 .tools/go/bin/go build -C tests/functions/go-runtime -buildvcs=false -o /dev/null
-
 build-tests: install-packages
 	cargo test --workspace --locked --no-run
-
-# This step reuses the dependencies that the other two compile.
-build-released-version: build-functions build-tests
-	scripts/build-released-version.sh
-
-lint-java: install-test-packages install-rust-linters
-	scripts/$@.sh
-
-lint-node: install-node-tools
-	.tools/node/node_modules/.bin/biome ci --error-on-warnings
-	.tools/node/node_modules/.bin/tsc
 
 lint-python: install-python-tools
 	.tools/python/bin/ruff format --check
 	.tools/python/bin/ruff check
 	.tools/python/bin/mypy
-	.tools/python/bin/mypy sdk/python/src examples/fraud-python
 
 lint-workspace: install-rust-linters
 	scripts/lint-workspace.sh
@@ -100,21 +71,13 @@ install-packages:
 # The history checker injects faults with iproute2 and nftables, the manual's examples use jq, and
 # the status page is tested in Chromium.
 install-test-packages: install-packages
-	scripts/install-packages.sh $(if $(shell command -v javac),,$(JDK_PACKAGE)) checkstyle libbcprov-java libhikaricp-java libpostgresql-jdbc-java
-	scripts/install-packages.sh iproute2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver) $(if $(shell command -v npm),,npm)
+	scripts/install-packages.sh iproute2 nftables jq $(if $(shell command -v chromedriver),,chromium-driver)
 
 # These two download packages, so they must not run while apt-get replaces its lists.
-install-released-tools install-monitoring-tools: install-test-packages
+install-ha-tools install-monitoring-tools: install-test-packages
 	scripts/$@.sh
 
 install-python-tools install-s3-server: install-packages
-	scripts/$@.sh
-
-install-node-tools: install-test-packages
-	scripts/$@.sh
-
-# Both use conda's package cache.
-install-go: install-s3-server
 	scripts/$@.sh
 
 install-rust-linters: install-packages

@@ -40,8 +40,7 @@ which matters because moving a process between cgroups waits for an RCU grace pe
 - **`mremap` and `MADV_DONTNEED` are denied.** Restored anonymous memory is a private file mapping.
   Growing it exposes other parts of the file or raises `SIGBUS`, and discarding it brings old bytes back
   where jemalloc expects zeros. Real anonymous memory would keep the semantics, at 4 MB of page tables
-  for each worker. Allocators already handle a failure of both calls. V8 does not: see
-  [memory calls](memory-calls.md), which replaced the denial.
+  for each worker. Allocators already handle a failure of both calls.
 - **`/tmp` is replaced only if it was touched.** An unmount waits for an expedited RCU grace period.
   An empty tmpfs has so little state (inode count, mode, times) that "untouched" can be shown. Deleting
   files instead was rejected: a guest controls the depth of the tree.

@@ -34,7 +34,7 @@ Replication's view change and recovery, as a pure state machine. Three details m
 
 This leaves Patroni and etcd two jobs: `pg_ctl promote`, and rewriting `primary_conninfo`. The agent
 already does the second for rewound data. Removing both programs would save an estimated 0.2 s per
-failover, two dependencies and about 450 lines, and would change no safety argument. That was [done later](#removing-patroni-and-etcd).
+failover, two dependencies and about 450 lines, and would change no safety argument. Not tried.
 
 ## What failed
 
@@ -148,71 +148,3 @@ counted as progress, or wait beyond the primary's position, which did not count 
 
 Until a standby has caught up, only replay now counts as its progress, so the existing timeout of 10 s rebuilds it.
 That also covers a standby whose position was unknown when it began to follow, and which therefore copied nothing.
-
-## Removing Patroni and etcd
-
-The agent now writes the `promote` file and `primary_conninfo` itself. The certificate fence stays, because
-a reload is asynchronous and `ALTER SYSTEM` overrides the setting.
-
-The hard part was the rolling upgrade. An agent of 0.1.0 votes correctly, but once its etcd has no quorum it
-can neither be promoted nor follow a new primary, and Patroni demotes it if it is the primary.
-
-| Option | Verdict |
-|---|---|
-| Prescribe an order | The released manual allows any, and a failure during the upgrade ignores it. |
-| Never vote for an old member | It may have the most WAL. |
-| Run etcd while an old peer exists | Keeps everything that was to be deleted. |
-| `ALTER SYSTEM` on the old member | It survives a restart and is copied with the data, with the path of the source's fence. |
-| **Start a new etcd epoch, which ends Patroni, and do its two jobs over SQL** | Chosen. The old agent's permit and fence files still decide. `legacy_peers.rs` can go when 0.1.0 is no longer upgraded from. |
-
-My first version wrote `primary_conninfo` only when the fence opened. A standby that could not copy the fork
-segment then never counted as lagging, and was never rebuilt. Patroni had hidden that dependency.
-
-## A failover in under a second
-
-Longest gap between commits, three rounds each, both versions at the same time on three cores each, at a load
-average of about 200. To the standbys, a lost machine looks like SIGSTOP; it was not measured separately.
-
-| Fault | 0.1.0 | Now |
-|---|---|---|
-| SIGKILL of the agent | 2.38 to 2.48 s | 0.23 to 0.30 s |
-| SIGSTOP of the member | 2.32 to 2.49 s | 0.57 to 0.65 s |
-| SIGKILL of the postmaster | 0.94 to 1.02 s | 0.17 to 0.20 s |
-| 15 ms of every 100, until replaced | Never | 4.5 to 5.9 s |
-
-Beside three test clusters on the same cores, SIGSTOP took 0.84 and 1.27 s. With Patroni removed and nothing else
-changed, one logged election took 0.59 s from the new term to a streaming standby. The following changes were not
-measured one by one:
-
-- A member whose status changes asks its peers for a request at once. Pushing the status would have
-  given up its known maximum age.
-- A standby learns its replay timeline in advance. On saturated cores, the step that starts `psql` took up to 1.7 s.
-- Nodes keep their pools open to the standbys. Opening them 2 to 4 s after a start made a burst of
-  over 200 logins, so they are spread over 17 s.
-- Nodes still poll, every 10 ms while the primary is silent. A standby refuses `LISTEN`, and a query that waits for the
-  promotion holds a snapshot, which delays replay. A message from the agents would not work with a managed server.
-
-### Detection time against needless failovers
-
-A needless failover costs a gap of about 0.2 s and a rewind, during which a second failure stops commits. So a
-short timeout is used only with evidence, a closed stream. Without it the timeout is four times the longest recent delay,
-the observer's own included, between 0.5 s and the former 1.5 s. The price: a primary that freezes for 0.5 to 1.5 s
-after a quiet period is now replaced. The floor is a judgement, above the pauses of 0.33 s seen under overload; I did not
-try lower ones. Failed disks and elections keep 1.5 s.
-
-An adaptive timeout learns to accept a throttled primary, so a second rule compares its silent fraction with the other
-standby's. A memory of 1 s instead of 2 s would halve that rule's delay, but a single stall of 0.7 s would then trigger it.
-
-One minute on two cores beside 16 busy threads had no failover. The half hour was not repeated.
-
-### Logins that never finished
-
-Two history runs on three cores left one cluster without a usable primary for 160 s after a failover. Logins took longer
-than their timeouts of 3 and 5 s, and each retry cost the server another one. With an address for each member, a new
-connection reaches the same server, so those timeouts are now 30 s. TCP's own timeout still detects a lost machine in 3 s.
-
-### The former primary
-
-Its time without trust is unchanged. It replays its WAL since the last checkpoint, `pg_rewind` copies the changed blocks and all
-of the new primary's `pg_wal`, and it replays again. In one run on saturated cores, the rewind took 12 of 19 s. More
-frequent checkpoints would cost commit latency, and a smaller `wal_keep_size` more full copies. Neither was tried.

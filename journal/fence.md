@@ -44,52 +44,8 @@ Revoking a host's slots cannot see a row that an uncommitted grant is adding. Gr
 shared advisory lock for each host, and revocations the exclusive one. Advisory locks queue in order,
 whereas a stream of shared row locks can starve a writer, and renewals need no advisory lock at all.
 
-`crates/lease/tests/fence_model/durable_grants.rs` checks these rules in all 17,082 states of a small model, in 0.5 s.
+`crates/lease/tests/fence_model.rs` checks these rules in all 17,082 states of a small model, in 0.5 s.
 It finds a violation for each of six removed protections, including the first two designs above.
-
-## Reserved ranges and late takeovers
-
-A grant from a reserved range makes no check, so its takeover makes all of them, at any later time.
-`deferred_grants.rs` models two lease nodes, three workers of one slot, five writes and a registration, with one of four revocations:
-
-| Revocation | States | Removed protections that it exposes |
-|---|---|---|
-| Expiry | 1,220,530 | |
-| Release, as after a drain | 238,762 | The reservation, the floor, the host lock, the epoch check, the order of generations |
-| Version | 567,791 | The version check, the tombstone |
-| Restore from backup | 371,340 | The generations that `accept_restore` skips |
-
-The tombstone is needed for finality, not for the fence. Without it, one copy of a commit sees the revocation and is
-rejected, and another that read the version's state earlier then commits, before `revoke_version` returns.
-
-The first property, "generations increase", was wrong. While a registration is uncommitted, the old process can get
-a generation above those of the new epoch. The epoch fences it, so generations need only be distinct across epochs.
-
-### Running the model against the SQL
-
-| Option | Result |
-|---|---|
-| Whole calls in a random order | Not built. No lock is ever contended. |
-| Open transactions, with `lock_timeout` as the sign of a wait | Not built. It never runs the code after a wait, where `take_over_slot` loops. |
-| **Open transactions and one real waiter, seen in `pg_blocking_pids`** | 400 seeds agree with the model. Each of 12 mutated procedures disagrees within 40 seeds. |
-
-The mutation of `accept_restore` went unnoticed at first. The test replaces `clock_timestamp` through `search_path`, but
-`get_unix_time_us` had bound the real one, which kept generations apart. One run then saw a wait that the model lacked, with no other
-transaction of the test open, presumably for autovacuum. Only waits for the test's own sessions count now.
-
-### What the review found
-
-| Finding | Fix |
-|---|---|
-| A ledger node of 0.1.0 ignores a commit's takeover and answered "fenced", which is final, although a copy at a new node could commit. One host that restarts early in an upgrade is enough. | For deferred slots, its procedure reports an outcome that hosts treat as unknown. |
-| A gateway that was cut off from the database fell back to ledger nodes only after a slow lookup. Requests without a key or a hedge make none, and got no acknowledgement in 45 s. | A commit that takes 100 ms starts a lookup. |
-| The commit reruns a request that repeats a unique value, so tests of P1 and the history checker could pass with workers that repeat outputs. | Hosts log each refusal as an error, which fails a test. The checker's functions declare only the request ID joined with the execution's. The request ID alone hid second commits, as a control showed. |
-| The system test of the fence took the slot over with another version, and no longer fenced a worker that had committed. | It uses the same version, for a first and a second commit. |
-| After a failover on three busy cores, the logins of 64 SQL backends and the pools exceeded their 3 s, and so did their retries, for 120 s. No promise was broken. | A node runs at most three logins of functions' roles at a time. |
-| Reservations had no database connection of their own, and could take a renewal's. | One more connection |
-
-One gap remains if a host is upgraded before the ledger nodes. An old node ignores `unique_fields`, so a delayed copy
-there can commit after a new node has refused the value.
 
 ## Detecting lost commits
 

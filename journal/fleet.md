@@ -1,7 +1,7 @@
 # The fleet: routing, fairness and a thousand hosts
 
 Times "on the shared machine" come from a 32-core VM that others kept at a load average of 50 to 110.
-[Capacity](../docs/evaluating/capacity.md) has the current figures and describes the separate machines.
+[Capacity](../docs/capacity.md) has the current figures and describes the separate machines.
 
 ## State that grew with hosts times versions
 

@@ -89,7 +89,7 @@ on time:
 | 11 | 13 attempts without a response for up to 12 s | Those examined were open during a `restart-cluster`, in which the injector stops a gateway before it kills it. That time is now exempt. |
 | 15 | 53 commits by workers that started in a lease outage | Those examined are of one worker. It got its grant 40 ms before the outage, and started 2.6 s later. |
 
-[The second long run](recorded-runs.md#the-long-run) used seeds 1 to 15 on later code, with the
+[The second long run](../docs/guarantees.md#the-long-run) used seeds 1 to 15 on later code, with the
 same limits and the exemption above, and had no report.
 
 ## The recorder at 20,000 open requests
@@ -124,8 +124,8 @@ In an outage, thousands of attempts reached the deadline in each second. One wit
 | Seeds 1 to 4, at once on a 32-core machine | 1,000, 100, 40 each | 140 | 40 | 1,727,777 | 49,252 | 80,299 | 0 |
 | Rolling restart and six key rotations, with one build | 300, 40, 40 | 0 | 18 | 33,135 | 2,821 | 0 | 0 |
 | The primary's disk is full | 0, 0, 150 | 4 | 0 | 4,788 | 3,901 | 0 | 0 |
-| [16 separate machines](recorded-runs.md#sql-load-and-key-rotations), 10 minutes | 2,000, 200, 40 | 61 | 20 | 1,587,100 | 23,004 | 228,728 | 0 |
-| The same machines, with [two lease outages](recorded-runs.md#losing-the-primary-or-the-lease-service) | 5,000, 500, 0 | 2 | 0 | 524,711 | 0 | 598,280 | 0 |
+| [16 separate machines](../docs/high-availability.md#sql-load-and-key-rotations), 10 minutes | 2,000, 200, 40 | 61 | 20 | 1,587,100 | 23,004 | 228,728 | 0 |
+| The same machines, with [two lease outages](../docs/high-availability.md#losing-the-primary-or-the-lease-service) | 5,000, 500, 0 | 2 | 0 | 524,711 | 0 | 598,280 | 0 |
 
 Other work shared the 32-core machine, and the recorder stalled for up to 8.4 s in one attempt. On separate machines the slowest
 response took 7.85 s. No run was abandoned or repeated. Commit 8f2dfc0,
@@ -296,7 +296,7 @@ The power loss on all members stopped commits for 33.7 and 21.7 s. In the first 
 
 ## The runs at b037cdc
 
-[Guarantees](recorded-runs.md#the-latest-runs) has the totals. Since a81f529, routing has a deadline, delayed attempts have a wider
+[Guarantees](../docs/guarantees.md#the-latest-runs) has the totals. Since a81f529, routing has a deadline, delayed attempts have a wider
 response margin, and a checkpoint may keep blocked threads stopped. No limit, seed or workload of the one-machine run was changed, and
 no run was repeated. No rule fired, and no log has a panic.
 
@@ -331,48 +331,6 @@ power loss. `clonesafe audit` printed nothing within the 25 s that it was given,
 | The checkpoint keeps blocked threads stopped | An image still needs every thread stopped in a system call, and futex waiters are checked anew in each attempt. The commit has no test. |
 | The test of a short outage crashes the database again | Stricter. The assertions are the same, and the services cannot reach the server while it recovers without `fsync`. |
 | 20 ms of rounding count against the gateway | Stricter for the 8 s rule. Its unit test's bounds moved by the same 20 ms. |
-
-## The runs at 4eb8786 and c4b2b13
-
-These are independent runs with commits by gateways, grants from ranges, and the failover without Patroni. They used 12 separate
-machines: three members, two gateways and two lease and ledger machines with 4 cores, and four hosts and the client with 8.
-No rule fired, `clonesafe audit` was clean after each run, no log has a panic, and every failover followed a fault or a restart of the primary.
-No run was abandoned or repeated.
-
-| Commit | Run | New requests/s: warm, cold, SQL | Faults | Requests | Commits with SQL | Skipped requests | Slowest response |
-|---|---|---|---|---|---|---|---|
-| 4eb8786 | Rolling upgrade from 488863d, the primary before the standbys | 2,000, 200, 40 | 4 | 506,544 | 7,394 | 9,490 | 7.51 s |
-| 4eb8786 | One member at a time | The same | 8 | 679,936 | 9,886 | 0 | 3.06 s |
-| 4eb8786 | Overlapping faults of every role, on that database | The same | 24 | 1,105,305 | 16,014 | 47,607 | 7.50 s |
-| 4eb8786 | Seeded faults 2 s apart; one gateway with `--relay-commits` | 1,000, 600, 100 | 48 | 411,458 | 19,810 | 14,271 | 7.52 s |
-| c4b2b13 | Rolling upgrade from 488863d, the primary last | 2,000, 200, 40 | 4 | 384,166 | 5,560 | 0 | 7.31 s |
-| c4b2b13 | Overlapping faults of every role | The same | 18 | 663,157 | 9,612 | 30,354 | 7.51 s |
-
-The faults were power losses, SIGKILLs, pauses of 0.7 to 30 s, partitions (some one-way), 25% packet loss, and clock offsets of one hour in both directions
-on a host, a gateway and the primary. Two lease outages, of 20 and 15 s, were checked against P6. The 8 s rule exempted a gateway's two pauses, two power
-losses and one isolation. No run had a disk fault, or a deploy or key rotation under load.
-
-| Fault | Longest gap between commits, s |
-|---|---|
-| The primary loses power | 1.04, 1.09, 1.24, 1.34 |
-| The primary is cut off | 1.06, 1.18, 1.41 |
-| The primary is paused for 4 to 30 s | 1.05, 1.08, 1.11, 1.24 |
-| SIGKILL of the primary's member | 0.58, 0.69, 1.12 |
-| SIGTERM of a primary of version 0.1.0, in the upgrade | 0.62, 0.78, 1.52 |
-| During a rewind, the new primary is killed and starts again after 2 s | 4.09, 4.33 |
-| During a rewind, the new primary is paused for 5 s | 5.02 |
-| A former primary that is not yet trusted loses power, and the primary 5 s later | 14.4 |
-| All members lose power, and start again after 2 s | 8.2, 10.2, 17.5 |
-
-**A wrong guess: a failover takes under a second.** The benchmark on one machine has 0.57 to 0.65 s for a pause. In the two failovers examined here, detection took 0.55 and
-0.76 s, the promotion 0.19 and 0.15 s, the standby's switch to the new timeline 0.25 and 0.16 s, and the first commit a further 0.25 and 0.17 s.
-
-Other observations at these commits:
-
-- A former primary was trusted 7 to 31 s after its return, and once after 47 s, with the pause of 5 s above. The upgrade's handovers needed a rewind too.
-- Services that reached a replaced primary logged `the primary lacks commits that were acknowledged`, with its advice to accept a restore, although nothing was lost.
-- With both lease nodes paused, warm commits continued for 10 s. With the ledger nodes paused too they stopped after 2 s, because gateways exclude a host that reaches no ledger node.
-- In the seeded run, SQL requests got 503 for about a minute after the stall of 14.4 s, while faults continued. The other functions recovered within 10 s. The cause was not examined.
 
 ## Known gaps
 

@@ -10,7 +10,7 @@ The goal is at most 5 image sizes from the store, in at most 3 times one host's 
 
 Real processes in the test profile, each host in a network namespace whose link `tc tbf` limits in both
 directions. The gateway shares one such link with one host. Others kept the 32-core machine at a load
-average of 40 to 300. `docs/operating/images.md` has the current figures. The options marked "not built" were
+average of 40 to 300. `docs/images.md` has the current figures. The options marked "not built" were
 rejected by arithmetic, not by measurement.
 
 ## Topology

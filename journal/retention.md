@@ -53,7 +53,7 @@ for nearly every commit to a large index. That comparison is still to be made.
 
 ## 70 million IDs with deletes
 
-[The figures](recorded-runs.md#with-expiry-running) are from 8-core VMs, so they do not compare with the
+[The figures](../docs/database.md#with-expiry-running) are from 8-core VMs, so they do not compare with the
 partitions' above. `COPY FREEZE` loads the table in one pass, where parallel inserts needed a vacuum that
 rewrote it. The table has 10 GB and the key index 5.9 GB, against 4 GB of shared buffers.
 

@@ -4,7 +4,7 @@
 
 Failover had run only on one machine, where nodes share a disk, a clock and a kernel, and where no test
 can drop unsynced writes. We set up seven clusters on virtual machines from the manual alone.
-[High availability](recorded-runs.md#faults-on-separate-machines) has the results; this file has the failures.
+[High availability](../docs/high-availability.md#measurements) has the results; this file has the failures.
 
 ## Commits stalled every 1.6 s
 
@@ -92,36 +92,6 @@ found the background instead: the slow windows did not coincide with faults.
 Fewer batches in flight (2 or 1 instead of 4) lowered that CPU use by a fifth, and did not lower latency.
 The 8-core run also had preallocated WAL segments and a replacement for a host with 20% CPU steal, so their
 shares are not known. The two earlier runs above 3 s, with a standby down, were not repeated.
-
-## History runs with batched inserts and the partitioned ledger
-
-Two runs of an optimized test build of 44bec08, each made once, on ten virtual machines with 32 cores in all: three members, two
-gateways, two service machines, two hosts and the recorder. Of the new SQL function's executions, 90% only insert.
-
-| Run | Warm, cold and SQL requests/s | Attempts | Commits (with SQL) | Slowest attempt | Violations, with `audit` |
-|---|---|---|---|---|---|
-| Faults, 240 s | 400, 40, 300 | 284,929 | 191,083 (76,907) | 7.5 s | 0 |
-| Rolling upgrade from 488863d, 140 s | 300, 40, 80 | 77,965 | 63,464 (11,968) | 2.3 s | 0 |
-
-Every request was answered. In the first run, 34,930 executions shared a transaction, up to 132 in one.
-
-| Target | Faults | Longest gap between commits |
-|---|---|---|
-| The primary | Power loss, isolation, a pause of 5 s, a clock 20 s behind, two handovers, and a kill with another during its rewind | 1.2 s |
-| The primary, then its successor during `pg_rewind` | SIGKILL | 4.4 s |
-| All three members | Power loss for 3 s | 10.8 s |
-| One host; one service machine | Power loss and a pause for each; a host's clock 30 s ahead; a partition of both with a standby | Under 1.2 s |
-| One gateway; both ledger nodes for 8 s | SIGKILL | Under 1.2 s |
-| Both lease nodes for 12 s | SIGKILL | 3.0 s, after the leases expired |
-
-- Neither handover needed a rewind. Without ledger nodes, the cold function's p99 was about 200 ms, after 1.2 s in the window of the kill.
-- The paused primary had been promoted 12 s earlier. It had no shutdown checkpoint on its timeline, so it was copied instead of rewound.
-- After the power loss of all members, the election waited 6.2 s for one standby to replay 0.5 GB of WAL. A member can have 4 GB to replay.
-
-The upgrade restarted gateways, service machines and hosts, deployed the three functions again, and then restarted the members. Five attempts
-had an unknown outcome, and none was refused. The two handovers of released primaries stopped commits for 1.7 and 0.8 s.
-
-Neither run started a second partition of the ledger.
 
 ## Not fixed
 

@@ -50,7 +50,7 @@ prove durability. The ledger node looks the request up on its own connection, as
 That lookup writes the commit marker, and is batched. It costs a second replication wait.
 
 With that lookup, the function's own commit could skip its replication wait. Three runs of each, with the
-method of `docs/functions/sql.md` and `synchronous_commit TO off` in `guard_commit`:
+method of `docs/sql.md` and `synchronous_commit TO off` in `guard_commit`:
 
 | The function's commit | Warm p50 | Burst p99 | Peak requests/s |
 |---|---|---|---|
@@ -207,5 +207,5 @@ Counted from the code for one prepared insert, and not profiled.
 
 That is 3 round trips and 16 statements on the backend, each parsed and planned anew, against 1 and 1
 through PgBouncer. `COMMIT` also runs the guard trigger three times, and `commit_requests` for a batch of
-one. `commit_guards` gets three inserts and three deletes. [sql-burst.md](sql-burst.md) has the profile,
-and removes the third round trip and the confirming lookup.
+one. `commit_guards` gets three inserts and three deletes. Sending the reset with the commit would save
+one round trip. It was not tried.

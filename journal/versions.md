@@ -43,7 +43,7 @@ The earlier rule switched 60 s after the first host was ready. The host that bui
 at once, so a transfer of over a minute would have moved a whole fleet's traffic to one host. A fixed
 share fails differently: 90% of three hosts is all of them, and one dead host blocks every deploy.
 
-The rule in [versions.md](../docs/functions/versions.md#how-traffic-moves) measures time without progress
+The rule in [versions.md](../docs/versions.md#how-traffic-moves) measures time without progress
 instead of total time, and has a floor of half of the outgoing version's hosts. Silent hosts count
 toward that floor for one lease period, because hosts that are busy with a download can miss pings.
 The price is that a deploy waits those 10 s when most hosts have just died.

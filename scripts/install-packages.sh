@@ -2,7 +2,7 @@
 # Installs the missing Debian or Ubuntu packages, and those in the arguments, as root or through sudo.
 set -euo pipefail
 
-packages=(build-essential ca-certificates git libssl-dev pkg-config python3-pip python3-venv tzdata uidmap util-linux)
+packages=(build-essential ca-certificates libssl-dev pkg-config python3-pip python3-venv tzdata uidmap util-linux)
 packages+=("$@")
 
 if ! command -v cargo >/dev/null; then
@@ -21,7 +21,7 @@ for package in "${packages[@]}"; do
 done
 compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing_packages+=(postgresql)
 
-# install-released-tools.sh downloads etcd-server, so it needs package lists even if nothing is missing.
+# install-ha-tools.sh downloads etcd-server, so it needs package lists even if nothing is missing.
 has_etcd_source() {
     [[ -x $(dirname "$0")/../.tools/etcd ]] || apt-cache show etcd-server &>/dev/null
 }

@@ -18,8 +18,6 @@ list_runs() {
             "--sql-rate 40 --sql-invocation-limit $((seed % 2 ? 10 : 1000000))"
     done
     echo "$first_seed --fault-count 14 --command-count 4 --warm-rate 5000 --cold-rate 500 --sql-rate 40"
-    echo "$((first_seed + 15)) --fault-count 36 --command-count 9 --warm-rate 500 --cold-rate 100" \
-        "--sql-rate 500 --sql-insert-percent 90"
 }
 
 run_cluster() {

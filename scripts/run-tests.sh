@@ -3,9 +3,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# The backtrace of an asynchronous test is long, and would displace the nodes' logs from a report.
-export RUST_BACKTRACE=0
-
 if cargo nextest --version &>/dev/null; then
     # .config/nextest.toml explains the two slots for each core.
     slot_count=$(($(nproc) < 16 ? 2 * $(nproc) : 32))

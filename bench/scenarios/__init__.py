@@ -9,16 +9,12 @@ from bench.settings import Metrics, Settings
 
 SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "burst": latency.measure_burst,
-    "burst-fraud": latency.measure_fraud_burst,
-    "burst-python": latency.measure_python_burst,
     "burst-no-spare": latency.measure_unprepared_burst,
     "idle": latency.measure_idle_resume,
     "cold": latency.measure_cold_request,
     "sustained-8": throughput.measure_confined_cold_rate,
     "sustained-all": throughput.measure_cold_rate,
     "python": latency.measure_python_example,
-    "java": latency.measure_java_example,
-    "node": latency.measure_node_example,
     "warm-ha": throughput.measure_warm_rate,
     "warm-ha-recycled": throughput.measure_warm_rate_with_recycled_wal,
     "aws": latency.measure_aws_runtimes,

@@ -20,8 +20,8 @@ from bench.settings import REPOSITORY, BenchmarkError, Metrics, Settings, scale_
 EXAMPLE = "examples/tokenize-sql"
 UNNAMED = REPOSITORY / "bench/functions/tokenize-unnamed"
 MODEL_MIB = 64
-# The most that one function gets from two ledger nodes with their default of 80.
-BACKEND_COUNT = 120
+# What one function gets from two ledger nodes with their default of 32.
+BACKEND_COUNT = 48
 SETTLE_SECONDS = 3
 
 

@@ -14,8 +14,6 @@ mod endpoint;
 mod error;
 #[path = "../../crates/sql-endpoint/src/frames.rs"]
 mod frames;
-#[path = "../../crates/sql-endpoint/src/image_sessions.rs"]
-mod image_sessions;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
 #[path = "../../crates/sql-endpoint/src/parser.rs"]
@@ -26,8 +24,6 @@ mod portal;
 mod remote;
 #[path = "../../crates/sql-endpoint/src/session.rs"]
 mod session;
-#[path = "../../crates/sql-endpoint/src/session_collector.rs"]
-mod session_collector;
 #[path = "../../crates/sql-endpoint/src/settings.rs"]
 mod settings;
 #[path = "../../crates/sql-endpoint/src/startup.rs"]
@@ -97,13 +93,7 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
     LISTENER.set_nonblocking(true)?;
     let listener = TcpListener::from_std(LISTENER.try_clone()?)?;
     let mut stream = TcpStream::connect(listener.local_addr()?).await?;
-    let endpoint = endpoint::SqlEndpoint::start(
-        listener,
-        Vec::new(),
-        Default::default(),
-        Arc::new(SqlClient),
-        "function",
-    );
+    let endpoint = endpoint::SqlEndpoint::start(listener, Arc::new(SqlClient), "function");
     if input.len().is_multiple_of(2) {
         let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
         endpoint.begin_invocation(deadline, deadline);

@@ -62,14 +62,6 @@ groups:
           summary: "The database needs a vacuum to avoid transaction ID wraparound"
           runbook: docs/runbooks.md#clonesafetransactionidage
 
-      - alert: ClonesafeMultixactAge
-        expr: max(clonesafe_database_multixact_age) > 6e8
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "The database needs a vacuum to avoid multixact wraparound"
-          runbook: docs/runbooks.md#clonesafemultixactage
-
       - alert: ClonesafeNoLiveHost
         expr: max(clonesafe_cluster_hosts{condition="live"}) == 0
         for: 1m
@@ -166,13 +158,6 @@ groups:
         annotations:
           summary: "The database rejected a write from a superseded worker"
           runbook: docs/runbooks.md#clonesafefencedwrites
-
-      - alert: ClonesafeRepeatedValues
-        expr: sum by (function, version) (increase(clonesafe_version_repeated_values_total[1h])) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "Workers of {{ $labels.function }} version {{ $labels.version }} repeat a unique value"
-          runbook: docs/runbooks.md#clonesaferepeatedvalues
 
       - alert: ClonesafeDescriptorsLow
         expr: process_open_fds{job="clonesafe"} / process_max_fds{job="clonesafe"} > 0.8

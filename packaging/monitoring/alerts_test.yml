@@ -102,19 +102,6 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'clonesafe_database_multixact_age', values: '400000000x29 700000000x60'}
-    alert_rule_test:
-      - {eval_time: 29m, alertname: ClonesafeMultixactAge}
-      - eval_time: 50m
-        alertname: ClonesafeMultixactAge
-        exp_alerts:
-          - exp_labels: {severity: "warning"}
-            exp_annotations:
-              summary: "The database needs a vacuum to avoid multixact wraparound"
-              runbook: docs/runbooks.md#clonesafemultixactage
-
-  - interval: 1m
-    input_series:
       - {series: 'clonesafe_cluster_hosts{condition="live"}', values: '3x29 0x60'}
     alert_rule_test:
       - {eval_time: 29m, alertname: ClonesafeNoLiveHost}
@@ -268,19 +255,6 @@ tests:
             exp_annotations:
               summary: "The database rejected a write from a superseded worker"
               runbook: docs/runbooks.md#clonesafefencedwrites
-
-  - interval: 1m
-    input_series:
-      - {series: 'clonesafe_version_repeated_values_total{function="pay",version="2"}', values: '0x29 1x60'}
-    alert_rule_test:
-      - {eval_time: 29m, alertname: ClonesafeRepeatedValues}
-      - eval_time: 50m
-        alertname: ClonesafeRepeatedValues
-        exp_alerts:
-          - exp_labels: {severity: "warning", function: "pay", version: "2"}
-            exp_annotations:
-              summary: "Workers of pay version 2 repeat a unique value"
-              runbook: docs/runbooks.md#clonesaferepeatedvalues
 
   - interval: 1m
     input_series:

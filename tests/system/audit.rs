@@ -3,7 +3,7 @@
 use clonesafe_protocol::api::AuditReport;
 
 use crate::harness::Cluster;
-use crate::invoke_api::deploy_echo;
+use crate::invoke_api::{deploy_echo, start_echo_cluster};
 
 async fn run_audit(cluster: &Cluster, expected_violation_count: u64) -> AuditReport {
     let output = cluster.run_client(&["audit", "--json"]).await;
@@ -19,8 +19,7 @@ async fn run_audit(cluster: &Cluster, expected_violation_count: u64) -> AuditRep
 
 #[tokio::test]
 async fn audit_finds_a_repeated_value_and_damaged_entries() {
-    let cluster = Cluster::start_with_faults(&["skip_unique_values"]).await;
-    deploy_echo(&cluster, "echo").await;
+    let cluster = start_echo_cluster().await;
     let client = cluster.get_client();
     let payload = r#"{"id": "4111111111111111"}"#;
     client
@@ -38,20 +37,8 @@ async fn audit_finds_a_repeated_value_and_damaged_entries() {
         .await;
     let expected = r#"requests "first" and "second" of function echo have the same value at /id"#;
     assert_eq!(run_audit(&cluster, 1).await.violations, [expected]);
-    for (range, expected) in [
-        ("--since=1h", "Audited 3 requests"),
-        ("--until=1h", "Audited 0 requests"),
-        ("--since=2999-01-01T00:00:00Z", "Audited 0 requests"),
-    ] {
-        let output = cluster.run_client(&["audit", range]).await;
-        assert!(output.stdout.starts_with(expected), "{output:?}");
-    }
 
-    let sql = "UPDATE clonesafe.ledger_commits SET entry_count = 1;
-        INSERT INTO clonesafe.ledger_commits
-        SELECT committed_at, generation, batch_id, first_position + 1, 1, retention_tick,
-            function_name, 'orphan'
-        FROM clonesafe.ledger_commits";
+    let sql = "UPDATE clonesafe.ledger_entries SET request_id = 'orphan' WHERE entry_index = 1";
     cluster
         .connect_database()
         .await

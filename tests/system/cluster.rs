@@ -6,8 +6,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 
 use crate::harness::{
-    Client, Cluster, ProcessSet, Signal, build_payment, create_command, is_running,
-    list_descendants, run_command, send_signal, wait_until,
+    Client, Cluster, Signal, build_payment, create_command, is_running, list_descendants,
+    run_command, send_signal, wait_until,
 };
 
 const NODE_NAMES: [&str; 5] = ["database-0", "gateway-0", "host-0", "lease-0", "ledger-0"];
@@ -32,15 +32,19 @@ async fn start_cluster_with_worker() -> Cluster {
 }
 
 /// Stops every node with SIGSTOP, and returns all processes of the cluster.
-fn pause_all_nodes(cluster: &Cluster) -> ProcessSet {
+fn pause_all_nodes(cluster: &Cluster) -> Vec<u32> {
     for name in NODE_NAMES {
         cluster.signal_node(name, Signal::STOP);
     }
-    list_processes(cluster)
+    list_descendants(cluster.get_supervisor_pid())
 }
 
-fn list_processes(cluster: &Cluster) -> ProcessSet {
-    ProcessSet::from_pids(&list_descendants(cluster.get_supervisor_pid()))
+async fn wait_for_exits(pids: &[u32]) {
+    let description = "all processes have exited";
+    wait_until(description, async || {
+        !pids.iter().any(|pid| is_running(*pid))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -108,10 +112,10 @@ async fn sigterm_ends_every_process_and_a_restart_keeps_urls_functions_and_data(
     let first_response = client
         .invoke_function("tokenize", "first", build_payment())
         .await;
-    let processes = pause_all_nodes(&cluster);
+    let pids = pause_all_nodes(&cluster);
     assert!(cluster.stop_nodes());
     assert!(!cluster.find_cluster_file().exists());
-    processes.wait_for_exits().await;
+    wait_for_exits(&pids).await;
 
     cluster.restart_nodes().await;
     assert_eq!(cluster.database_url, database_url);
@@ -145,9 +149,9 @@ async fn sigint_stops_the_cluster() {
 #[tokio::test]
 async fn sigkill_of_the_supervisor_leaves_no_process() {
     let mut cluster = start_cluster_with_worker().await;
-    let processes = pause_all_nodes(&cluster);
+    let pids = pause_all_nodes(&cluster);
     send_signal(cluster.get_supervisor_pid(), Signal::KILL);
-    processes.wait_for_exits().await;
+    wait_for_exits(&pids).await;
 
     cluster.restart_nodes().await;
     let response = cluster
@@ -258,9 +262,9 @@ async fn ha_cluster_lists_its_replicas_and_survives_the_loss_of_one_of_each() {
         .await;
     assert!(find_primary().await.is_some());
 
-    let processes = list_processes(&cluster);
+    let pids = list_descendants(cluster.get_supervisor_pid());
     assert!(cluster.stop_nodes());
-    processes.wait_for_exits().await;
+    wait_for_exits(&pids).await;
     let mut command = create_command();
     command
         .args(["up", "--data-dir"])

@@ -93,47 +93,6 @@ async fn logs_come_from_all_hosts_redacted_and_can_be_followed() {
         .invoke_until_acknowledged("app", "later", build_payload("return"))
         .await;
     assert!(read_text().await.starts_with("handling later"));
-    check_log_filters(&cluster).await;
-}
-
-async fn check_log_filters(cluster: &Cluster) {
-    // Redaction makes these two IDs equal.
-    for request_id in [CARD_NUMBER, "5555555555554444"] {
-        let payload = build_payload(&request_id[..4]);
-        (cluster.get_client())
-            .invoke_until_acknowledged("app", request_id, payload)
-            .await;
-    }
-    let read_logs = async |filter: &str| {
-        let output = cluster.run_client(&["logs", "app", filter]).await;
-        output.assert_success().stdout
-    };
-    wait_until("the last line is stored", async || {
-        read_logs("--version=1").await.contains("'5555'")
-    })
-    .await;
-    for (request_id, expected) in [
-        ("r1", " v1 r1 | handling r1 "),
-        (
-            CARD_NUMBER,
-            " v1 [redacted] | handling [redacted] {'ending': '4111'",
-        ),
-    ] {
-        let filter = format!("--request-id={request_id}");
-        wait_until(expected, async || {
-            read_logs(&filter).await.contains(expected)
-        })
-        .await;
-        let text = read_logs(&filter).await;
-        assert!(text.lines().all(|line| line.contains(expected)), "{text}");
-    }
-    assert!(
-        read_logs("--request-id=crash")
-            .await
-            .contains(" v1 crash ! request crash")
-    );
-    assert_eq!(read_logs("--version=2").await, "");
-    assert!(!cluster.read_all_logs().contains(CARD_NUMBER));
 }
 
 #[tokio::test]

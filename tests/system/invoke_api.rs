@@ -154,9 +154,7 @@ async fn largest_payload_is_committed_and_replayed() {
 
 /// Returns the response to an attempt during which `node_name` is paused. Its retry commits once.
 async fn invoke_while_paused(node_name: &str) -> Response {
-    let builder = Cluster::create_builder().relay_commits(node_name == "ledger-0");
-    let cluster = builder.start_cluster().await;
-    deploy_echo(&cluster, "echo").await;
+    let cluster = start_echo_cluster().await;
     let client = cluster.get_client();
     cluster.signal_node(node_name, Signal::STOP);
     let response = client.invoke_function("echo", "key", "1").await;

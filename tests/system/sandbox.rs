@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    Cluster, ProcessSet, Response, Signal, list_descendants, send_signal, wait_until,
+    Cluster, Response, Signal, is_running, list_descendants, send_signal, wait_until,
 };
 
 const FUNCTION_DIRECTORY: &str = "tests/functions/sandbox";
@@ -240,9 +240,14 @@ async fn host_survives_its_descendants_and_they_die_with_it() {
         .iter()
         .for_each(|pid| _ = send_signal(*pid, Signal::STOP));
     assert!(descendants.len() >= 3, "a launcher, a worker and its child");
-    let processes = ProcessSet::from_pids(descendants.iter().chain(&signalled_pids));
     cluster.kill_node("host-0").await;
-    processes.wait_for_exits().await;
+    wait_until("the host's descendants are gone", async || {
+        !descendants
+            .iter()
+            .chain(&signalled_pids)
+            .any(|pid| is_running(*pid))
+    })
+    .await;
 }
 
 /// Returns the cgroups that the host with `pid` created below this process's own.

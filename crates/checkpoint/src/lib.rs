@@ -6,13 +6,11 @@
 #![allow(unsafe_code)]
 
 mod clocks;
-mod compatibility;
 mod cpu;
 mod dump;
 mod error;
 mod format;
 mod pagemap;
-mod portable_host;
 mod proc_maps;
 mod restore;
 mod socket_options;
@@ -21,12 +19,8 @@ mod validation;
 mod vdso;
 mod vector_state;
 
-pub use compatibility::{Incompatibility, can_run_images_from, check_manifest};
-pub use cpu::detect_cpu_profile;
-pub use dump::{DumpReport, DumpTarget, InitTracer, SaveConnection, dump_process};
+pub use dump::{DumpReport, DumpTarget, dump_process};
 pub use error::CheckpointError;
-pub use format::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES};
-pub use restore::{
-    GenerationFiles, Image, Installation, MemoryCallServer, RetainedMemory, SlotPlan, WorkingSet,
-};
+pub use format::MANIFEST_FILE_NAME;
+pub use restore::{GenerationFiles, Image, WorkingSet};
 pub use summary::{ProcessSummary, summarize_process};

@@ -70,7 +70,7 @@ pub(crate) fn merge_nearby_ranges(ranges: Vec<Range<u64>>, max_gap: u64) -> Vec<
 
 fn append_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>, max_gap: u64) {
     match ranges.last_mut() {
-        Some(last) if range.start <= last.end + max_gap => last.end = last.end.max(range.end),
+        Some(last) if range.start - last.end <= max_gap => last.end = range.end,
         _ => ranges.push(range),
     }
 }

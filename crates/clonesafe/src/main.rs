@@ -1,7 +1,6 @@
 //! The `clonesafe` binary: client commands, node processes and the local cluster.
 #![warn(clippy::print_stdout)]
 
-mod allocator;
 mod client;
 mod cluster_file;
 mod commands;
@@ -29,6 +28,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::commands::Command;
 
 const MAX_PREALLOCATED_FD_COUNT: u64 = 1 << 16;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs functions from memory checkpoints, and makes every resumed worker distinct.
 #[derive(Parser)]

@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::commands::Command;
 
 /// A node shares its machine with workers, and its idle threads only add wakeups.
-pub const MAX_THREAD_COUNT: usize = 8;
+const MAX_THREAD_COUNT: usize = 8;
 
 pub fn build_runtime(command: &Command) -> std::io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
@@ -20,14 +20,7 @@ pub fn build_runtime(command: &Command) -> std::io::Result<Runtime> {
         builder.on_thread_unpark(unbind_thread);
     }
     builder.worker_threads(choose_thread_count());
-    if matches!(command, Command::Gateway(_)) {
-        // Without enough CPU time, tasks overflow into this queue. At the default interval they wait
-        // there for seconds while newer ones run. See journal/request-deadlines.md.
-        builder.global_queue_interval(2);
-    }
-    let runtime = builder.enable_all().build()?;
-    runtime.spawn(crate::allocator::release_free_memory());
-    Ok(runtime)
+    builder.enable_all().build()
 }
 
 fn choose_thread_count() -> usize {

@@ -3,20 +3,28 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 
-use anyhow::Result;
-use clonesafe_gateway::{CredentialFile, S3Location};
+use anyhow::{Context, Result, anyhow};
+use clonesafe_gateway::S3Location;
+use serde::Deserialize;
 
 #[derive(clap::Args)]
 pub struct S3Options {
     /// Store images in this S3 bucket: https://HOST[:PORT]/BUCKET[/PREFIX]
     #[arg(long, value_name = "URL", requires = "store_s3_credentials")]
     store_s3_url: Option<String>,
-    /// A TOML file with the bucket's access_key_id, secret_access_key and any session_token
+    /// A TOML file with the bucket's access_key_id and secret_access_key
     #[arg(long, value_name = "FILE", requires = "store_s3_url")]
     store_s3_credentials: Option<PathBuf>,
     /// The bucket's region
     #[arg(long, value_name = "REGION", default_value = "us-east-1")]
     store_s3_region: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
 }
 
 impl S3Options {
@@ -25,10 +33,20 @@ impl S3Options {
         let (Some(url), Some(path)) = (&self.store_s3_url, &self.store_s3_credentials) else {
             return Ok(None);
         };
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read --store-s3-credentials {}", path.display()))?;
+        // The parser's own message quotes the file.
+        let credentials: Credentials = toml::from_str(&text).map_err(|_| {
+            anyhow!(
+                "{} must have exactly the lines access_key_id = \"...\" and secret_access_key = \"...\"",
+                path.display()
+            )
+        })?;
         Ok(Some(S3Location {
             url: url.clone(),
             region: self.store_s3_region.clone(),
-            credentials: CredentialFile::open(path)?,
+            access_key_id: credentials.access_key_id.trim().to_owned(),
+            secret_access_key: credentials.secret_access_key.trim().to_owned(),
         }))
     }
 

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use clonesafe_protocol::rpc::ScanRequestsRequest;
-
 use crate::{Database, DatabaseError, parameters};
 
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -17,15 +15,13 @@ pub struct OrphanEntries {
 }
 
 impl Database {
-    /// Reads the entries of `range`, and occupies one connection meanwhile.
+    /// Reads the whole ledger, and occupies one connection meanwhile.
     pub async fn find_orphan_entries(
         &self,
-        range: ScanRequestsRequest,
         max_example_count: u16,
     ) -> Result<OrphanEntries, DatabaseError> {
-        let sql = "SELECT * FROM clonesafe.list_orphan_entries($1, $2, $3)";
-        let [start_time, end_time] = range.get_start_and_end_time();
-        let parameters = parameters![start_time, end_time, i32::from(max_example_count.max(1))];
+        let sql = "SELECT * FROM clonesafe.find_orphan_entries($1)";
+        let parameters = parameters![i32::from(max_example_count.max(1))];
         let rows = self.query_rows(sql, parameters, AUDIT_TIMEOUT).await?;
         let request_count: i64 = rows.first().map_or(0, |row| row.get("total_count"));
         Ok(OrphanEntries {

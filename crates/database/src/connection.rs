@@ -1,25 +1,17 @@
 //! One connection, on which a warning turns a success into an unknown outcome.
 
 use std::collections::HashMap;
-use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use futures::TryFutureExt;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use tokio::time::Instant;
+use futures::stream::{self, BoxStream, StreamExt};
 use tokio_postgres::error::Severity;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{AsyncMessage, Client, Error, Row, Statement};
 
 use crate::DatabaseError;
-use crate::measured_parameter::MeasuredParameter;
 use crate::members::Member;
 
-/// The client library never shrinks its buffers, which take up to four times a statement's size.
-const LARGE_STATEMENT_BYTES: usize = 1024 * 1024;
-/// Spread out, so that a pool's connections are not all reopened at once.
-const LARGE_BUFFER_LIFETIME_MS: Range<u64> = 5000..10_000;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A cancelled replication wait reports success, and only a warning tells it apart. So warnings
 /// must be delivered, and no timeout may cancel a statement. `synchronous_commit` keeps its checked
@@ -31,8 +23,6 @@ const SESSION_SETTINGS: &str = "
     SET statement_timeout = 0;
     SET lock_timeout = 0;
     SET idle_session_timeout = 0;
-    SELECT set_config('transaction_timeout', '0', false)
-        WHERE current_setting('transaction_timeout', true) IS NOT NULL;
     SET default_transaction_isolation = 'read committed';
     SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false);
     SET plan_cache_mode = force_generic_plan;
@@ -51,8 +41,6 @@ pub(crate) struct Connection {
     /// Polling this stream performs the connection's I/O. Dropping it closes the socket.
     messages: Messages,
     statements: HashMap<String, Statement>,
-    /// When to replace the connection, to free the buffers of its last large statement.
-    pub(crate) expiry_time: Option<Instant>,
 }
 
 impl Connection {
@@ -63,7 +51,6 @@ impl Connection {
                 client,
                 messages: stream::poll_fn(move |context| socket.poll_message(context)).boxed(),
                 statements: HashMap::new(),
-                expiry_time: None,
             };
             match connection.execute_script(SESSION_SETTINGS).await {
                 // Warnings from the login arrive here, and concern no commit.
@@ -71,7 +58,7 @@ impl Connection {
                 Err(error) => Err(error),
             }
         };
-        tokio::time::timeout(member.response_timeout, open_session)
+        tokio::time::timeout(CONNECT_TIMEOUT, open_session)
             .await
             .unwrap_or_else(|_| Err(DatabaseError::Connection("timed out".into())))
     }
@@ -91,22 +78,8 @@ impl Connection {
             let statement = drive_request(&mut self.messages, self.client.prepare(sql)).await?;
             self.statements.insert(sql.to_owned(), statement);
         }
-        let message_bytes = AtomicUsize::new(0);
-        let parameters = parameters.iter().map(|&value| MeasuredParameter {
-            value,
-            message_bytes: &message_bytes,
-        });
-        let query = self
-            .client
-            .query_raw(&self.statements[sql], Vec::from_iter(parameters));
-        let request = query.and_then(TryStreamExt::try_collect::<Vec<Row>>);
-        let rows = drive_request(&mut self.messages, request).await;
-        let row_bytes: usize = rows.iter().flatten().map(Row::raw_size_bytes).sum();
-        if row_bytes.max(message_bytes.into_inner()) > LARGE_STATEMENT_BYTES {
-            let lifetime = Duration::from_millis(fastrand::u64(LARGE_BUFFER_LIFETIME_MS));
-            self.expiry_time = Some(Instant::now() + lifetime);
-        }
-        rows
+        let request = self.client.query(&self.statements[sql], parameters);
+        drive_request(&mut self.messages, request).await
     }
 
     /// Returns once the idle connection has failed. Cancel-safe.

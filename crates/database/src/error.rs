@@ -6,10 +6,6 @@ use std::error::Error as _;
 pub enum DatabaseError {
     #[error("invalid database URL: {0}; expected postgresql://USER:PASSWORD@HOST:PORT[,...]/NAME")]
     InvalidUrl(String),
-    #[error("invalid TLS options in the database URL: {0}")]
-    InvalidTls(String),
-    #[error("the database's certificate is refused: {0}; check sslrootcert and sslmode in its URL")]
-    UntrustedServer(String),
     #[error("the PostgreSQL setting {name} is '{value}'; set it to {requirement}")]
     UnsafeSetting {
         name: &'static str,
@@ -17,22 +13,10 @@ pub enum DatabaseError {
         requirement: &'static str,
     },
     #[error(
-        "cannot read the primary's timeline: {0}; the server must support pg_current_wal_insert_lsn() \
-         and pg_walfile_name(), and the role must be allowed to execute them"
-    )]
-    UnreadableTimeline(String),
-    #[error(
         "the primary lacks commits that were acknowledged; promote the member that has them or, \
          after a restore from backup, run CALL clonesafe.accept_restore()"
     )]
     LostHistory,
-    #[error("the member is a former primary, and lacks the commits of its successor")]
-    ReplacedPrimary,
-    #[error(
-        "no commit was seen to wait for a standby; PostgreSQL's checkpointer may not have applied \
-         synchronous_standby_names yet"
-    )]
-    NoReplicationWait,
     #[error("the database connection failed: {0}")]
     Connection(String),
     #[error("the database sent a warning, so the outcome is unknown: {0}")]
@@ -59,20 +43,9 @@ impl DatabaseError {
         }
     }
 
-    /// Returns whether the URL names a wrong login, database or authority, or a role without privileges.
+    /// Returns whether the URL names a wrong login or database, or a role without privileges.
     pub(crate) fn is_access_denied(&self) -> bool {
-        self.has_code(&["28", "3D", "42501"]) || matches!(self, Self::UntrustedServer(_))
-    }
-
-    /// Returns whether the server lacks a function, or refuses it in its configuration.
-    pub(crate) fn is_unsupported(&self) -> bool {
-        // Feature not supported, access rule violation, prerequisite state, internal error.
-        self.has_code(&["0A", "42", "55000", "XX000"])
-    }
-
-    /// Returns whether a migration needs an administrator to drop objects first.
-    pub(crate) fn has_dependent_objects(&self) -> bool {
-        self.has_code(&["2BP01"])
+        self.has_code(&["28", "3D", "42501"])
     }
 
     fn has_code(&self, prefixes: &[&str]) -> bool {
@@ -89,9 +62,6 @@ impl From<tokio_postgres::Error> for DatabaseError {
                 code: error.code().code().to_owned(),
                 message: error.message().to_owned(),
             },
-            (None, Some(source)) if crate::tls::is_certificate_error(source) => {
-                Self::UntrustedServer(source.to_string())
-            }
             (None, Some(source)) => Self::Connection(format!("{error}: {source}")),
             (None, None) => Self::Connection(error.to_string()),
         }

@@ -17,8 +17,7 @@ const STATUS_QUERY: &str = "
         (SELECT max(age(datfrozenxid))::bigint FROM pg_database),
         count(*),
         max(pg_wal_lsn_diff(pg_current_wal_lsn(), flush_lsn))::bigint,
-        current_setting('synchronous_standby_names') <> '',
-        (SELECT max(mxid_age(datminmxid))::bigint FROM pg_database)
+        current_setting('synchronous_standby_names') <> ''
     FROM pg_stat_replication WHERE state IS NULL OR state = 'streaming'";
 
 impl Database {
@@ -42,7 +41,6 @@ impl Database {
             connection_count: get_count(1),
             max_connection_count: get_count(2),
             transaction_id_age: get_count(3),
-            multixact_age: get_count(7),
             standby_count: get_count(4),
             max_standby_lag_bytes: get_count(5),
             is_synchronous: row.get(6),

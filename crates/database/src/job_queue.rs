@@ -1,24 +1,18 @@
 //! A bounded queue with several consumers, of which the most recently idle one gets the next job.
 //!
 //! The consumers are database connections. A few busy backends keep their plans and the CPU's caches
-//! warm, which each of them would lose if they took turns. Some jobs still go in turn, or a burst
-//! would find the other backends with no compiled procedure and no mapped buffer.
+//! warm, which each of them would lose if they took turns.
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
-
-/// One job in this many goes to the consumer that has been idle longest.
-const ROTATION_PERIOD: u32 = 8;
 
 pub(crate) struct JobQueue<Job> {
     jobs: Mutex<VecDeque<Job>>,
     free_capacity: Semaphore,
     job_added: Notify,
-    job_count: AtomicU32,
 }
 
 impl<Job> JobQueue<Job> {
@@ -27,7 +21,6 @@ impl<Job> JobQueue<Job> {
             jobs: Mutex::default(),
             free_capacity: Semaphore::new(capacity),
             job_added: Notify::new(),
-            job_count: AtomicU32::new(0),
         }
     }
 
@@ -36,11 +29,7 @@ impl<Job> JobQueue<Job> {
         let permit = self.free_capacity.acquire().await;
         permit.expect("the semaphore is never closed").forget();
         self.jobs.lock().push_back(job);
-        if self.job_count.fetch_add(1, Relaxed) % ROTATION_PERIOD == ROTATION_PERIOD - 1 {
-            self.job_added.notify_one();
-        } else {
-            self.job_added.notify_last();
-        }
+        self.job_added.notify_last();
     }
 
     /// Cancel-safe: a dropped `Notified` passes its notification to another consumer.

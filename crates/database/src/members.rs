@@ -1,5 +1,6 @@
 //! Splits a database URL into the members that it lists.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio_postgres::Config;
@@ -7,7 +8,6 @@ use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::DatabaseError;
-use crate::tls::TlsOptions;
 
 const DEFAULT_PORT: u16 = 5432;
 
@@ -15,27 +15,19 @@ const DEFAULT_PORT: u16 = 5432;
 /// closes one whose data or keepalive probes stay unacknowledged for this long.
 const TCP_USER_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Behind a single address, only a new connection can reach a new primary.
-const SINGLE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// With an address for each member, a new connection reaches the same server. If that is merely
-/// overloaded, repeated logins would keep it so.
-const MEMBER_ADDRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Member {
     /// `HOST:PORT`, for logs.
     pub(crate) address: String,
-    /// How long a login or a poll may take.
-    pub(crate) response_timeout: Duration,
     pub(crate) config: Config,
     pub(crate) tls: MakeRustlsConnect,
 }
 
 pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
-    let (tls_options, url) = TlsOptions::extract_from_url(url.trim());
     // The parser's detail can quote part of a password.
-    let parsed: Config = url.parse().map_err(|_| {
+    let parsed: Config = (url.trim().parse()).map_err(|_| {
         DatabaseError::InvalidUrl(
-            "bad syntax or an unsupported option (for TLS, use sslmode and sslrootcert)".into(),
+            "bad syntax or an unsupported option (for TLS, use sslmode=require)".into(),
         )
     })?;
     let (hosts, ports) = (parsed.get_hosts(), parsed.get_ports());
@@ -44,7 +36,7 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
         return Err(DatabaseError::InvalidUrl(cause));
     }
     let shared_config = copy_shared_options(&parsed);
-    let tls = tls_options.build_connector(shared_config.get_ssl_mode() != SslMode::Disable)?;
+    let tls = build_tls_connector(shared_config.get_ssl_mode());
     let build_member = |(index, host): (usize, &Host)| {
         let port = *ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT);
         let host = match host {
@@ -55,11 +47,6 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
         config.host(&host).port(port);
         Member {
             address: format!("{host}:{port}"),
-            response_timeout: if hosts.len() == 1 {
-                SINGLE_ADDRESS_TIMEOUT
-            } else {
-                MEMBER_ADDRESS_TIMEOUT
-            },
             config,
             tls: tls.clone(),
         }
@@ -73,7 +60,6 @@ fn copy_shared_options(parsed: &Config) -> Config {
     config
         .application_name(parsed.get_application_name().unwrap_or("clonesafe"))
         .channel_binding(parsed.get_channel_binding())
-        .connect_timeout(TCP_USER_TIMEOUT)
         .tcp_user_timeout(TCP_USER_TIMEOUT)
         .keepalives_idle(KEEPALIVE_INTERVAL)
         .keepalives_interval(KEEPALIVE_INTERVAL)
@@ -87,6 +73,20 @@ fn copy_shared_options(parsed: &Config) -> Config {
     parsed.get_dbname().map(|name| config.dbname(name));
     parsed.get_options().map(|options| config.options(options));
     config
+}
+
+fn build_tls_connector(ssl_mode: SslMode) -> MakeRustlsConnect {
+    let mut roots = rustls::RootCertStore::empty();
+    if ssl_mode != SslMode::Disable {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    }
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default protocol versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    MakeRustlsConnect::new(config)
 }
 
 #[cfg(test)]

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_transport::RepeatFilter;
-use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio_postgres::Row;
@@ -19,7 +18,6 @@ use crate::history::History;
 use crate::job_queue::JobQueue;
 use crate::members::parse_members;
 use crate::primary::{POLL_INTERVAL, Primary, PrimaryTracker};
-use crate::spare_connections::SpareConnections;
 use crate::{DatabaseError, parameters};
 
 const DEFAULT_CONNECTION_COUNT: usize = 3;
@@ -55,9 +53,8 @@ impl Database {
         Self::connect_pool(url, DEFAULT_CONNECTION_COUNT).await
     }
 
-    /// Waits for a primary, migrates it and opens `connection_count` connections to it, and later to
-    /// each standby. One more connection polls each member in `url`. It fails only on an error that
-    /// waiting cannot fix.
+    /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
+    /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
     pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
         let history = History::new(connection_count);
         let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, history));
@@ -170,16 +167,13 @@ impl Writer {
     async fn follow_primary(mut self) {
         let mut selection = self.tracker.selection.subscribe();
         let mut errors = RepeatFilter::default();
-        let tracker = Arc::clone(&self.tracker);
-        let mut spares = SpareConnections::new(&tracker);
         loop {
             let Some(primary) = *selection.borrow_and_update() else {
                 let _ = selection.changed().await;
                 continue;
             };
-            let spare = spares.take_connection(primary.member_index);
             let serve_then_pause = async {
-                let Err(error) = self.serve_jobs(primary, spare).await;
+                let Err(error) = self.serve_jobs(primary).await;
                 if let Some(error) = errors.filter_error(Some(error)) {
                     tracing::warn!(%error, "reopening a database connection");
                 }
@@ -188,28 +182,17 @@ impl Writer {
             tokio::select! {
                 () = serve_then_pause => {}
                 _ = selection.changed() => {}
-                () = spares.maintain_connections(&tracker) => {}
             }
         }
     }
 
-    async fn serve_jobs(
-        &mut self,
-        primary: Primary,
-        spare: Option<Connection>,
-    ) -> Result<Infallible, DatabaseError> {
-        let mut connection = self.tracker.open_connection(primary, spare).await?;
+    async fn serve_jobs(&mut self, primary: Primary) -> Result<Infallible, DatabaseError> {
+        let mut connection = self.tracker.open_connection(primary).await?;
         self.connecting = None;
         loop {
-            let expiry = OptionFuture::from(connection.expiry_time.map(tokio::time::sleep_until));
             let job = tokio::select! {
                 job = self.jobs.pop_job() => job,
                 error = connection.wait_for_failure() => return Err(error),
-                Some(()) = expiry => {
-                    drop(connection);
-                    connection = self.tracker.open_connection(primary, None).await?;
-                    continue;
-                }
             };
             if job.reply.is_closed() {
                 continue;

@@ -1,28 +1,23 @@
 //! Polls every member, and selects the primary that the pool uses.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
 
 use crate::DatabaseError;
 use crate::connection::Connection;
 use crate::history::History;
 use crate::members::Member;
 use crate::migrations::apply_migrations;
-use crate::replication_wait::confirm_replication_wait;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A standby cannot announce its promotion: it refuses `LISTEN`, and a query that waited would
-/// hold a snapshot, which delays replay. So it is polled at this interval during a failover.
-const FAILOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The time since the primary's last answer during which a failover is likely.
-const FAILOVER_PERIOD: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
+/// A timeout only reopens the polling connection. It does not deselect the primary, so an
+/// overloaded server keeps its connections.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 
 const INSPECTION_SQL: &str = "
     SELECT CASE WHEN NOT pg_is_in_recovery()
@@ -43,14 +38,6 @@ pub(crate) struct Primary {
     started_at: SystemTime,
 }
 
-#[derive(Default)]
-struct Inspection {
-    /// `None` for a standby.
-    primary: Option<Primary>,
-    /// Whether the member is a primary with `synchronous_standby_names`.
-    has_standby_names: bool,
-}
-
 /// The result of a member's last poll. `Ok(None)` is a standby.
 type Report = Result<Option<Primary>, DatabaseError>;
 
@@ -59,14 +46,12 @@ pub(crate) struct PrimaryTracker {
     pub(crate) history: History,
     pub(crate) selection: watch::Sender<Option<Primary>>,
     reports: Mutex<Vec<Report>>,
-    primary_answer_time: Mutex<Instant>,
 }
 
 impl PrimaryTracker {
     pub(crate) fn new(members: Vec<Member>, history: History) -> Self {
         Self {
             reports: Mutex::new(vec![Ok(None); members.len()]),
-            primary_answer_time: Mutex::new(Instant::now()),
             selection: watch::Sender::new(None),
             members,
             history,
@@ -79,127 +64,61 @@ impl PrimaryTracker {
         member_index: usize,
         fatal_errors: mpsc::Sender<DatabaseError>,
     ) {
-        let mut synchronous_primary = None;
         loop {
-            let Err(error) = self
-                .poll_until_failure(member_index, &mut synchronous_primary)
-                .await;
+            let Err(error) = self.poll_until_failure(member_index).await;
             // One of several members can deny access only because it is behind.
-            if matches!(
-                error,
-                DatabaseError::UnsafeSetting { .. } | DatabaseError::UnreadableTimeline(_)
-            ) || (error.is_access_denied() && self.members.len() == 1)
-                || error.has_dependent_objects()
+            if matches!(error, DatabaseError::UnsafeSetting { .. })
+                || (error.is_access_denied() && self.members.len() == 1)
             {
                 let _ = fatal_errors.try_send(error.clone());
-            }
-            if !is_unreachable(&error) {
-                synchronous_primary = None;
             }
             self.record_report(member_index, Err(error));
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    pub(crate) fn is_standby(&self, member_index: usize) -> bool {
-        self.members.len() > 1 && self.reports.lock()[member_index] == Ok(None)
-    }
-
-    /// Takes `spare` or opens a connection, and checks that it reached `primary` with its history intact.
+    /// Opens a connection, and checks that it reached `primary` with its history intact.
     pub(crate) async fn open_connection(
         &self,
         primary: Primary,
-        spare: Option<Connection>,
     ) -> Result<Connection, DatabaseError> {
-        let mut connection = match spare {
-            Some(connection) => connection,
-            None => Connection::open(&self.members[primary.member_index]).await?,
-        };
-        let inspection = self.inspect_member(primary.member_index, &mut connection);
-        if inspection.await?.primary != Some(primary) {
+        let mut connection = Connection::open(&self.members[primary.member_index]).await?;
+        if self
+            .inspect_member(primary.member_index, &mut connection)
+            .await?
+            != Some(primary)
+        {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
         self.history.check_primary(&mut connection).await?;
         Ok(connection)
     }
 
-    /// `synchronous_primary` is the run of this member whose commits were seen to wait for standbys.
-    async fn poll_until_failure(
-        &self,
-        member_index: usize,
-        synchronous_primary: &mut Option<Primary>,
-    ) -> Result<Infallible, DatabaseError> {
-        let member = &self.members[member_index];
-        let mut connection = Connection::open(member).await?;
+    async fn poll_until_failure(&self, member_index: usize) -> Result<Infallible, DatabaseError> {
+        let mut connection = Connection::open(&self.members[member_index]).await?;
         let mut is_migrated = false;
         loop {
-            let Inspection {
-                primary,
-                has_standby_names,
-            } = limit_poll(member, self.inspect_member(member_index, &mut connection)).await?;
+            let primary = limit_poll(self.inspect_member(member_index, &mut connection)).await?;
             let mut report = Ok(primary);
             if primary.is_some() {
                 if !is_migrated {
                     apply_migrations(&mut connection).await?;
                     is_migrated = true;
                 }
-                match limit_poll(member, self.history.check_primary(&mut connection)).await {
-                    Err(DatabaseError::LostHistory) => {
-                        report = Err(explain_missing_commits(primary, *self.selection.borrow()));
-                    }
+                match limit_poll(self.history.check_primary(&mut connection)).await {
+                    Err(DatabaseError::LostHistory) => report = Err(DatabaseError::LostHistory),
                     result => result?,
                 }
             }
-            if !has_standby_names {
-                *synchronous_primary = None;
-            } else if report.is_ok() && *synchronous_primary != primary {
-                match limit_poll(member, confirm_replication_wait(member, &mut connection)).await? {
-                    true => *synchronous_primary = primary,
-                    false => report = Err(DatabaseError::NoReplicationWait),
-                }
-            }
             self.record_report(member_index, report);
-            tokio::time::sleep(self.schedule_poll(primary.is_some())).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Records that a member has answered, and returns the delay until its next poll.
-    fn schedule_poll(&self, is_primary: bool) -> Duration {
-        let mut answer_time = self.primary_answer_time.lock();
-        if is_primary {
-            *answer_time = Instant::now();
-        }
-        let silence = answer_time.elapsed();
-        if is_primary || silence > FAILOVER_PERIOD.end {
-            return POLL_INTERVAL;
-        }
-        FAILOVER_PERIOD
-            .start
-            .saturating_sub(silence)
-            .clamp(FAILOVER_POLL_INTERVAL, POLL_INTERVAL)
-    }
-
-    async fn inspect_member(
-        &self,
-        member_index: usize,
-        connection: &mut Connection,
-    ) -> Result<Inspection, DatabaseError> {
-        let row = match connection.query_rows(INSPECTION_SQL, &[]).await {
-            Err(error) if error.is_unsupported() => {
-                // A standby can lack a privilege only because it is behind.
-                if connection
-                    .query_rows("SELECT pg_is_in_recovery()", &[])
-                    .await?[0]
-                    .get(0)
-                {
-                    return Err(error);
-                }
-                return Err(DatabaseError::UnreadableTimeline(error.to_string()));
-            }
-            rows => rows?.remove(0),
-        };
+    async fn inspect_member(&self, member_index: usize, connection: &mut Connection) -> Report {
+        let row = connection.query_rows(INSPECTION_SQL, &[]).await?.remove(0);
         let Some(timeline) = row.get("timeline") else {
-            return Ok(Inspection::default());
+            return Ok(None);
         };
         let require = |name, requirement, is_safe: &dyn Fn(&str) -> bool| match row.get(name) {
             value if is_safe(value) => Ok(()),
@@ -220,14 +139,11 @@ impl PrimaryTracker {
             &|value| self.members.len() == 1 || !value.is_empty(),
         )?;
         require("server_encoding", "UTF8", &|value| value == "UTF8")?;
-        Ok(Inspection {
-            primary: Some(Primary {
-                member_index,
-                timeline,
-                started_at: row.get("started_at"),
-            }),
-            has_standby_names: !row.get::<_, &str>("synchronous_standby_names").is_empty(),
-        })
+        Ok(Some(Primary {
+            member_index,
+            timeline,
+            started_at: row.get("started_at"),
+        }))
     }
 
     fn record_report(&self, member_index: usize, report: Report) {
@@ -240,12 +156,6 @@ impl PrimaryTracker {
             Ok(_) => {}
             Err(error) if is_unreachable(error) => {
                 tracing::warn!(member, %error, "database member is unreachable");
-            }
-            Err(error @ DatabaseError::NoReplicationWait) => {
-                tracing::warn!(member, %error, "probing the database primary again");
-            }
-            Err(DatabaseError::ReplacedPrimary) => {
-                tracing::info!(member, "ignoring a former database primary");
             }
             Err(error) => tracing::error!(member, %error, "refusing database member"),
         }
@@ -262,13 +172,10 @@ impl PrimaryTracker {
     }
 }
 
-/// A timeout only reopens the polling connection. It does not deselect the primary, so an
-/// overloaded server keeps its connections.
 async fn limit_poll<T>(
-    member: &Member,
     poll: impl Future<Output = Result<T, DatabaseError>>,
 ) -> Result<T, DatabaseError> {
-    let result = tokio::time::timeout(member.response_timeout, poll).await;
+    let result = tokio::time::timeout(POLL_TIMEOUT, poll).await;
     result.unwrap_or(Err(DatabaseError::Timeout))
 }
 
@@ -276,25 +183,8 @@ async fn limit_poll<T>(
 fn is_unreachable(error: &DatabaseError) -> bool {
     !matches!(
         error,
-        DatabaseError::UnsafeSetting { .. }
-            | DatabaseError::LostHistory
-            | DatabaseError::ReplacedPrimary
-            | DatabaseError::NoReplicationWait
+        DatabaseError::UnsafeSetting { .. } | DatabaseError::LostHistory
     )
-}
-
-/// A former primary lacks the commits of its successor, which was selected because it has them all.
-/// Either error refuses the member, and each poll decides again.
-fn explain_missing_commits(primary: Option<Primary>, selected: Option<Primary>) -> DatabaseError {
-    match primary.zip(selected) {
-        Some((primary, selected))
-            if primary.timeline < selected.timeline
-                && primary.member_index != selected.member_index =>
-        {
-            DatabaseError::ReplacedPrimary
-        }
-        _ => DatabaseError::LostHistory,
-    }
 }
 
 /// A promotion starts a higher timeline, so the new primary wins without any wait for the old one
@@ -334,26 +224,6 @@ mod tests {
         );
         let alias = build_primary(1, 1);
         assert_eq!(select_primary(&[Ok(current), Ok(alias)], current), current);
-    }
-
-    #[test]
-    fn missing_commits_are_a_loss_unless_a_successor_has_them() {
-        let (former, successor) = (build_primary(0, 2), build_primary(1, 3));
-        let error = explain_missing_commits(former, successor);
-        assert_eq!(error, DatabaseError::ReplacedPrimary);
-        assert_eq!(select_primary(&[Err(error), Ok(None)], successor), None);
-        for selected in [
-            None,
-            former,
-            build_primary(0, 3),
-            build_primary(1, 2),
-            build_primary(1, 1),
-        ] {
-            assert_eq!(
-                explain_missing_commits(former, selected),
-                DatabaseError::LostHistory
-            );
-        }
     }
 
     #[test]

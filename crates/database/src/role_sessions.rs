@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres::{Config, NoTls};
@@ -14,10 +14,6 @@ use crate::primary::Primary;
 use crate::{Database, DatabaseError, RoleLogin};
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// After a failover, all of a node's backends are replaced. On a primary that is short of CPU, that
-/// many logins at once all exceed `LOGIN_TIMEOUT`, and so do their retries.
-static LOGIN_PERMITS: Semaphore = Semaphore::const_new(3);
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -52,17 +48,10 @@ impl Database {
                 socket.map_err(|error| DatabaseError::Connection(error.to_string()))?;
             // The library authenticates. Its connection is never polled, so it sends nothing more.
             drop(config.connect_raw(&mut socket, NoTls).await?);
-            Ok(socket)
+            Ok((socket, watch))
         };
-        let log_in_with_permit = async {
-            let _permit = LOGIN_PERMITS.acquire().await;
-            let result = tokio::time::timeout(LOGIN_TIMEOUT, log_in).await;
-            result.unwrap_or_else(|_| Err(DatabaseError::Connection("timed out".into())))
-        };
-        tokio::select! {
-            socket = log_in_with_permit => Ok((socket?, watch)),
-            () = watch.wait_for_change() => Err(DatabaseError::Connection("the primary changed".into())),
-        }
+        let result = tokio::time::timeout(LOGIN_TIMEOUT, log_in).await;
+        result.unwrap_or_else(|_| Err(DatabaseError::Connection("timed out".into())))
     }
 
     fn configure_login(

@@ -23,7 +23,7 @@ async fn entry_without_a_request_is_an_orphan() {
     let database = Database::connect(server.get_url()).await.unwrap();
     assert_eq!(
         database
-            .find_orphan_entries(Default::default(), 10)
+            .find_orphan_entries(10)
             .await
             .unwrap()
             .request_count,
@@ -38,13 +38,7 @@ async fn entry_without_a_request_is_an_orphan() {
         request_count: 1,
         examples: vec![("f".into(), "r".into())],
     };
-    assert_eq!(
-        database
-            .find_orphan_entries(Default::default(), 10)
-            .await
-            .unwrap(),
-        expected
-    );
+    assert_eq!(database.find_orphan_entries(10).await.unwrap(), expected);
 }
 
 #[tokio::test]
@@ -171,24 +165,4 @@ async fn overlapping_builds_keep_their_numbers_and_a_failed_one_frees_its_own() 
             Some(expected_number)
         );
     }
-}
-
-#[tokio::test]
-async fn server_that_refuses_the_wal_functions_is_reported() {
-    let server = TemporaryServer::start().await.unwrap();
-    let database = Database::connect(server.get_url()).await.unwrap();
-    let statement = "DO $$ BEGIN
-        ALTER FUNCTION pg_current_wal_insert_lsn RENAME TO original_function;
-        CREATE FUNCTION pg_catalog.pg_current_wal_insert_lsn() RETURNS pg_lsn
-            LANGUAGE plpgsql AS 'BEGIN RAISE feature_not_supported; END'; END $$";
-    database
-        .query_rows(statement, parameters![], TIMEOUT)
-        .await
-        .unwrap();
-    let result = tokio::time::timeout(TIMEOUT, Database::connect(server.get_url())).await;
-    let error = result.unwrap().err().unwrap();
-    assert!(
-        matches!(error, DatabaseError::UnreadableTimeline(_)),
-        "{error}"
-    );
 }

@@ -10,8 +10,6 @@ mod error;
 mod guest;
 mod initializer;
 mod limit_poller;
-mod memory_calls;
-mod pid_allocator;
 mod slot_handle;
 mod slot_pool;
 mod slot_threads;
@@ -19,11 +17,8 @@ mod spare_budget;
 mod trial;
 mod worker;
 
-pub use clonesafe_checkpoint::{
-    DumpReport as CheckpointReport, MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, WorkingSet,
-    check_manifest, detect_cpu_profile,
-};
-pub use clonesafe_sandbox::{Limits, WorkerCost};
+pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, WorkingSet};
+pub use clonesafe_sandbox::Limits;
 pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
 pub use error::EngineError;
 pub use guest::{ExitReason, GuestEndpoints, WorkerIdentity};

@@ -2,9 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
 
-use clonesafe_checkpoint::{CheckpointError, Image, RetainedMemory, SlotPlan};
 use clonesafe_faults::is_injected;
 use clonesafe_sandbox::{
     Context, ExitStatus, LaunchEntry, Report, SandboxError, Slot, SystemError, WorkerProcess,
@@ -25,9 +23,8 @@ pub(crate) struct SlotHandle {
     entry: LaunchEntry,
     /// The running process, from its start report on.
     process: Option<WorkerProcess>,
-    /// `None` for an initializer.
-    pub plan: Option<Arc<SlotPlan>>,
-    pub retained_memory: Option<Box<RetainedMemory>>,
+    /// The slot's workers fault in the image's working set ahead.
+    pub has_working_set: bool,
     exit_reason: Option<ExitReason>,
     engine: Engine,
 }
@@ -43,8 +40,7 @@ impl SlotHandle {
             slot: Some(slot),
             entry,
             process: None,
-            plan: None,
-            retained_memory: None,
+            has_working_set: false,
             exit_reason: None,
             engine,
         })
@@ -69,11 +65,6 @@ impl SlotHandle {
 
     /// Starts the slot's process, and returns once it has reported its start.
     pub(crate) async fn launch_process(&mut self, fds: Vec<OwnedFd>) -> Result<(), EngineError> {
-        self.request_launch(fds)?;
-        self.wait_for_start().await
-    }
-
-    pub(crate) fn request_launch(&mut self, fds: Vec<OwnedFd>) -> Result<(), EngineError> {
         self.exit_reason = None;
         let slot = self.get_slot();
         slot.launch_child(
@@ -85,11 +76,6 @@ impl SlotHandle {
             .0
             .limit_poller
             .watch_slot(slot.get_launcher_pid(), slot.get_monitor());
-        Ok(())
-    }
-
-    /// Cancel-safe.
-    pub(crate) async fn wait_for_start(&mut self) -> Result<(), EngineError> {
         match self.receive_report().await {
             Ok(Report::Started(process)) => self.process = Some(process),
             other => {
@@ -135,40 +121,6 @@ impl SlotHandle {
             .limit_poller
             .unwatch_slot(self.get_slot().get_launcher_pid());
         is_empty
-    }
-
-    /// Blocks. [`Self::wait_for_reset`] and [`Self::finish_reset`] must follow.
-    pub(crate) fn start_reset(
-        &mut self,
-        image: &Image,
-        keeps_resident_pages: bool,
-    ) -> Result<(), CheckpointError> {
-        match (&mut self.retained_memory, &mut self.slot) {
-            (Some(memory), Some(slot)) => {
-                memory.start_reset(slot.get_mut(), image, keeps_resident_pages)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    pub(crate) async fn wait_for_reset(&self) -> Result<(), SandboxError> {
-        match self.receive_report().await? {
-            Report::Finished => Ok(()),
-            _ => Err(SandboxError::UnexpectedReport),
-        }
-    }
-
-    /// Returns whether the next worker's memory will equal the image.
-    pub(crate) fn finish_reset(&mut self) -> Result<bool, CheckpointError> {
-        match (&mut self.retained_memory, &mut self.slot) {
-            (Some(memory), Some(slot)) => memory.finish_reset(slot.get_mut()),
-            _ => Ok(true),
-        }
-    }
-
-    /// Returns whether the last reset has freed the slot's copy of the working set.
-    pub(crate) fn lacks_resident_pages(&self) -> bool {
-        (self.retained_memory.as_ref()).is_some_and(|memory| !memory.has_resident_pages())
     }
 
     async fn receive_report(&self) -> Result<Report, SandboxError> {

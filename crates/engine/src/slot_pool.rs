@@ -6,20 +6,17 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddrV4;
-use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, SlotPlan, WorkingSet};
-use clonesafe_faults::is_injected;
-use clonesafe_sandbox::{Context, Limits, Slot, SlotConfig};
+use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, WorkingSet};
+use clonesafe_sandbox::{Limits, Slot, SlotConfig};
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
-use crate::memory_calls::spawn_memory_call_task;
 use crate::slot_handle::SlotHandle;
 use crate::spare_budget::SpareShare;
 
@@ -27,16 +24,12 @@ use crate::spare_budget::SpareShare;
 const SURPLUS_SLOT_TIMEOUT: Duration = Duration::from_secs(300);
 /// Spare slots are added only this often, so an image that is dropped at once never gets any.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// Without a change, maintenance only has to remove surplus slots.
-const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// Renewal usually satisfies a waiter sooner than creation, so few slots are created at a time.
 const MAX_CONCURRENT_CREATIONS: usize = 4;
 /// After this time, no request waits for the slot of a killed worker.
 const PROMPT_EXIT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Only a stopped launcher takes this long. A starved one must not cost its slot.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
-/// Ready slots beyond this multiple of the spare ones hold no copy of the working set.
-const RESIDENT_SLOT_FACTOR: usize = 2;
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_BIND_ATTEMPT_COUNT: usize = 200;
 
@@ -49,8 +42,7 @@ type Waiter = oneshot::Sender<Result<ReadySlot, Arc<EngineError>>>;
 
 #[derive(Default)]
 struct PoolState {
-    /// The most recently used slot is last, and is taken first. Slots that lack their resident pages
-    /// precede all others.
+    /// The most recently used slot is last, and is taken first.
     ready: VecDeque<(ReadySlot, Instant)>,
     waiters: VecDeque<Waiter>,
     creating_count: usize,
@@ -62,15 +54,11 @@ struct PoolState {
     ordered_count: usize,
     /// Creating a slot has failed since the last request.
     has_failed: bool,
-    /// Signals each change after which the pool may lack spare slots.
-    maintenance_request: watch::Sender<()>,
 }
 
 pub(crate) struct SlotPool {
     state: Mutex<PoolState>,
     pub image: Image,
-    /// Only slots with this plan become ready. It is locked after `state`.
-    plan: Mutex<Arc<SlotPlan>>,
     pub engine: Engine,
     directory: CacheDirectory,
     pub limits: Limits,
@@ -91,7 +79,6 @@ impl SlotPool {
         let state = Mutex::default();
         let pool = Arc::new(Self {
             state,
-            plan: Mutex::new(Arc::new(image.create_slot_plan()?)),
             image,
             engine,
             directory,
@@ -110,7 +97,6 @@ impl SlotPool {
             let taken = {
                 let mut state = self.state.lock();
                 state.has_failed = false;
-                state.maintenance_request.send_replace(());
                 let taken = state.ready.pop_back().ok_or_else(|| {
                     let (waiter, receiver) = oneshot::channel();
                     state.waiters.push_back(waiter);
@@ -161,16 +147,11 @@ impl SlotPool {
             extra_addresses: &self.extra_addresses,
         };
         let mut slot = Slot::create(&self.engine.0.host, &config)?;
-        let plan = self.plan.lock().clone();
-        let installation = self.image.install_in_slot(&mut slot, &plan)?;
-        if let Some(server) = installation.call_server {
-            let _runtime = self.engine.0.runtime.enter();
-            spawn_memory_call_task(server)?;
-        }
+        let has_working_set = self.image.has_working_set();
+        let entry = self.image.install_in_slot(&mut slot)?;
         let files = self.image.prepare_generation(&mut slot)?;
-        let mut handle = SlotHandle::new(slot, installation.entry, self.engine.clone())?;
-        handle.plan = Some(plan);
-        handle.retained_memory = installation.retained_memory.map(Box::new);
+        let mut handle = SlotHandle::new(slot, entry, self.engine.clone())?;
+        handle.has_working_set = has_working_set;
         Ok(ReadySlot { handle, files })
     }
 
@@ -201,87 +182,40 @@ impl SlotPool {
 
     fn add_ready_slot(&self, mut slot: ReadySlot) {
         let mut state = self.state.lock();
-        if !(slot.handle.plan.as_ref()).is_some_and(|plan| Arc::ptr_eq(plan, &self.plan.lock())) {
-            return;
-        }
         while let Some(waiter) = state.waiters.pop_front() {
             match waiter.send(Ok(slot)) {
                 Err(Ok(unwanted)) => slot = unwanted,
                 _ => return,
             }
         }
-        if slot.handle.lacks_resident_pages() {
-            state.ready.push_front((slot, Instant::now()));
-        } else {
+        if slot.handle.has_working_set == self.image.has_working_set() {
             state.ready.push_back((slot, Instant::now()));
         }
     }
 
-    /// Removes the slots that were created with another plan.
-    pub(crate) fn replace_plan(&self, plan: SlotPlan) {
-        let mut state = self.state.lock();
-        *self.plan.lock() = Arc::new(plan);
-        state.ready.clear();
-        state.maintenance_request.send_replace(());
-    }
-
-    /// Stores the working set in the image, and uses it for all further workers.
+    /// Stores the working set in the image, and removes the slots that were created without it.
     pub(crate) fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
-        self.image.store_working_set(samples)?;
-        self.replace_plan(self.image.create_slot_plan()?);
+        self.image
+            .store_working_set(samples, self.directory.get_path())?;
+        self.state
+            .lock()
+            .ready
+            .retain(|(slot, _)| slot.handle.has_working_set);
         Ok(())
     }
 
     /// Returns the slot of a killed worker to the pool, if it proves to be empty.
     pub(crate) async fn recycle_slot(self: Arc<Self>, mut handle: SlotHandle) {
         let mut recycling = RecyclingGuard::new(&self);
-        let mut cleanup = pin!(async {
-            if timeout(EXIT_TIMEOUT, handle.wait_until_empty()).await != Ok(true) {
-                return None;
-            }
-            let result = self.reset_memory(handle).await;
-            result
-                .inspect_err(|error| tracing::warn!(%error, "cannot reset a slot"))
-                .ok()
-        });
-        let handle = match timeout(PROMPT_EXIT_TIMEOUT, &mut cleanup).await {
-            Ok(handle) => handle,
-            Err(_) => {
-                drop(recycling);
-                let handle = cleanup.await;
-                recycling = RecyclingGuard::new(&self);
-                handle
-            }
-        };
-        if let Some(handle) = handle {
-            self.clone().renew_slot(handle, recycling, 1);
+        let mut exit = timeout(PROMPT_EXIT_TIMEOUT, handle.wait_until_empty()).await;
+        if exit.is_err() {
+            drop(recycling);
+            exit = timeout(EXIT_TIMEOUT, handle.wait_until_empty()).await;
+            recycling = RecyclingGuard::new(&self);
         }
-    }
-
-    /// This precedes the renewal, because a worker's mappings keep its files and sockets open.
-    async fn reset_memory(
-        self: &Arc<Self>,
-        mut handle: SlotHandle,
-    ) -> Result<SlotHandle, EngineError> {
-        let mut is_clean = handle.retained_memory.is_none() || is_injected("skip_memory_reset");
-        while !is_clean {
-            let pool = self.clone();
-            let start_reset = move || {
-                handle.start_reset(&pool.image, pool.needs_resident_slot())?;
-                Ok(handle)
-            };
-            handle = self.engine.0.renewal_threads.run_job(start_reset).await?;
-            let report = timeout(EXIT_TIMEOUT, handle.wait_for_reset()).await;
-            report.context("wait for the launcher")??;
-            is_clean = handle.finish_reset()?;
+        if exit == Ok(true) {
+            self.renew_slot(handle, recycling, 1);
         }
-        Ok(handle)
-    }
-
-    fn needs_resident_slot(&self) -> bool {
-        let ready = &self.state.lock().ready;
-        let other_count = ready.partition_point(|(slot, _)| slot.handle.lacks_resident_pages());
-        ready.len() - other_count < RESIDENT_SLOT_FACTOR * self.share.get_slot_count()
     }
 
     fn renew_slot(
@@ -328,39 +262,23 @@ impl Drop for RecyclingGuard {
         let mut state = self.0.state.lock();
         state.recycling_count -= 1;
         state.recycled_count += 1;
-        state.maintenance_request.send_replace(());
         self.0.start_creations(&mut state);
     }
 }
 
-/// Runs maintenance until the pool is dropped, and sleeps while the pool is unused.
+/// Keeps the pool's share of the spare slots ready, and removes slots beyond it that stay unused.
 async fn maintain_spare_slots(pool: Weak<SlotPool>) {
     loop {
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut requests = pool.state.lock().maintenance_request.subscribe();
-        let mut image_count = pool.share.watch_image_count();
-        adjust_spare_slots(&pool);
-        drop(pool);
-        tokio::select! {
-            _ = timeout(IDLE_MAINTENANCE_INTERVAL, requests.changed()) => {}
-            _ = image_count.changed() => {}
-        }
-    }
-}
-
-/// Keeps the pool's share of the spare slots ready, and removes slots beyond it that stay unused.
-fn adjust_spare_slots(pool: &Arc<SlotPool>) {
-    let (mut state, spare_count) = (pool.state.lock(), pool.share.get_slot_count());
-    let is_unused = |(_, since): &mut (_, Instant)| since.elapsed() > SURPLUS_SLOT_TIMEOUT;
-    while state.ready.len() > spare_count && state.ready.pop_front_if(is_unused).is_some() {}
-    // Slots that turn over quickly need no replacement, which would slow the burst that uses them.
-    let returning_count = state.recycling_count + std::mem::take(&mut state.recycled_count);
-    if !state.has_failed {
-        state.ordered_count = spare_count.saturating_sub(state.ready.len() + returning_count);
-        pool.start_creations(&mut state);
-        if state.ready.len() < spare_count {
-            state.maintenance_request.send_replace(());
+        let (mut state, spare_count) = (pool.state.lock(), pool.share.get_slot_count());
+        let is_unused = |(_, since): &mut (_, Instant)| since.elapsed() > SURPLUS_SLOT_TIMEOUT;
+        while state.ready.len() > spare_count && state.ready.pop_front_if(is_unused).is_some() {}
+        // Slots that turn over quickly need no replacement, which would slow the burst that uses them.
+        let returning_count = state.recycling_count + std::mem::take(&mut state.recycled_count);
+        if !state.has_failed {
+            state.ordered_count = spare_count.saturating_sub(state.ready.len() + returning_count);
+            pool.start_creations(&mut state);
         }
     }
 }

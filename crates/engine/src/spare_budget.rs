@@ -7,33 +7,30 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::watch;
 
 /// A burst at the cores' full rate occupies about four slots for each core.
 const SLOTS_PER_CORE: usize = 4;
 /// The default budget serves a burst on this many images at once.
 const BURSTING_IMAGE_COUNT: usize = 2;
-/// A ready slot holds about 17 descriptors. Spare ones may use a quarter of the limit.
-const DESCRIPTORS_PER_SLOT: u64 = 68;
+/// A ready slot holds about 16 descriptors. Spare ones may use a quarter of the limit.
+const DESCRIPTORS_PER_SLOT: u64 = 64;
 
 pub(crate) struct SpareBudget {
+    /// Each image holds a reference, so the reference count is the number of images plus one.
     limits: Arc<SpareLimits>,
 }
 
 struct SpareLimits {
     host_slot_count: usize,
     image_slot_count: usize,
-    image_count: watch::Sender<usize>,
 }
 
 impl SpareBudget {
     pub(crate) fn new(configured_count: Option<NonZero<usize>>, core_count: usize) -> Self {
-        let image_count = watch::Sender::new(0);
         let limits = match configured_count.map(NonZero::get) {
             Some(count) => SpareLimits {
                 host_slot_count: count,
                 image_slot_count: count,
-                image_count,
             },
             None => {
                 let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -44,7 +41,6 @@ impl SpareBudget {
                 SpareLimits {
                     host_slot_count,
                     image_slot_count,
-                    image_count,
                 }
             }
         };
@@ -54,7 +50,6 @@ impl SpareBudget {
     }
 
     pub(crate) fn claim_share(&self) -> SpareShare {
-        self.limits.image_count.send_modify(|count| *count += 1);
         SpareShare(self.limits.clone())
     }
 }
@@ -64,18 +59,8 @@ pub(crate) struct SpareShare(Arc<SpareLimits>);
 
 impl SpareShare {
     pub(crate) fn get_slot_count(&self) -> usize {
-        let image_count = *self.0.image_count.borrow();
+        let image_count = (Arc::strong_count(&self.0) - 1).max(1);
         (self.0.host_slot_count / image_count).clamp(1, self.0.image_slot_count)
-    }
-
-    pub(crate) fn watch_image_count(&self) -> watch::Receiver<usize> {
-        self.0.image_count.subscribe()
-    }
-}
-
-impl Drop for SpareShare {
-    fn drop(&mut self) {
-        self.0.image_count.send_modify(|count| *count -= 1);
     }
 }
 

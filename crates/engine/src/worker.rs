@@ -4,14 +4,13 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use clonesafe_checkpoint::{Image, WorkingSet};
-use clonesafe_sandbox::{Context, LimitViolation, Limits, WorkerCost, list_children};
+use clonesafe_sandbox::{Context, LimitViolation, Limits, list_children};
 use tokio::net::TcpStream;
 
 use crate::cpu_allocator::CpuClaim;
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::guest::{ExitReason, GuestEndpoints, WorkerIdentity};
-use crate::pid_allocator::WorkerIds;
 use crate::slot_handle::SlotHandle;
 use crate::slot_pool::{ReadySlot, SlotPool};
 
@@ -43,13 +42,8 @@ impl LoadedImage {
         self.0.image.holds_threads()
     }
 
-    /// Prepares the workers up to [`Self::store_working_set`] for [`Worker::sample_working_set`].
-    pub fn start_sampling(&self) -> Result<(), EngineError> {
-        self.0.replace_plan(self.0.image.create_sampling_plan()?);
-        Ok(())
-    }
-
-    /// Adds the pages that all of `samples` have to the image's files. Later workers find them mapped.
+    /// Adds the pages that all of `samples` have to the image's files. Later restores fault them in
+    /// while the worker is still stopped.
     pub fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
         self.0.store_working_set(samples)
     }
@@ -58,26 +52,16 @@ impl LoadedImage {
     /// on which it awaits the response to the call that was pending at the checkpoint. Cancel-safe.
     pub async fn restore_worker(&self) -> Result<(Worker, GuestEndpoints, TcpStream), EngineError> {
         let ReadySlot { handle, files } = self.0.take_slot().await?;
-        let is_allowed = |pid| !self.0.image.has_thread_id(pid);
-        let ids = self.0.engine.0.pid_allocator.allocate_ids(is_allowed);
-        let ids =
-            (ids.ok_or(rustix::io::Errno::AGAIN)).context("allocate a PID below kernel.pid_max")?;
-        let first_task_id = (ids.first_task_id.as_ref()).map_or(ids.pid.id + 1, |claim| claim.id);
-        let page = handle.get_slot().get_generation_page();
-        page.set_process_ids(ids.pid.id, first_task_id);
         // The worker exists before the launch, so that a cancelled restore returns its slot. An
         // overloaded host would otherwise lose slots faster than it can create them.
         let launcher_pid = handle.get_slot().get_launcher_pid();
         let allocator = &self.0.engine.0.cpu_allocator;
         let cpu_claim = allocator.bind_launcher(launcher_pid, self.0.limits.cpu_millicores);
-        if cpu_claim.is_some()
-            && let Some(cpu) = allocator.find_spare_cpu()
-        {
-            page.set_spare_cpu(cpu);
+        if let Some(cpu) = allocator.find_spare_cpu() {
+            handle.get_slot().get_generation_page().set_spare_cpu(cpu);
         }
         let mut worker = Worker {
             cpu_claim,
-            _ids: ids,
             handle: Some(handle),
             pool: self.0.clone(),
         };
@@ -85,9 +69,8 @@ impl LoadedImage {
             .get_handle_mut()
             .launch_process(files.guest_fds)
             .await?;
-        let mut endpoints =
+        let endpoints =
             GuestEndpoints::register(files.listener, files.extra_listeners, files.output)?;
-        endpoints.replaced_connections = files.replaced_connections;
         let pending_call =
             TcpStream::from_std(files.pending_call).context("register a connection")?;
         Ok((worker, endpoints, pending_call))
@@ -99,7 +82,6 @@ pub struct Worker {
     /// `None` only during the drop.
     handle: Option<SlotHandle>,
     cpu_claim: Option<CpuClaim>,
-    _ids: WorkerIds,
     pool: Arc<SlotPool>,
 }
 
@@ -150,13 +132,6 @@ impl Worker {
                 .ok()
         };
         tokio::task::spawn_blocking(sample).await.ok()?
-    }
-
-    /// Returns what the worker has used since its resume, unless it has exited.
-    pub async fn measure_cost(&self) -> Option<WorkerCost> {
-        let launcher_pid = self.get_handle().get_slot().get_launcher_pid();
-        let measure = move || WorkerCost::measure_worker(launcher_pid);
-        tokio::task::spawn_blocking(measure).await.ok()?
     }
 
     /// Cancel-safe.

@@ -1,22 +1,54 @@
-//! The gateway role: one HTTP server for the invoke path and the control plane. It keeps no durable
-//! state.
+//! The gateway role: the Invoke API, routing to hosts, deployments, the image store and the audit.
+//!
+//! A gateway keeps no durable state. It is the only layer
+//! that retries or hedges a request.
 
-mod server;
-mod tls;
+mod access;
+mod audit;
+mod deploy;
+mod function_logs;
+mod health;
+mod http;
+mod image_store;
+mod invoke;
+mod monitoring;
+mod request_events;
+mod routing;
+mod versions;
 
 use std::sync::Arc;
 
-pub use clonesafe_control::{BucketError, CredentialFile, S3Location, StoreLocation};
-use clonesafe_control::{ControlConfig, ControlPlane, build_router};
-use clonesafe_database::DatabaseError;
-use clonesafe_invoke::InvokePath;
-pub use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
+use clonesafe_database::{Database, DatabaseError, Keys};
+use clonesafe_image::StoreService;
 use clonesafe_protocol::keys::RootKeys;
-use clonesafe_transport::{NodeIdentity, ReplicaSet};
+use clonesafe_protocol::rpc::activity_server::ActivityServer;
+use clonesafe_protocol::rpc::gateway_server::GatewayServer;
+use clonesafe_telemetry::publish_probe;
+use clonesafe_transport::{NodeIdentity, ReplicaSet, accept_connections, build_server};
 use tokio::net::TcpListener;
+use tokio::sync::{Mutex, Semaphore, SetOnce};
 use tokio_util::sync::CancellationToken;
 
-pub use crate::tls::{TlsCertificate, TlsError};
+use crate::access::{CredentialDirectory, FailedLogins};
+use crate::health::Health;
+use crate::http::Admission;
+pub use crate::http::{TlsCertificate, TlsError};
+use crate::image_store::ImageStore;
+pub use crate::image_store::{BucketError, S3Location, StoreLocation};
+use crate::invoke::Invoker;
+use crate::monitoring::{GatewayProbe, Monitoring};
+use crate::request_events::RequestEvents;
+pub use crate::routing::MAX_SNAPSHOT_AGE;
+use crate::routing::{LiveHosts, RoutingTable};
+use crate::versions::VersionDirectory;
+
+/// Enough for 5,000 requests a second to wait for their whole timeout.
+const MAX_REQUEST_COUNT: usize = 40_000;
+const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
+/// How long a gateway that stops may take to record its last failed logins.
+const FINAL_WRITE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+const MAX_DEPLOYMENT_COUNT: usize = 64;
+const MAX_LOG_READER_COUNT: usize = 16;
 
 pub struct GatewayConfig {
     pub identity: NodeIdentity,
@@ -34,8 +66,6 @@ pub struct GatewayConfig {
     pub database_url: String,
     pub root_keys: RootKeys,
     pub ledger: ReplicaSet,
-    /// Leaves all lookups and commits to ledger nodes.
-    pub relays_commits: bool,
     /// All gateways, this one included.
     pub gateways: ReplicaSet,
     /// Only for their health and metrics.
@@ -56,6 +86,32 @@ pub enum GatewayError {
     StoreServer(#[from] tonic::transport::Error),
 }
 
+/// The state that requests share.
+struct Gateway {
+    credentials: CredentialDirectory,
+    failed_logins: FailedLogins,
+    admission: Admission,
+    health: Health,
+    routing: Arc<RoutingTable>,
+    versions: VersionDirectory,
+    invoker: Arc<Invoker>,
+    /// Empty until the first connection succeeds.
+    database: SetOnce<Database>,
+    /// Set before `database`.
+    keys: SetOnce<Keys>,
+    ledger: ReplicaSet,
+    store: ImageStore,
+    deployment_permits: Arc<Semaphore>,
+    /// Audits run one at a time, since each needs memory in proportion to the ledger.
+    audit_lock: Mutex<()>,
+    gateways: ReplicaSet,
+    join_address: String,
+    monitoring: Monitoring,
+    request_events: RequestEvents,
+    request_search_lock: Mutex<()>,
+    log_permits: Arc<Semaphore>,
+}
+
 /// Serves until `shutdown`. An unavailable dependency fails requests, never this function.
 pub async fn run_gateway(
     config: GatewayConfig,
@@ -65,38 +121,78 @@ pub async fn run_gateway(
     if api_token.is_empty() || !api_token.iter().all(u8::is_ascii_graphic) {
         return Err(GatewayError::InvalidApiToken);
     }
-    let invoke_path = Arc::new(InvokePath::new(api_token, config.ledger.clone()));
-    let control_config = ControlConfig {
-        join_address: config.join_address,
-        ledger: config.ledger,
+    let routing = Arc::new(RoutingTable::default());
+    let ledger = config.ledger;
+    let request_events = RequestEvents::default();
+    let invoker = Invoker::new(
+        Arc::clone(&routing),
+        ledger.clone(),
+        request_events.clone(),
+        MAX_REQUEST_COUNT,
+    );
+    let gateway = Arc::new(Gateway {
+        credentials: CredentialDirectory::new(api_token),
+        failed_logins: FailedLogins::default(),
+        admission: Admission::new(MAX_REQUEST_COUNT, MAX_BUFFERED_BYTES),
+        health: Health::new(Arc::clone(&routing), ledger.clone()),
+        routing,
+        versions: VersionDirectory::default(),
+        invoker: Arc::new(invoker),
+        database: SetOnce::new(),
+        keys: SetOnce::new(),
+        ledger,
+        store: ImageStore::open_location(config.store_location)?,
+        deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
+        audit_lock: Mutex::new(()),
         gateways: config.gateways,
-        leases: config.leases,
-        store_location: config.store_location,
-    };
-    let control = Arc::new(ControlPlane::new(control_config, Arc::clone(&invoke_path))?);
+        join_address: config.join_address,
+        monitoring: Monitoring::new(config.leases),
+        request_events,
+        request_search_lock: Mutex::new(()),
+        log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
+    });
+    let peers = LiveHosts(Arc::clone(&gateway.routing));
+    let store_server = build_server()
+        .add_service(StoreService::new(gateway.store.clone(), peers).into_server())
+        .add_service(GatewayServer::new(gateway.request_events.clone()))
+        .add_service(publish_probe(GatewayProbe(Arc::clone(&gateway))))
+        .add_service(ActivityServer::new(GatewayProbe(Arc::clone(&gateway))))
+        .serve_with_incoming(accept_connections(&config.identity, config.store_listener));
+    let router = http::build_router(Arc::clone(&gateway));
     let follow_database = async {
-        let (url, root_keys) = (&config.database_url, config.root_keys);
-        // First, so that a gateway that passes its health check also serves management requests.
-        control.connect_database(url, root_keys.clone()).await?;
-        invoke_path
-            .follow_database(url, root_keys, &config.identity, config.relays_commits)
-            .await
+        let database = Database::connect(&config.database_url).await?;
+        let keys = Keys::follow(database.clone(), config.root_keys).await?;
+        gateway.store.set_index(database.clone(), keys.clone());
+        let _ = gateway.keys.set(keys.clone());
+        let _ = gateway.database.set(database.clone());
+        let routing = &gateway.routing;
+        tokio::select! {
+            () = routing.run_refreshes(&database, &config.identity) => Ok(()),
+            never = gateway.credentials.follow_database(&database, &keys) => match never {},
+            never = gateway.failed_logins.write_continuously(&database) => match never {},
+            never = gateway.versions.maintain_retentions(&database) => match never {},
+        }
     };
     let serve_http = async {
-        server::serve_connections(
+        http::serve_connections(
             config.http_listener,
             config.tls_certificate,
-            build_router(Arc::clone(&control)),
+            router,
             shutdown,
             config.drain_delay,
         )
         .await;
-        control.flush_failed_logins().await;
+        if let Some(database) = gateway.database.get() {
+            let write = gateway.failed_logins.write_remaining(database);
+            let _ = tokio::time::timeout(FINAL_WRITE_TIMEOUT, write).await;
+        }
     };
     tokio::select! {
         () = serve_http => Ok(()),
-        () = invoke_path.health.probe_hosts() => Ok(()),
-        result = follow_database => Ok(result?),
-        result = control.serve_nodes(&config.identity, config.store_listener) => Ok(result?),
+        () = gateway.health.probe_hosts() => Ok(()),
+        never = monitoring::record_activity(&gateway.monitoring) => match never {},
+        result = follow_database => result,
+        () = gateway.store.run_collector() => Ok(()),
+        result = store_server => Ok(result?),
     }
 }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::deadline::{COMMIT_CALL_TIMEOUT, LEDGER_CALL_TIMEOUT};
-use clonesafe_protocol::limits::{MAX_RPC_MESSAGE_BYTES, MAX_SMALL_COMMIT_BYTES};
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::ledger_client::LedgerClient;
-use clonesafe_protocol::rpc::{CommitItem, CommitRequest, CommitResult, CommitStatus, SqlFailure};
+use clonesafe_protocol::rpc::{
+    CommitItem, CommitRequest, CommitResult, CommitStatus, SqlFailure, StoredResponse,
+};
 use clonesafe_transport::{
-    Backoff, BatchError, BatchLimits, Batcher, ByteShares, ExtraBatches, ReachabilityMonitor,
-    ReplicaSet,
+    Backoff, BatchError, BatchLimits, Batcher, ExtraBatches, ReachabilityMonitor, ReplicaSet,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -25,30 +25,47 @@ const BATCH_LIMITS: BatchLimits = BatchLimits {
     },
     queue_capacity: 65_536,
 };
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A call that takes this long makes the host check whether it still reaches a ledger node.
 const SLOW_CALL_DURATION: Duration = Duration::from_millis(100);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
+#[derive(Debug, PartialEq)]
 pub enum CommitOutcome {
-    /// The status is unspecified if the deadline passed while a copy of the item had no result.
-    Sent(CommitResult),
-    NotSent,
+    Committed,
+    /// Another execution has committed this response for the request.
+    Replayed(StoredResponse),
+    Conflict,
+    InvalidEntry(String),
     /// The invocation's SQL transaction is rolled back.
     SqlFailure {
         failure: SqlFailure,
         is_worker_outdated: bool,
     },
+    /// No copy of the item has committed, and none can.
+    Rejected(Rejection),
+    /// The deadline passed while a copy of the item had no result.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the database fenced the worker's generation")]
+    Fenced,
+    #[error("the ledger service rejected the worker's credential")]
+    InvalidCredential,
+    #[error("the commit did not finish before the request's deadline")]
+    Deadline,
 }
 
 pub struct CommitClient {
-    /// For small and for large commits, which share no connection.
-    batchers: [Batcher<Arc<CommitItem>, CommitResult>; 2],
-    shares: ByteShares,
+    batcher: Batcher<Arc<CommitItem>, CommitOutcome>,
     reachability: Arc<ReachabilityMonitor>,
 }
 
 impl CommitClient {
     pub fn new(service: ReplicaSet) -> Self {
+        let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(400));
         let commit_nothing = |channel| async move {
             LedgerClient::new(channel)
                 .commit(CommitRequest::default())
@@ -59,29 +76,14 @@ impl CommitClient {
             IDLE_PROBE_INTERVAL,
             commit_nothing,
         ));
-        // A large commit is slow on any node, so a copy follows only when a small one would time out.
-        let large_service = service
-            .clone_with_new_connections()
-            .with_hedge_delay(COMMIT_CALL_TIMEOUT);
-        let spawn_batcher = |(service, call_timeout)| {
-            let sender = Arc::new(BatchSender {
-                service,
-                call_timeout,
-                reachability: Arc::clone(&reachability),
-                backoff: Mutex::new(Backoff::new(
-                    Duration::from_millis(20),
-                    Duration::from_millis(400),
-                )),
-            });
-            Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
-        };
+        let sender = Arc::new(BatchSender {
+            service,
+            reachability: Arc::clone(&reachability),
+            backoff: Mutex::new(backoff),
+        });
+        let send_batch = move |items| sender.clone().send_batch(items);
         Self {
-            batchers: [
-                (service, COMMIT_CALL_TIMEOUT),
-                (large_service, LEDGER_CALL_TIMEOUT),
-            ]
-            .map(spawn_batcher),
-            shares: ByteShares::default(),
+            batcher: Batcher::spawn(BATCH_LIMITS, send_batch),
             reachability,
         }
     }
@@ -91,53 +93,51 @@ impl CommitClient {
     }
 
     pub async fn commit_item(&self, item: CommitItem, deadline: Instant) -> CommitOutcome {
-        let byte_count = item.count_content_bytes();
-        let is_large = byte_count > MAX_SMALL_COMMIT_BYTES;
-        let function_name = item.key.as_ref().map_or("", |key| &key.function_name);
-        let permit = self
-            .shares
-            .acquire_bytes(function_name, byte_count, is_large);
-        // In an overload, every commit would otherwise get its turn too late to meet its deadline.
-        let share_deadline = deadline - (deadline - Instant::now()) / 4;
-        let Ok(_permit) = tokio::time::timeout_at(share_deadline, permit).await else {
-            return CommitOutcome::NotSent;
-        };
-        let (mut item, mut was_sent) = (Arc::new(item), false);
+        let body_bytes = item.response.as_ref().map_or(0, |stored| stored.body.len());
+        let byte_count = body_bytes + item.entries.iter().map(String::len).sum::<usize>();
+        let (item, mut was_sent) = (Arc::new(item), false);
         loop {
-            if is_large {
-                let timeout_ms = (share_deadline - Instant::now()).as_millis();
-                if was_sent && timeout_ms == 0 {
-                    return CommitOutcome::Sent(CommitResult::default());
-                }
-                Arc::make_mut(&mut item).share_timeout_ms =
-                    u32::try_from(timeout_ms + 1).unwrap_or(u32::MAX);
-            }
-            match self.batchers[usize::from(is_large)]
+            match self
+                .batcher
                 .submit_item(item.clone(), byte_count, deadline)
                 .await
             {
-                Ok(result) if result.status() == CommitStatus::Unspecified => was_sent = true,
-                Ok(result) => return CommitOutcome::Sent(result),
+                Ok(CommitOutcome::Unknown) => was_sent = true,
+                Ok(outcome) => return outcome,
                 Err(BatchError::Expired | BatchError::QueueFull) if !was_sent => {
-                    return CommitOutcome::NotSent;
+                    return CommitOutcome::Rejected(Rejection::Deadline);
                 }
-                Err(_) => return CommitOutcome::Sent(CommitResult::default()),
+                Err(_) => return CommitOutcome::Unknown,
             }
+        }
+    }
+}
+
+impl From<CommitResult> for CommitOutcome {
+    fn from(result: CommitResult) -> Self {
+        match result.status() {
+            CommitStatus::Committed => Self::Committed,
+            CommitStatus::Duplicate => result.stored_response.map_or(Self::Unknown, Self::Replayed),
+            CommitStatus::Conflict => Self::Conflict,
+            CommitStatus::InvalidEntry => Self::InvalidEntry(result.message),
+            CommitStatus::Fenced => Self::Rejected(Rejection::Fenced),
+            CommitStatus::InvalidCredential => Self::Rejected(Rejection::InvalidCredential),
+            CommitStatus::DeadlineExceeded => Self::Rejected(Rejection::Deadline),
+            CommitStatus::Unspecified => Self::Unknown,
         }
     }
 }
 
 struct BatchSender {
     service: ReplicaSet,
-    call_timeout: Duration,
     reachability: Arc<ReachabilityMonitor>,
     backoff: Mutex<Backoff>,
 }
 
 impl BatchSender {
     /// After a failure, the delay occupies an in-flight batch, which paces all waiters.
-    async fn send_batch(self: Arc<Self>, items: Vec<Arc<CommitItem>>) -> Vec<CommitResult> {
-        let call = self.service.call_any_replica(self.call_timeout, |channel| {
+    async fn send_batch(self: Arc<Self>, items: Vec<Arc<CommitItem>>) -> Vec<CommitOutcome> {
+        let call = self.service.call_any_replica(CALL_TIMEOUT, |channel| {
             let items = items.iter().map(|item| CommitItem::clone(item)).collect();
             let mut client =
                 LedgerClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
@@ -160,15 +160,16 @@ impl BatchSender {
                 vec![CommitResult::default(); item_count]
             }
         };
-        if results
+        let outcomes: Vec<_> = results.into_iter().map(CommitOutcome::from).collect();
+        if outcomes
             .iter()
-            .all(|result| result.status() == CommitStatus::Unspecified)
+            .all(|outcome| *outcome == CommitOutcome::Unknown)
         {
             let delay = self.backoff.lock().take_delay();
             tokio::time::sleep(delay).await;
         } else {
             self.backoff.lock().reset_delay();
         }
-        results
+        outcomes
     }
 }

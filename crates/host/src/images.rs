@@ -116,15 +116,6 @@ impl ImageCache {
         versions.map(|version| version.id).collect()
     }
 
-    /// Returns the ID of each version whose last load failed, and the cause.
-    pub fn list_load_failures(&self) -> Vec<(u64, String)> {
-        let get_failure = |(version_id, entry): (&u64, &Entry)| match &*entry.status.borrow() {
-            Some(Err(failure)) => Some((*version_id, failure.message.clone())),
-            _ => None,
-        };
-        self.entries.read().iter().filter_map(get_failure).collect()
-    }
-
     /// Returns once the ready versions have changed since the previous return.
     pub async fn wait_for_change(&self) {
         self.ready_set_change.notified().await;
@@ -153,8 +144,7 @@ impl ImageCache {
         wait_for_load(status).await
     }
 
-    /// Like [`Self::load_version`], but drops the function's other versions if that makes room
-    /// for an image that this host can run.
+    /// Like [`Self::load_version`], but drops the function's other versions if that makes room.
     pub async fn replace_versions(
         self: &Arc<Self>,
         version: FunctionVersion,
@@ -167,9 +157,6 @@ impl ImageCache {
         else {
             return result;
         };
-        if !is_injected("replace_before_check") {
-            self.check_compatibility(&version).await?;
-        }
         let status = {
             let mut entries = self.entries.write();
             let others: Vec<_> = (entries.values_mut())

@@ -4,7 +4,6 @@
 mod build;
 mod commit;
 mod drain;
-mod gateway_link;
 mod guest;
 mod images;
 mod lease;
@@ -23,7 +22,6 @@ use clonesafe_engine::{Engine, EngineConfig, EngineError};
 pub use clonesafe_engine::{SandboxFeatures, enter_host_namespaces, try_sandbox};
 use clonesafe_image::Distributor;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
-use clonesafe_protocol::rpc::MembershipSummary;
 use clonesafe_protocol::rpc::host_server::HostServer;
 use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_sql_endpoint::SqlClient;
@@ -47,8 +45,8 @@ pub const DEFAULT_MAX_WORKERS: usize = 1000;
 pub const DEFAULT_MAX_QUEUED_REQUESTS: usize = 10_000;
 
 const MAX_QUEUED_BYTES: usize = 1024 * 1024 * 1024;
-/// A start alternates between the host, the launcher and the guest, so one for each core would leave
-/// the cores idle.
+/// A start spends most of its time waiting for its grant, so one for each core would leave the
+/// cores idle.
 const STARTS_PER_CORE: usize = 4;
 /// Lets a small host grow a pool, or replace its paused workers, in a few rounds of starts.
 const MIN_WARM_VERSION_STARTS: usize = 8;
@@ -65,8 +63,6 @@ pub struct HostConfig {
     pub store_service: ReplicaSet,
     /// While it is set, the host holds no lease and takes no request.
     pub is_drained: watch::Receiver<bool>,
-    /// Receives the summary that each lease renewal returns.
-    pub membership_summaries: watch::Sender<MembershipSummary>,
     pub state_directory: PathBuf,
     pub use_cgroups: bool,
     /// Empty sandboxes that are kept ready. The default depends on the cores.
@@ -109,7 +105,6 @@ pub async fn run_host(config: HostConfig, shutdown: CancellationToken) -> Result
     let limits = PoolLimits {
         max_workers: config.max_workers,
         max_starts: STARTS_PER_CORE * core_count,
-        max_waiting_starts: config.max_workers / 8,
         max_warm_version_starts: core_count.max(MIN_WARM_VERSION_STARTS),
         max_queued_requests: config.max_queued_requests,
         max_queued_bytes: MAX_QUEUED_BYTES,
@@ -140,7 +135,6 @@ pub async fn run_host(config: HostConfig, shutdown: CancellationToken) -> Result
         service: lease_service,
         advertised_address: config.advertised_address,
         current_epoch,
-        membership_summaries: config.membership_summaries,
         is_draining: drain.is_started.subscribe(),
         pool,
         images,

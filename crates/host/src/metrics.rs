@@ -14,7 +14,6 @@ use crate::lease::LeaseKeeper;
 define_label! {
     enum DispatchOutcome as "outcome" {
         Acknowledged = "acknowledged",
-        Executed = "executed",
         FunctionError = "function_error",
         Conflict = "conflict",
         Refused = "refused",
@@ -30,11 +29,10 @@ static FAILED_RESUME_COUNT: AtomicU64 = AtomicU64::new(0);
 pub fn record_dispatch(outcome: &Outcome) {
     DISPATCHES.increment_counter(match outcome {
         Outcome::Acknowledgement(_) => DispatchOutcome::Acknowledged,
-        Outcome::Execution(_) => DispatchOutcome::Executed,
         Outcome::FunctionError(_) => DispatchOutcome::FunctionError,
         Outcome::Conflict(_) => DispatchOutcome::Conflict,
         Outcome::Refused(_) => DispatchOutcome::Refused,
-        Outcome::Aborted(_) | Outcome::RepeatedField(_) => DispatchOutcome::Aborted,
+        Outcome::Aborted(_) => DispatchOutcome::Aborted,
         Outcome::Unknown(_) => DispatchOutcome::Unknown,
     });
 }

@@ -1,9 +1,8 @@
 //! The gRPC service that gateways call.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use clonesafe_engine::detect_cpu_profile;
-use clonesafe_protocol::deadline::TimeBudget;
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
 use clonesafe_protocol::rpc::host_server::Host;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
@@ -21,7 +20,6 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::build::Build;
 use crate::drain::Drain;
-use crate::gateway_link::{GatewayLink, LinkTable};
 use crate::guest::RECENT_LOGS;
 use crate::images::{ImageCache, get_available_memory};
 use crate::pool::{self, Pool};
@@ -48,11 +46,7 @@ impl HostService {
         }
     }
 
-    async fn run_invocation(
-        &self,
-        message: InvokeRequest,
-        link: Option<GatewayLink>,
-    ) -> Result<InvokeResponse, Status> {
+    async fn run_invocation(&self, message: InvokeRequest) -> Result<InvokeResponse, Status> {
         let received_at = Instant::now();
         let version_id = message.version_id;
         // The request ID becomes a header value.
@@ -61,20 +55,18 @@ impl HostService {
             .filter(|key| is_valid_request_id(&key.request_id));
         let key = key.ok_or_else(|| Status::invalid_argument("the request ID is invalid"))?;
         let log_tail = message.requests_log_tail.then(Arc::default);
-        let result = match (self.drain.admit_call(), self.images.get_version(version_id)) {
-            (None, _) => Ok(Outcome::Refused(DRAINING_MESSAGE.to_owned())),
-            (Some(drain_guard), Some(version)) if version.function_name == key.function_name => {
+        let drain_guard = self.drain.admit_call();
+        let result = match self.images.get_version(version_id) {
+            _ if drain_guard.is_none() => Ok(Outcome::Refused(DRAINING_MESSAGE.to_owned())),
+            Some(version) if version.function_name == key.function_name => {
                 let request = pool::Request {
                     version,
                     key,
                     payload: message.payload,
                     requires_new_worker: message.requires_new_worker,
-                    is_first_dispatch: message.is_first_dispatch,
                     log_tail: log_tail.clone(),
-                    link,
-                    drain_guard,
                     received_at,
-                    time_budget: TimeBudget::from_dispatch_timeout(message.timeout_ms),
+                    timeout: Duration::from_millis(message.timeout_ms.into()),
                 };
                 self.pool.run_request(request).await
             }
@@ -101,41 +93,38 @@ impl HostService {
 #[tonic::async_trait]
 impl Host for HostService {
     type BuildImageStream = ReceiverStream<Result<BuildImageEvent, Status>>;
-    type DispatchStream = BoxStream<InvokeResult>;
+    type InvokeManyStream = BoxStream<InvokeResult>;
 
     async fn invoke(
         &self,
         call: Request<InvokeRequest>,
     ) -> Result<Response<InvokeResponse>, Status> {
-        self.run_invocation(accept_call(call)?, None)
+        self.run_invocation(accept_call(call)?)
             .await
             .map(Response::new)
     }
 
-    async fn dispatch(
+    async fn invoke_many(
         &self,
         call: Request<Streaming<InvokeCall>>,
-    ) -> Result<Response<Self::DispatchStream>, Status> {
-        let links = LinkTable::default();
-        let calls = accept_call(call)?.map_while(Result::ok);
-        let calls = calls.filter_map(move |call| links.route_message(call));
+    ) -> Result<Response<Self::InvokeManyStream>, Status> {
+        let calls =
+            accept_call(call)?.map_while(|call| call.ok().map(|call| (call.call_id, call.request)));
         let service = self.clone();
-        let results = serve_calls(calls, move |(request, link)| {
+        let results = serve_calls(calls, move |request| {
             let service = service.clone();
-            async move { service.run_invocation(request, Some(link)).await.ok() }
+            async move { service.run_invocation(request).await.ok() }
         });
         let results = results.map(|(call_id, response)| Ok(InvokeResult { call_id, response }));
         Ok(Response::new(Box::pin(results)))
     }
 
     async fn ping(&self, call: Request<PingRequest>) -> Result<Response<PingResponse>, Status> {
-        let request = accept_call(call)?;
-        let load_failures =
-            (request.requests_load_failures).then(|| self.images.list_load_failures());
+        let available_memory_bytes = accept_call(call)?
+            .requests_memory
+            .then(get_available_memory);
         Ok(Response::new(PingResponse {
-            available_memory_bytes: request.requests_memory.then(get_available_memory),
-            cpu_profile: request.requests_cpu_profile.then(detect_cpu_profile),
-            load_failures: load_failures.into_iter().flatten().collect(),
+            available_memory_bytes,
             is_ledger_unreachable: self.pool.commits.is_ledger_unreachable(),
         }))
     }

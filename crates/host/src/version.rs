@@ -10,7 +10,6 @@ use clonesafe_engine::{CacheDirectory, Engine, EngineError, Limits, LoadedImage}
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::OutboundError;
 use clonesafe_protocol::rpc::FunctionConfig;
-use clonesafe_sql_endpoint::{DeferralPolicy, ImageSessions};
 use clonesafe_transport::ReplicaSet;
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +39,6 @@ pub struct GuestState {
     pub is_closing: bool,
     /// The guest can report that it has reseeded its generators.
     pub reports_reseeding: bool,
-    #[serde(default)]
-    pub sql_sessions: ImageSessions,
 }
 
 impl GuestState {
@@ -74,11 +71,6 @@ pub struct Version {
     pub image: LoadedImage,
     pub guest: GuestState,
     pub limits: LifecycleLimits,
-    /// Its workers have no output before their result, so that can carry the takeover of their slot.
-    pub defers_takeovers: bool,
-    /// `None` if a worker could act on the predicted result of an insert, through a connection.
-    pub deferral_policy: Option<Arc<DeferralPolicy>>,
-    pub unique_fields: Vec<String>,
     pub log: Arc<FunctionLog>,
     pub routes: Routes,
     pub secrets: Arc<FunctionSecrets>,
@@ -94,7 +86,6 @@ impl Version {
         lease_service: &ReplicaSet,
         directory: CacheDirectory,
         id: u64,
-        number: u32,
         function_name: &str,
         config: &FunctionConfig,
     ) -> Result<Arc<Self>, VersionError> {
@@ -113,11 +104,7 @@ impl Version {
             guest,
             routes,
             limits: create_lifecycle_limits(config),
-            deferral_policy: config.outbound.is_empty().then(Arc::default),
-            defers_takeovers: config.outbound.is_empty() && !config.has_sql_endpoint
-                || is_injected("defer_every_takeover"),
-            unique_fields: config.unique_fields.clone(),
-            log: Arc::new(FunctionLog::new(function_name, number, secrets.clone())),
+            log: Arc::new(FunctionLog::new(function_name, secrets.clone())),
             secrets,
             is_retired: AtomicBool::new(false),
             cached_tree: OnceLock::new(),

@@ -1,19 +1,14 @@
 //! Grants generations to slots, in batches.
 
-use std::sync::Arc;
-
 use clonesafe_database::{Database, DatabaseError, Keys, Mutation, parameters};
-use clonesafe_faults::is_injected;
-use clonesafe_protocol::credential::{Claims, FIRST_DEFERRED_SLOT_INDEX, mint_proof};
+use clonesafe_protocol::credential::{Claims, mint_proof};
 use clonesafe_protocol::limits::MAX_CALL_ITEM_COUNT;
 use clonesafe_protocol::rpc::{Grant, GrantSlotsRequest, SlotRequest};
 use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
-use crate::catalog::CatalogCache;
 use crate::hosts::{build_epoch_error, check_counter};
-use crate::ranges::Ranges;
 
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
     max_items: 512,
@@ -53,8 +48,6 @@ struct SlotItem {
 pub(crate) struct Grants {
     /// The output is the generation, or `None` if the epoch is over.
     batcher: GroupBatcher<SlotItem, Option<i64>>,
-    ranges: Arc<Ranges>,
-    catalog: Arc<CatalogCache>,
     keys: Keys,
 }
 
@@ -62,21 +55,14 @@ impl Grants {
     pub(crate) async fn start_batcher(
         database: Database,
         keys: Keys,
-        catalog: Arc<CatalogCache>,
     ) -> Result<Self, DatabaseError> {
-        let ranges = Ranges::resolve_procedure(database.clone()).await?;
         let procedure = database
             .resolve_procedure("grant_slots", &MUTATIONS)
             .await?;
         let batcher = GroupBatcher::spawn(BATCH_LIMITS, move |items| {
             grant_batch(database.clone(), procedure.clone(), items)
         });
-        Ok(Self {
-            batcher,
-            ranges,
-            catalog,
-            keys,
-        })
+        Ok(Self { batcher, keys })
     }
 
     pub(crate) async fn grant_slots(
@@ -88,16 +74,23 @@ impl Grants {
             let message = format!("slots has more than {MAX_CALL_ITEM_COUNT} items");
             return Err(Status::invalid_argument(message));
         }
-        let is_deferred = |slot: &&SlotRequest| slot.slot_index >= FIRST_DEFERRED_SLOT_INDEX;
-        let generations = match request.slots.iter().filter(is_deferred).count() {
-            0 => self.commit_grants(&host_id, &request).await?,
-            count if count == request.slots.len() => self.issue_deferred_grants(&request).await?,
-            _ => {
-                return Err(Status::invalid_argument(
-                    "slots mixes deferred and durable grants",
-                ));
-            }
+        let highest_seen_generation =
+            check_counter("highest_seen_generation", request.highest_seen_generation)?;
+        let build_item = |slot: &SlotRequest| SlotItem {
+            host_id: host_id.clone(),
+            epoch: request.epoch.cast_signed(),
+            highest_seen_generation,
+            slot_index: slot.slot_index.cast_signed(),
+            sequence: slot.sequence.cast_signed(),
+            version_id: slot.version_id.cast_signed(),
         };
+        let items: Vec<_> = request.slots.iter().map(build_item).collect();
+        let byte_count = size_of_val(items.as_slice());
+        let generations = self
+            .batcher
+            .submit_group(items, byte_count, CALL_TIMEOUT)
+            .await?;
+
         let mut claims = Claims {
             host_id,
             epoch: request.epoch,
@@ -128,57 +121,6 @@ impl Grants {
             .zip(generations)
             .map(build_grant)
             .collect()
-    }
-
-    /// Returns the codes of `grant_slots`. The takeover makes its checks.
-    async fn issue_deferred_grants(
-        &self,
-        request: &GrantSlotsRequest,
-    ) -> Result<Vec<Option<i64>>, Status> {
-        let floor = request.epoch.max(request.highest_seen_generation);
-        check_counter("epoch or highest_seen_generation", floor)?;
-        let generations = self
-            .ranges
-            .take_generations(request.slots.len() as u64, floor)
-            .await?;
-        let encode_grant = |(slot, generation): (&SlotRequest, u64)| match self
-            .catalog
-            .is_version_revoked(slot.version_id)
-        {
-            true => Some(-1),
-            false if is_injected("reuse_generation") => {
-                Some((request.epoch + u64::from(slot.slot_index)).cast_signed())
-            }
-            false => Some(generation.cast_signed()),
-        };
-        Ok(request
-            .slots
-            .iter()
-            .zip(generations)
-            .map(encode_grant)
-            .collect())
-    }
-
-    async fn commit_grants(
-        &self,
-        host_id: &str,
-        request: &GrantSlotsRequest,
-    ) -> Result<Vec<Option<i64>>, Status> {
-        let highest_seen_generation =
-            check_counter("highest_seen_generation", request.highest_seen_generation)?;
-        let build_item = |slot: &SlotRequest| SlotItem {
-            host_id: host_id.to_owned(),
-            epoch: request.epoch.cast_signed(),
-            highest_seen_generation,
-            slot_index: slot.slot_index.cast_signed(),
-            sequence: slot.sequence.cast_signed(),
-            version_id: slot.version_id.cast_signed(),
-        };
-        let items: Vec<_> = request.slots.iter().map(build_item).collect();
-        let byte_count = size_of_val(items.as_slice());
-        self.batcher
-            .submit_group(items, byte_count, CALL_TIMEOUT)
-            .await
     }
 }
 

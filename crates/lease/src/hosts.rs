@@ -128,7 +128,6 @@ impl Hosts {
                 expires_at_ms,
             )),
             catalog_update: self.catalog.get_update(catalog_digest),
-            membership: None,
         }
     }
 }

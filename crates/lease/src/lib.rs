@@ -1,23 +1,20 @@
-//! The lease service: host leases, and the generations that fence workers. Its only state is a
-//! range of generations that it may lose, so any number of replicas can run.
+//! The lease service: host leases, and the generations that fence workers. It keeps no state of
+//! its own, so any number of replicas can run.
 
 mod catalog;
 mod expiry;
 mod grants;
 mod hosts;
 mod metrics;
-mod ranges;
 mod registrations;
 mod renewals;
 mod secrets;
 mod service;
-mod takeovers;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, Keys};
-use clonesafe_membership::SnapshotCache;
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::lease_server::LeaseServer;
 use clonesafe_telemetry::publish_probe;
@@ -32,22 +29,20 @@ pub const DEFAULT_LEASE_TTL: Duration = Duration::from_secs(10);
 /// Long enough for a call to outlast a database failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Each kind of call has its own limit, so a burst of grants cannot delay a renewal. The last three
-/// connections are for expiry, the catalog and reservations.
+/// Each kind of call has its own limit, so a burst of grants cannot delay a renewal. The last two
+/// connections are for expiry and the catalog.
 const CONNECTION_COUNT: usize = grants::BATCH_LIMITS.max_in_flight
-    + takeovers::BATCH_LIMITS.max_in_flight
     + renewals::BATCH_LIMITS.max_in_flight
     + registrations::BATCH_LIMITS.max_in_flight
     + hosts::MAX_UNBATCHED_CALLS
     + secrets::MAX_CONCURRENT_READS
-    + 3;
+    + 2;
 
 pub struct LeaseConfig {
     pub identity: NodeIdentity,
     pub listener: TcpListener,
     pub database_url: String,
     pub root_keys: RootKeys,
-    pub membership: SnapshotCache,
     /// Normally [`DEFAULT_LEASE_TTL`].
     pub lease_ttl: Duration,
 }
@@ -70,11 +65,8 @@ pub async fn run_service(
         let keys = Keys::follow(database.clone(), config.root_keys).await?;
         let catalog = Arc::<catalog::CatalogCache>::default();
         let service = service::LeaseService {
-            membership: config.membership,
             secrets: secrets::Secrets::new(database.clone(), keys.clone()),
-            grants: grants::Grants::start_batcher(database.clone(), keys.clone(), catalog.clone())
-                .await?,
-            takeovers: takeovers::Takeovers::start_batcher(database.clone(), keys.clone()),
+            grants: grants::Grants::start_batcher(database.clone(), keys.clone()).await?,
             hosts: hosts::Hosts::new(database.clone(), keys, catalog.clone(), config.lease_ttl),
         };
         let server = build_server()

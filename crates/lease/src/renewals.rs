@@ -21,7 +21,7 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 };
 
 /// No request waits for a renewal. Without this pause, a fleet's renewals cost a commit each.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Renewal {
     host_id: String,

@@ -2,28 +2,24 @@
 
 use std::time::Instant;
 
-use clonesafe_membership::SnapshotCache;
 use clonesafe_protocol::rpc::lease_server::Lease;
 use clonesafe_protocol::rpc::{
     GetSecretsRequest, GetSecretsResponse, GrantSlotsRequest, GrantSlotsResponse, HostLease,
     RegisterHostRequest, ReleaseHostRequest, ReleaseHostResponse, RenewHostRequest,
-    RevokeSlotRequest, RevokeSlotResponse, TakeOverSlotRequest, TakeOverSlotResponse,
+    RevokeSlotRequest, RevokeSlotResponse,
 };
-use clonesafe_transport::{Role, authorize_peer, identify_peer};
+use clonesafe_transport::{Role, authorize_peer};
 use tonic::{Request, Response, Status};
 
 use crate::grants::Grants;
 use crate::hosts::Hosts;
 use crate::metrics::record_grants;
 use crate::secrets::Secrets;
-use crate::takeovers::Takeovers;
 
 pub(crate) struct LeaseService {
     pub(crate) hosts: Hosts,
     pub(crate) grants: Grants,
-    pub(crate) takeovers: Takeovers,
     pub(crate) secrets: Secrets,
-    pub(crate) membership: SnapshotCache,
 }
 
 #[tonic::async_trait]
@@ -41,11 +37,9 @@ impl Lease for LeaseService {
         &self,
         request: Request<RenewHostRequest>,
     ) -> Result<Response<HostLease>, Status> {
-        let host = identify_peer(&request, Role::Host)?;
-        let (host_id, host_key) = (host.name.clone(), host.public_key);
-        let mut lease = self.hosts.renew_host(host_id, request.into_inner()).await?;
-        lease.membership = self.membership.build_summary(&host_key);
-        Ok(Response::new(lease))
+        let host_id = authorize_peer(&request, Role::Host)?;
+        let lease = self.hosts.renew_host(host_id, request.into_inner());
+        lease.await.map(Response::new)
     }
 
     async fn release_host(
@@ -71,17 +65,6 @@ impl Lease for LeaseService {
             .await?;
         record_grants(grants.len(), start_time);
         Ok(Response::new(GrantSlotsResponse { grants }))
-    }
-
-    async fn take_over_slot(
-        &self,
-        request: Request<TakeOverSlotRequest>,
-    ) -> Result<Response<TakeOverSlotResponse>, Status> {
-        let host_id = authorize_peer(&request, Role::Host)?;
-        self.takeovers
-            .take_over_slot(&host_id, request.into_inner())
-            .await?;
-        Ok(Response::new(TakeOverSlotResponse {}))
     }
 
     async fn get_secrets(

@@ -8,12 +8,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_database::{Database, Keys, parameters};
+use clonesafe_database::{Database, Keys};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::limits::MAX_SMALL_COMMIT_BYTES;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus};
-use clonesafe_transport::{ByteShares, GroupBatcher};
-use tokio::time::Instant;
+use clonesafe_transport::GroupBatcher;
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
@@ -23,16 +21,6 @@ use crate::validation::{ValidCommit, build_result, validate_item};
 
 /// An item that is undecided after this many sends has an unknown outcome.
 const MAX_ROUND_COUNT: usize = 4;
-
-/// The WAL of a larger commit stalls replication for everyone. On a busy database, the next large
-/// one waits for `PAUSE_FACTOR` times its duration, in which the small commits of all nodes catch up.
-const MAX_UNPACED_BYTES: usize = 1024 * 1024;
-const PAUSE_FACTOR: u32 = 2;
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// Returns a row if several batches are committing.
-const BUSY_SQL: &str = "
-    SELECT FROM pg_stat_get_activity(NULL)
-    WHERE state = 'active' AND query LIKE 'CALL clonesafe.commit_batch%' HAVING count(*) > 1";
 
 /// With the `crash_after_commit` fault, the first commit of such a request ID ends the process.
 const CRASH_PREFIX: &str = "crash-after-commit";
@@ -47,61 +35,11 @@ pub(crate) struct Commits {
     pub(crate) database: Database,
     pub(crate) keys: Keys,
     pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
-    pub(crate) lookups: Lookups,
-    pub(crate) shares: ByteShares,
+    pub(crate) lookups: Arc<Lookups>,
 }
 
 impl Commits {
-    /// Charges the call to the function of its largest item.
     pub(crate) async fn commit_items(
-        self: &Arc<Self>,
-        host_id: &str,
-        items: Vec<CommitItem>,
-    ) -> Result<Vec<CommitResult>, Status> {
-        let Some(largest) = items.iter().max_by_key(|item| item.count_content_bytes()) else {
-            return Ok(Vec::new());
-        };
-        let function_name = largest.key.as_ref().map_or("", |key| &key.function_name);
-        let is_large = largest.count_content_bytes() > MAX_SMALL_COMMIT_BYTES;
-        let byte_count = items.iter().map(CommitItem::count_content_bytes).sum();
-        let share_timeout = match largest.share_timeout_ms {
-            0 => CALL_TIMEOUT,
-            timeout_ms => Duration::from_millis(timeout_ms.into()),
-        };
-        let permit = self
-            .shares
-            .acquire_bytes(function_name, byte_count, is_large);
-        let Ok(permit) = tokio::time::timeout(share_timeout, permit).await else {
-            let message = format!("function {function_name} exceeds its share of commit bytes");
-            return Err(Status::resource_exhausted(message));
-        };
-        if !is_large {
-            return self.send_items(host_id, items).await;
-        }
-        // A statement outlives a cancelled call, and so must its permit.
-        let (commits, host_id) = (Arc::clone(self), host_id.to_owned());
-        let task = tokio::spawn(async move {
-            let start_time = Instant::now();
-            let results = commits.send_items(&host_id, items).await;
-            if byte_count > MAX_UNPACED_BYTES {
-                let pause = MAX_PAUSE.min(start_time.elapsed() * PAUSE_FACTOR);
-                tokio::spawn(async move {
-                    let busy_rows = commits
-                        .database
-                        .query_rows(BUSY_SQL, parameters![], MAX_PAUSE);
-                    if busy_rows.await.is_ok_and(|rows| !rows.is_empty()) {
-                        tokio::time::sleep(pause).await;
-                    }
-                    drop(permit);
-                });
-            }
-            results
-        });
-        task.await
-            .map_err(|error| Status::unavailable(error.to_string()))?
-    }
-
-    async fn send_items(
         self: &Arc<Self>,
         host_id: &str,
         items: Vec<CommitItem>,
@@ -204,28 +142,22 @@ pub(crate) fn decide_result(
                 response,
                 deadline_ms,
             },
-        ) if commit.is_stored_as(&response, deadline_ms) => CommitStatus::Committed,
+        ) if response == commit.response && deadline_ms == commit.deadline_ms => {
+            CommitStatus::Committed
+        }
         (Outcome::Committed, _) => CommitStatus::Committed,
         (_, Record::Deferred)
         | (Outcome::LeaseExpired, _)
         | (Outcome::Duplicate, Record::Absent) => {
             return None;
         }
-        (Outcome::RepeatedValue(index), Record::Absent) => {
-            return Some(CommitResult {
-                message: commit.unique_values.get(index)?.pointer.clone(),
-                ..build_result(CommitStatus::RepeatedValue)
-            });
-        }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Stored { response, .. }) => {
+        (Outcome::Duplicate, Record::Stored { response, .. }) => {
             return Some(CommitResult {
                 stored_response: Some(response),
                 ..build_result(CommitStatus::Duplicate)
             });
         }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Conflict) => {
-            CommitStatus::Conflict
-        }
+        (Outcome::Duplicate, Record::Conflict) => CommitStatus::Conflict,
         (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,
         (Outcome::DeadlineExceeded, _) => CommitStatus::DeadlineExceeded,
         (Outcome::Fenced, _) => {

@@ -1,4 +1,4 @@
-//! One call of the `commit_batch` procedure for each batch.
+//! One call of the `commit_requests` procedure for each batch.
 
 use std::sync::Arc;
 
@@ -14,29 +14,18 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
     max_items: 256,
     // About 170 typical commits, which take 9 ms. Larger batches add latency and no throughput.
     max_bytes: 256 * 1024,
-    // More batches only take CPU time from the primary. See journal/cold-request.md.
-    max_in_flight: 3,
+    max_in_flight: 4,
     extra_batches: ExtraBatches {
-        max_count: 2,
-        step_bytes: 8192,
+        max_count: 12,
+        step_bytes: 2048,
     },
-    queue_capacity: 65_536,
+    queue_capacity: 16_384,
 };
 
 /// Approximates the bytes of a request's or an entry's row besides its content.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-const MUTATIONS: [Mutation; 10] = [
-    Mutation {
-        fault_name: "skip_fence",
-        original: "THEN coalesce(clonesafe.take_over_slot(",
-        replacement: "THEN least(clonesafe.take_over_slot(",
-    },
-    Mutation {
-        fault_name: "skip_unique_values",
-        original: "cardinality(value_items) > 0",
-        replacement: "false",
-    },
+const MUTATIONS: [Mutation; 8] = [
     Mutation {
         fault_name: "skip_version_check",
         original: "AND version_id = version_ids[index]",
@@ -92,8 +81,6 @@ pub(crate) enum Outcome {
     CredentialExpired,
     DeadlineExceeded,
     InvalidEntry(String),
-    /// The unique value at this index is committed.
-    RepeatedValue(usize),
 }
 
 impl Outcome {
@@ -106,7 +93,6 @@ impl Outcome {
             "credential_expired" => Self::CredentialExpired,
             "deadline_exceeded" => Self::DeadlineExceeded,
             "invalid_entry" => Self::InvalidEntry(error.unwrap_or_default()),
-            "repeated_value" => Self::RepeatedValue(error?.parse().ok()?),
             _ => return None,
         })
     }
@@ -116,17 +102,14 @@ impl Outcome {
 pub(crate) struct CommitRow {
     commit: Arc<ValidCommit>,
     fingerprint: Vec<u8>,
-    canonical_fingerprint: Vec<u8>,
     encrypted_response: Vec<u8>,
 }
 
 impl CommitRow {
     pub(crate) fn build_row(keys: &KeyRing, commit: Arc<ValidCommit>) -> Self {
         let (key, body) = (&commit.key, &commit.response.body);
-        let [fingerprint, canonical_fingerprint] = keys.compute_fingerprints(key);
         Self {
-            fingerprint,
-            canonical_fingerprint,
+            fingerprint: keys.compute_fingerprint(key),
             encrypted_response: keys.encrypt_response(&key.function_name, &key.request_id, body),
             commit,
         }
@@ -143,7 +126,7 @@ pub(crate) async fn start_batcher(
     database: Database,
 ) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
     let procedure = database
-        .resolve_procedure("commit_batch", &MUTATIONS)
+        .resolve_procedure("commit_requests", &MUTATIONS)
         .await?;
     Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
         commit_batch(database.clone(), procedure.clone(), rows)
@@ -155,11 +138,8 @@ async fn commit_batch(
     procedure: String,
     rows: Vec<CommitRow>,
 ) -> Result<Vec<Outcome>, Status> {
-    let takeover_epochs = Vec::from_iter(rows.iter().map(|row| row.commit.takeover_epoch));
-    let mut parameters = build_parameters(rows);
-    parameters.push(Box::new(takeover_epochs));
     let row = database
-        .call_procedure(&procedure, parameters, CALL_TIMEOUT)
+        .call_procedure(&procedure, build_parameters(rows), CALL_TIMEOUT)
         .await?;
     let outcomes: Vec<&str> = row.get("outcomes");
     let errors: Vec<Option<String>> = row.get("errors");
@@ -174,26 +154,13 @@ async fn commit_batch(
         .collect()
 }
 
-/// `clonesafe_api.authorize_request` takes the same parameters. A function with SQL has durable grants.
+/// `clonesafe.authorize_commit` takes the same parameters.
 pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
-    let (commits, fingerprints, canonical_fingerprints, encrypted_responses): (
-        Vec<_>,
-        Vec<_>,
-        Vec<_>,
-        Vec<_>,
-    ) = rows
+    let (commits, fingerprints, encrypted_responses): (Vec<_>, Vec<_>, Vec<_>) = rows
         .into_iter()
-        .map(|row| {
-            (
-                row.commit,
-                row.fingerprint,
-                row.canonical_fingerprint,
-                row.encrypted_response,
-            )
-        })
+        .map(|row| (row.commit, row.fingerprint, row.encrypted_response))
         .collect();
     let (mut entry_items, mut entry_indexes, mut entry_texts) = (vec![], vec![], vec![]);
-    let (mut value_items, mut value_hashes) = (vec![], vec![]);
     let mut entry_counts = Vec::with_capacity(commits.len());
     for (item_number, commit) in (1_i32..).zip(&commits) {
         let mut entry_count = 0_i32;
@@ -204,10 +171,6 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
             entry_count += 1;
         }
         entry_counts.push(entry_count);
-        for value in &commit.unique_values {
-            value_items.push(item_number);
-            value_hashes.push(value.hash);
-        }
     }
     let commits = || commits.iter();
     parameters![
@@ -221,14 +184,10 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
         Vec::from_iter(commits().map(|commit| commit.response.version_id.cast_signed())),
         Vec::from_iter(commits().map(|commit| commit.response.is_cold_start)),
         entry_counts,
-        Vec::from_iter(commits().map(|commit| commit.key.attempt_id.cast_signed())),
         fingerprints,
-        canonical_fingerprints,
         encrypted_responses,
         entry_items,
         entry_indexes,
         entry_texts,
-        value_items,
-        value_hashes,
     ]
 }

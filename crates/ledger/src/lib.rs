@@ -3,16 +3,13 @@
 
 mod commit;
 mod commit_batch;
-mod embedded;
 mod lookup;
 mod metrics;
 mod retention;
 mod scan;
 mod service;
 mod sql;
-mod sql_batch;
 mod sql_drain;
-mod unique_values;
 mod validation;
 
 use std::num::NonZero;
@@ -30,16 +27,16 @@ use clonesafe_transport::{NodeIdentity, accept_connections, build_server, limit_
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-pub use crate::embedded::EmbeddedLedger;
-pub use crate::metrics::{collect_commit_metrics, count_fenced_commits};
+/// Long enough for a call to outlast a database failover.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
-const CALL_TIMEOUT: Duration = clonesafe_protocol::deadline::LEDGER_CALL_TIMEOUT;
+/// Commits and lookups have separate limits, so neither can starve the other. One connection is
+/// for scans and lease expiry, and one for retention.
+const CONNECTION_COUNT: usize = commit_batch::BATCH_LIMITS.get_max_concurrency()
+    + lookup::BATCH_LIMITS.get_max_concurrency()
+    + 2;
 
-/// Scans, lease expiry and retention share three connections.
-const CONNECTION_COUNT: usize = EmbeddedLedger::CONNECTION_COUNT + 3;
-
-/// One function gets 60 from each of two nodes: 5,000 invocations a second that hold one for 24 ms.
-pub const DEFAULT_SQL_CONNECTION_COUNT: NonZero<usize> = NonZero::new(80).unwrap();
+pub const DEFAULT_SQL_CONNECTION_COUNT: NonZero<usize> = NonZero::new(32).unwrap();
 
 pub struct LedgerConfig {
     pub identity: NodeIdentity,
@@ -70,22 +67,28 @@ pub async fn run_service(
     let serve = async {
         let database = Database::connect_pool(&config.database_url, CONNECTION_COUNT).await?;
         let keys = Keys::follow(database.clone(), config.root_keys).await?;
-        let ledger = EmbeddedLedger::start_batchers(database.clone(), keys.clone()).await?;
-        let retention =
-            retention::Retention::resolve_procedures(database.clone(), keys.clone()).await?;
+        let lookups =
+            Arc::new(lookup::Lookups::start_batcher(database.clone(), keys.clone()).await?);
+        let commits = commit::Commits {
+            batcher: commit_batch::start_batcher(database.clone()).await?,
+            database: database.clone(),
+            keys: keys.clone(),
+            lookups: Arc::clone(&lookups),
+        };
+        let retention = retention::Retention::resolve_procedures(database.clone()).await?;
+        let commits = Arc::new(commits);
         let version = database.query_rows("SHOW server_version", parameters![], Duration::MAX);
-        let pool = BackendPool::new(database.clone(), keys.clone(), config.sql_connection_count);
         let sql_service = SqlServer::new(sql::SqlService {
             server_version: version.await?[0].get::<_, &str>(0).into(),
-            pool: Arc::clone(&pool),
-            batchers: sql_batch::InsertBatchers::new(Arc::clone(&pool), keys.clone()),
-            commits: Arc::clone(&ledger.0),
+            pool: BackendPool::new(database.clone(), keys.clone(), config.sql_connection_count),
+            commits: Arc::clone(&commits),
             drain: Arc::clone(&drain),
         });
         let lock_monitor = database.clone().monitor_locks();
         let telemetry = publish_probe(metrics::LedgerProbe(database.clone()));
         let service = service::LedgerService {
-            ledger,
+            commits,
+            lookups,
             database,
             keys,
         };
@@ -101,7 +104,6 @@ pub async fn run_service(
         tracing::info!("ledger service is ready");
         tokio::select! {
             result = server => Ok(result?),
-            never = pool.follow_backend_limit() => match never {},
             never = lock_monitor => match never {},
             never = retention.expire_requests() => match never {},
         }

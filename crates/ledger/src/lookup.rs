@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use clonesafe_database::{Database, DatabaseError, Keys, Mutation, Parameters, parameters};
+use clonesafe_database::{Database, DatabaseError, Keys, Mutation, parameters};
 use clonesafe_protocol::keys::{KeyError, KeyRing};
 use clonesafe_protocol::limits::{MAX_CALL_ITEM_COUNT, MAX_RPC_MESSAGE_BYTES};
 use clonesafe_protocol::rpc::{RequestKey, StoredResponse};
@@ -12,19 +12,13 @@ use tonic::Status;
 use crate::CALL_TIMEOUT;
 use crate::validation::is_valid_key;
 
-const PROBE_LIMITS: BatchLimits = BatchLimits {
+pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
     max_items: 512,
     max_bytes: 512 * size_of::<RequestKey>(),
-    max_in_flight: 2,
+    max_in_flight: 3,
     extra_batches: ExtraBatches::NONE,
-    queue_capacity: 65_536,
+    queue_capacity: 16_384,
 };
-/// Stored keys wait for replication, in batches of their own so that no new key waits with them.
-const READ_LIMITS: BatchLimits = BatchLimits {
-    max_in_flight: 1,
-    ..PROBE_LIMITS
-};
-pub(crate) const CONNECTION_COUNT: usize = PROBE_LIMITS.max_in_flight + READ_LIMITS.max_in_flight;
 
 /// The procedure returns responses up to this size. The server copies its outputs about ten times,
 /// so a query reads the larger ones. See journal/deploy-time.md.
@@ -33,13 +27,13 @@ const MAX_SMALL_RESPONSE_BYTES: i64 =
 /// A batch returns large responses until it has this many bytes, so its answer fits into one message.
 const MAX_LARGE_RESPONSE_BYTES: i64 = (MAX_RPC_MESSAGE_BYTES / 2).cast_signed() as i64;
 
-/// Returns the numbers of the stored keys. A new key needs no replication barrier.
+/// Returns a row if any key is stored. Most batches have only new keys, and need neither the
+/// procedure, which costs twice as much, nor its replication barrier.
 const PROBE_SQL: &str = "
-    SELECT number::integer
-    FROM unnest($1::text[], $2::text[]) WITH ORDINALITY AS key (name, id, number), LATERAL (
+    SELECT FROM ROWS FROM (unnest($1::text[]), unnest($2::text[])) AS key (name, id), LATERAL (
         SELECT FROM clonesafe.requests
         WHERE function_name = key.name AND request_id = key.id OFFSET 0
-    ) AS request";
+    ) AS request LIMIT 1";
 
 /// Rows never change, and a generation and a deadline identify an execution. So this query reads only
 /// rows whose replication the procedure has awaited, also if the primary has changed since.
@@ -83,33 +77,24 @@ pub(crate) enum Record {
     Deferred,
 }
 
-pub(crate) struct Lookups {
-    probes: GroupBatcher<RequestKey, Option<RequestKey>>,
-    reads: GroupBatcher<RequestKey, Record>,
-}
+pub(crate) struct Lookups(GroupBatcher<RequestKey, Record>);
 
 impl Lookups {
-    pub(crate) async fn start_batchers(
+    pub(crate) async fn start_batcher(
         database: Database,
         keys: Keys,
     ) -> Result<Self, DatabaseError> {
         let procedure = database
-            .resolve_procedure("lookup_batch", &MUTATIONS)
+            .resolve_procedure("lookup_requests", &MUTATIONS)
             .await?;
-        let probe_database = database.clone();
-        Ok(Self {
-            probes: GroupBatcher::spawn(PROBE_LIMITS, move |requests| {
-                probe_batch(probe_database.clone(), requests)
-            }),
-            reads: GroupBatcher::spawn(READ_LIMITS, move |requests| {
-                read_batch(
-                    database.clone(),
-                    keys.get_ring(),
-                    procedure.clone(),
-                    requests,
-                )
-            }),
-        })
+        Ok(Self(GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
+            look_up_batch(
+                database.clone(),
+                keys.get_ring(),
+                procedure.clone(),
+                requests,
+            )
+        })))
     }
 
     pub(crate) async fn find_records(
@@ -121,57 +106,30 @@ impl Lookups {
             *request = RequestKey::default();
         }
         let byte_count = size_of_val(requests.as_slice());
-        let probed = self
-            .probes
+        self.0
             .submit_group(requests, byte_count, CALL_TIMEOUT)
-            .await?;
-        let stored = Vec::from_iter(probed.iter().flatten().cloned());
-        let byte_count = size_of_val(stored.as_slice());
-        let mut records = self
-            .reads
-            .submit_group(stored, byte_count, CALL_TIMEOUT)
-            .await?
-            .into_iter();
-        let get_record =
-            |key: Option<_>| key.and_then(|_| records.next()).unwrap_or(Record::Absent);
-        Ok(probed.into_iter().map(get_record).collect())
+            .await
     }
 }
 
-fn build_key_parameters(requests: &[RequestKey]) -> Parameters {
-    parameters![
-        Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
-        Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
-    ]
-}
-
-/// Returns each key that is stored, and `None` in place of the others.
-async fn probe_batch(
-    database: Database,
-    mut requests: Vec<RequestKey>,
-) -> Result<Vec<Option<RequestKey>>, Status> {
-    if clonesafe_faults::is_injected("skip_lookup_probe") {
-        return Ok(requests.into_iter().map(Some).collect());
-    }
-    let mut stored = vec![None; requests.len()];
-    for row in database
-        .query_rows(PROBE_SQL, build_key_parameters(&requests), CALL_TIMEOUT)
-        .await?
-    {
-        let index = row.get::<_, i32>(0).cast_unsigned() as usize - 1;
-        stored[index] = Some(std::mem::take(&mut requests[index]));
-    }
-    Ok(stored)
-}
-
-async fn read_batch(
+async fn look_up_batch(
     database: Database,
     keys: Arc<KeyRing>,
     procedure: String,
     requests: Vec<RequestKey>,
 ) -> Result<Vec<Record>, Status> {
+    let build_parameters = || {
+        parameters![
+            Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
+            Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
+        ]
+    };
     let mut records = vec![Record::Absent; requests.len()];
-    let mut parameters = build_key_parameters(&requests);
+    let probe = database.query_rows(PROBE_SQL, build_parameters(), CALL_TIMEOUT);
+    if probe.await?.is_empty() {
+        return Ok(records);
+    }
+    let mut parameters = build_parameters();
     parameters.push(Box::new(MAX_SMALL_RESPONSE_BYTES));
     let row = database
         .call_procedure(&procedure, parameters, CALL_TIMEOUT)
@@ -183,8 +141,6 @@ async fn read_batch(
     let version_ids: Vec<i64> = row.get("version_ids");
     let deadlines_ms: Vec<i64> = row.get("deadlines_ms");
     let cold_starts: Vec<bool> = row.get("cold_starts");
-    let attempt_ids: Vec<i64> = row.get("attempt_ids");
-    let canonical_fingerprints: Vec<&[u8]> = row.get("canonical_fingerprints");
     let fingerprints: Vec<&[u8]> = row.get("fingerprints");
     let mut encrypted_responses: Vec<Option<&[u8]>> = row.get("encrypted_responses");
     let get_request_index = |index: usize| item_numbers[index].cast_unsigned() as usize - 1;
@@ -217,10 +173,7 @@ async fn read_batch(
         };
         // Decryption comes first: with a wrong key ring, the fingerprint would report a conflict.
         let body = keys.decrypt_response(&request.function_name, &request.request_id, encrypted)?;
-        if !keys.matches_fingerprints(
-            request,
-            &[fingerprints[index], canonical_fingerprints[index]],
-        )? {
+        if !keys.matches_fingerprint(request, fingerprints[index])? {
             return Ok(Record::Conflict);
         }
         Ok(Record::Stored {
@@ -229,7 +182,6 @@ async fn read_batch(
                 version_id: version_ids[index].cast_unsigned(),
                 is_cold_start: cold_starts[index],
                 body: body.into(),
-                attempt_id: attempt_ids[index].cast_unsigned(),
             },
             deadline_ms: deadlines_ms[index],
         })

@@ -15,7 +15,6 @@ define_label! {
         DeadlineExceeded = "deadline_exceeded",
         InvalidCredential = "invalid_credential",
         InvalidEntry = "invalid_entry",
-        RepeatedValue = "repeated_value",
         Unknown = "unknown",
     }
 }
@@ -40,20 +39,8 @@ pub(crate) fn record_commit(result: &CommitResult) {
         CommitStatus::DeadlineExceeded => Status::DeadlineExceeded,
         CommitStatus::InvalidCredential => Status::InvalidCredential,
         CommitStatus::InvalidEntry => Status::InvalidEntry,
-        CommitStatus::RepeatedValue => Status::RepeatedValue,
         CommitStatus::Unspecified => Status::Unknown,
     });
-}
-
-pub fn collect_commit_metrics(metrics: &mut MetricSet) {
-    let help = "This node's commits, SQL transactions included, by result.";
-    metrics.add_counters("clonesafe_ledger_commits", help, &[], &COMMITS);
-    let help = "The time to commit one host's batch, or one execution in a gateway.";
-    metrics.add_histogram("clonesafe_ledger_call_seconds", help, &[], &CALL_DURATIONS);
-}
-
-pub fn count_fenced_commits() -> u64 {
-    COMMITS.get_count(Status::Fenced)
 }
 
 pub(crate) struct LedgerProbe(pub(crate) Database);
@@ -65,10 +52,13 @@ impl Probe for LedgerProbe {
     }
 
     async fn collect_metrics(&self, metrics: &mut MetricSet) {
-        collect_commit_metrics(metrics);
+        let help = "Commits of hosts, SQL transactions included, by result.";
+        metrics.add_counters("clonesafe_ledger_commits", help, &[], &COMMITS);
+        let help = "The time to answer one host's batch of commits.";
+        metrics.add_histogram("clonesafe_ledger_call_seconds", help, &[], &CALL_DURATIONS);
     }
 
     fn count_fenced_commits(&self) -> u64 {
-        count_fenced_commits()
+        COMMITS.get_count(Status::Fenced)
     }
 }

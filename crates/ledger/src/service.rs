@@ -1,19 +1,25 @@
 //! The gRPC methods and their authorization.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use clonesafe_database::{Database, Keys};
 use clonesafe_protocol::limits::MAX_CALL_ITEM_COUNT;
 use clonesafe_protocol::rpc::ledger_server::Ledger;
 use clonesafe_protocol::rpc::{
-    CommitRequest, CommitResponse, LookupRequest, LookupResponse, ScanRequestsRequest,
+    CommitRequest, CommitResponse, LookupRequest, LookupResponse, LookupResult, ScanRequestsRequest,
 };
 use clonesafe_transport::{Role, authorize_peer};
 use tonic::{Request, Response, Status};
 
-use crate::EmbeddedLedger;
+use crate::commit::Commits;
+use crate::lookup::{Lookups, Record};
+use crate::metrics::record_batch;
 use crate::scan::{Pages, scan_requests};
 
 pub(crate) struct LedgerService {
-    pub(crate) ledger: EmbeddedLedger,
+    pub(crate) commits: Arc<Commits>,
+    pub(crate) lookups: Arc<Lookups>,
     pub(crate) database: Database,
     pub(crate) keys: Keys,
 }
@@ -28,7 +34,9 @@ impl Ledger for LedgerService {
     ) -> Result<Response<CommitResponse>, Status> {
         let host_id = authorize_peer(&request, Role::Host)?;
         let items = check_item_count(request.into_inner().items)?;
-        let results = self.ledger.commit_items(&host_id, items).await?;
+        let start_time = Instant::now();
+        let results = self.commits.commit_items(&host_id, items).await?;
+        record_batch(&results, start_time);
         Ok(Response::new(CommitResponse { results }))
     }
 
@@ -38,7 +46,16 @@ impl Ledger for LedgerService {
     ) -> Result<Response<LookupResponse>, Status> {
         authorize_peer(&request, Role::Gateway)?;
         let keys = check_item_count(request.into_inner().keys)?;
-        let results = self.ledger.look_up_requests(keys).await?;
+        let build_result = |record| LookupResult {
+            is_conflict: matches!(record, Record::Conflict),
+            is_deferred: matches!(record, Record::Deferred),
+            stored_response: match record {
+                Record::Stored { response, .. } => Some(response),
+                _ => None,
+            },
+        };
+        let records = self.lookups.find_records(keys).await?;
+        let results = records.into_iter().map(build_result).collect();
         Ok(Response::new(LookupResponse { results }))
     }
 
@@ -47,12 +64,8 @@ impl Ledger for LedgerService {
         request: Request<ScanRequestsRequest>,
     ) -> Result<Response<Pages>, Status> {
         authorize_peer(&request, Role::Gateway)?;
-        let pages = scan_requests(
-            self.database.clone(),
-            self.keys.clone(),
-            request.into_inner(),
-        );
-        Ok(Response::new(pages))
+        let pages = scan_requests(self.database.clone(), self.keys.clone());
+        pages.await.map(Response::new)
     }
 }
 

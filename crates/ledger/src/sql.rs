@@ -11,15 +11,14 @@ use clonesafe_protocol::identifiers::is_valid_function_name;
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::sql_server::Sql;
 use clonesafe_protocol::rpc::{
-    CommitItem, CommitResult, CommitStatus, RequestKey, SqlBegin, SqlCall, SqlFailure, SqlInserts,
-    SqlReply, SqlRequest, SqlResponse, SqlStatement,
+    CommitItem, CommitResult, CommitStatus, RequestKey, SqlBegin, SqlCall, SqlFailure, SqlReply,
+    SqlRequest, SqlResponse, SqlStatement,
 };
 use clonesafe_sql::{BackendPool, CommitVerdict, SqlError, Transaction};
 use clonesafe_transport::{Role, authorize_peer, serve_calls};
 use futures::future::ready;
 use futures::stream::{BoxStream, StreamExt};
 use parking_lot::Mutex;
-use prost::Message;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status, Streaming};
@@ -27,9 +26,8 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::commit::{Commits, decide_result};
 use crate::commit_batch::{CommitRow, Outcome, build_parameters};
 use crate::lookup::Record;
-use crate::sql_batch::{BatchOutcome, InsertBatchers};
 use crate::sql_drain::SqlDrain;
-use crate::validation::{ValidCommit, build_result, validate_item};
+use crate::validation::{build_result, validate_item};
 
 type Call = (SqlRequest, oneshot::Sender<SqlResponse>);
 
@@ -39,7 +37,6 @@ type Transactions = Mutex<HashMap<u64, mpsc::Sender<Call>>>;
 #[derive(Clone)]
 pub(crate) struct SqlService {
     pub(crate) pool: Arc<BackendPool>,
-    pub(crate) batchers: Arc<InsertBatchers>,
     pub(crate) commits: Arc<Commits>,
     pub(crate) server_version: Arc<str>,
     pub(crate) drain: Arc<SqlDrain>,
@@ -89,16 +86,8 @@ impl SqlService {
             });
             return response;
         }
-        let is_new = request.begin.is_some() || request.inserts.is_some();
-        if is_new && self.drain.transactions.is_closed() {
+        if request.begin.is_some() && self.drain.transactions.is_closed() {
             let _ = reply.send(report_failure(SqlError::ShuttingDown));
-            return response;
-        }
-        if let Some(inserts) = request.inserts {
-            let (service, host_id) = (self.clone(), host_id.clone());
-            self.drain.transactions.spawn(async move {
-                let _ = reply.send(service.commit_inserts(&host_id, inserts).await);
-            });
             return response;
         }
         let mut senders = transactions.lock();
@@ -165,31 +154,6 @@ impl SqlService {
         }
     }
 
-    async fn commit_inserts(&self, host_id: &str, mut inserts: SqlInserts) -> SqlResponse {
-        let (keys, byte_count) = (self.commits.keys.get_ring(), inserts.encoded_len());
-        let commit = match validate_item(&keys, host_id, inserts.item.take().unwrap_or_default()) {
-            Ok(commit) => Arc::new(commit),
-            // The rejection may depend on a predicted result, so the host must check those first.
-            Err(_) => return SqlResponse::default(),
-        };
-        let batch = self
-            .batchers
-            .commit_inserts(inserts, commit.clone(), byte_count);
-        match batch.await {
-            BatchOutcome::Committed => self.report_verdict(&commit, CommitVerdict::Committed).await,
-            BatchOutcome::Unconfirmed => {
-                self.report_verdict(&commit, CommitVerdict::Unconfirmed)
-                    .await
-            }
-            BatchOutcome::Excluded {
-                has_statement_error,
-            } => SqlResponse {
-                has_error: has_statement_error,
-                ..SqlResponse::default()
-            },
-        }
-    }
-
     /// The item is sent once, so unlike in a batch no other copy of it can commit.
     async fn commit_transaction(
         &self,
@@ -204,15 +168,7 @@ impl SqlService {
             Err(result) => return report_result(result),
         };
         let arguments = build_parameters(vec![CommitRow::build_row(&keys, commit.clone())]);
-        let verdict = transaction.commit_request(statements, arguments).await;
-        self.report_verdict(&commit, verdict).await
-    }
-
-    async fn report_verdict(&self, commit: &ValidCommit, verdict: CommitVerdict) -> SqlResponse {
-        let outcome = match verdict {
-            CommitVerdict::Committed => {
-                return report_result(build_result(CommitStatus::Committed));
-            }
+        let outcome = match transaction.commit_request(statements, arguments).await {
             CommitVerdict::Unconfirmed if is_injected("skip_sql_confirmation") => {
                 return report_result(build_result(CommitStatus::Committed));
             }
@@ -231,7 +187,7 @@ impl SqlService {
             }
         };
         let record = self.find_record(commit.key.clone()).await;
-        let result = record.and_then(|record| decide_result(commit, outcome, record));
+        let result = record.and_then(|record| decide_result(&commit, outcome, record));
         report_result(result.unwrap_or_else(|| build_result(CommitStatus::Unspecified)))
     }
 

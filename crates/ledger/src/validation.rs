@@ -10,34 +10,15 @@ use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_PAYLOAD_BYTES};
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
-use crate::unique_values::{UniqueValue, hash_unique_values};
-
 /// A commit that is authentic and that cannot fail the statement of its batch.
 pub(crate) struct ValidCommit {
     pub(crate) host_id: String,
     pub(crate) slot_index: u32,
-    /// 0 unless the commit carries the takeover of a deferred grant.
-    pub(crate) takeover_epoch: i64,
     pub(crate) credential_expiry_ms: i64,
     pub(crate) deadline_ms: i64,
     pub(crate) key: RequestKey,
     pub(crate) response: StoredResponse,
     pub(crate) entries: Vec<String>,
-    pub(crate) unique_values: Vec<UniqueValue>,
-}
-
-impl ValidCommit {
-    /// Returns whether a stored row is that of this execution. A node of the previous release stores
-    /// no attempt ID.
-    pub(crate) fn is_stored_as(&self, stored: &StoredResponse, deadline_ms: i64) -> bool {
-        [0, self.key.attempt_id].contains(&stored.attempt_id)
-            && (stored.generation, deadline_ms, &stored.body)
-                == (
-                    self.response.generation,
-                    self.deadline_ms,
-                    &self.response.body,
-                )
-    }
 }
 
 pub(crate) fn is_valid_key(key: &RequestKey) -> bool {
@@ -61,31 +42,15 @@ pub(crate) fn validate_item(
             build_result(status)
         },
     )?;
-    let reject = |message| CommitResult {
+    check_content(&key, &response, &item.entries).map_err(|message| CommitResult {
         message,
         ..build_result(CommitStatus::InvalidEntry)
-    };
-    check_content(&key, &response, &item.entries).map_err(reject)?;
-    let unique_values = hash_unique_values(
-        keys,
-        &key.function_name,
-        &item.unique_fields,
-        &response.body,
-    );
-    let unique_values = unique_values.ok_or_else(|| {
-        reject("the response is not valid JSON, so its unique_fields cannot be checked".into())
     })?;
     Ok(ValidCommit {
         host_id: credential.claims.host_id,
         slot_index: credential.claims.slot_index,
-        takeover_epoch: if item.takes_over_slot {
-            credential.claims.epoch.cast_signed()
-        } else {
-            0
-        },
         credential_expiry_ms: credential.expires_at_unix_ms.cast_signed(),
         deadline_ms: i64::try_from(item.deadline_unix_ms).unwrap_or(i64::MAX),
-        unique_values,
         key,
         response,
         entries: item.entries,

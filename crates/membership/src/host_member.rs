@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use clonesafe_protocol::rpc::membership_client::MembershipClient;
 use clonesafe_protocol::rpc::{
-    JoinClusterRequest, MembershipSummary, MembershipUpdate, NodeCertificate, SavedHostIdentity,
-    Service, SyncMembershipRequest,
+    JoinClusterRequest, MembershipUpdate, NodeCertificate, SavedHostIdentity, Service,
+    SyncMembershipRequest,
 };
 use clonesafe_protocol::time::{convert_from_unix_ms, get_unix_time_ms};
 use clonesafe_transport::{
@@ -15,10 +15,8 @@ use clonesafe_transport::{
     is_untrusted_server,
 };
 use tokio::sync::watch;
-use tokio::time::timeout;
 use tonic::{Code, Status};
 
-use crate::authority::is_renewal_due;
 use crate::identity_file::{open_file, save_file};
 use crate::{ClusterView, JoinToken, MembershipError};
 
@@ -28,8 +26,6 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The first calls are more frequent, because the services may be starting too.
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_CALL_INTERVAL: Duration = Duration::from_secs(2);
-/// Longer than the time between two lease renewals. A host that gets no summary polls.
-const SUMMARY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct HostMemberConfig {
     /// The HOST:PORT of the Membership service of one or more gateways.
@@ -45,8 +41,6 @@ pub struct HostMemberConfig {
 pub struct HostMember {
     pub view: ClusterView,
     pub is_drained: watch::Sender<bool>,
-    /// Takes the summary of each lease renewal.
-    pub summaries: watch::Sender<MembershipSummary>,
     config: HostMemberConfig,
     saved: SavedHostIdentity,
     is_saved: bool,
@@ -74,7 +68,6 @@ impl HostMember {
         let mut member = Self {
             view: ClusterView::new(NodeIdentity::new(Role::Host, &saved.host_id, key)?),
             is_drained: watch::Sender::new(false),
-            summaries: watch::Sender::default(),
             config,
             saved,
             is_saved: true,
@@ -96,7 +89,6 @@ impl HostMember {
         let gateways = gateways.with_hedge_delay(HEDGE_DELAY);
         let mut interval = Backoff::new(MIN_CALL_INTERVAL, MAX_CALL_INTERVAL);
         let mut errors = RepeatFilter::default();
-        let mut summaries = self.summaries.subscribe();
         loop {
             let failure = match self.request_update(&gateways).await {
                 Ok(update) => {
@@ -110,26 +102,8 @@ impl HostMember {
             if let Some(cause) = errors.filter_error(failure) {
                 tracing::warn!(cause, "cannot refresh the host's membership");
             }
-            summaries.mark_unchanged();
-            let mut delay = interval.take_delay();
-            while timeout(delay, summaries.changed()).await.is_ok()
-                && self.is_synchronized(&summaries.borrow_and_update())
-            {
-                delay = SUMMARY_TIMEOUT;
-            }
+            interval.wait_for_retry().await;
         }
-    }
-
-    /// Returns whether a call would neither report nor receive anything.
-    fn is_synchronized(&self, summary: &MembershipSummary) -> bool {
-        let (Some(certificate), Some(state)) = (&self.saved.certificate, &self.saved.state) else {
-            return false;
-        };
-        self.is_saved
-            && !self.is_certificate_new
-            && state.digest == summary.state_digest
-            && *self.is_drained.borrow() == summary.is_drained
-            && !is_renewal_due(certificate, summary.authority_version, summary.now_unix_ms)
     }
 
     async fn request_update(&self, gateways: &ReplicaSet) -> Result<MembershipUpdate, Status> {

@@ -10,21 +10,28 @@ use clonesafe_transport::{
     NodeIdentity, Role, accept_join_connections, build_server, check_node_name, identify_peer,
 };
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
 use crate::registry::{Snapshot, refuse_former_host};
-use crate::summary::{LoadedSnapshot, SnapshotCache};
 use crate::{MembershipError, Registry};
 
+/// A gateway with an older snapshot sends hosts to another gateway.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(3);
 /// Of joins, and separately of renewals, so that callers without a token cannot delay a renewal.
 const MAX_PENDING_CALLS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 1024;
 
+pub(crate) struct LoadedSnapshot {
+    pub(crate) loaded_at: Instant,
+    pub(crate) snapshot: Snapshot,
+}
+
 pub(crate) struct JoinService {
     registry: Registry,
     identity: NodeIdentity,
-    snapshot: SnapshotCache,
+    snapshot: watch::Receiver<Option<Arc<LoadedSnapshot>>>,
     certificate_lifetime: Duration,
     join_permits: Semaphore,
     renewal_permits: Semaphore,
@@ -34,7 +41,7 @@ impl JoinService {
     pub(crate) fn new(
         registry: Registry,
         identity: NodeIdentity,
-        snapshot: SnapshotCache,
+        snapshot: watch::Receiver<Option<Arc<LoadedSnapshot>>>,
         certificate_lifetime: Duration,
     ) -> Self {
         Self {
@@ -55,7 +62,9 @@ impl JoinService {
     }
 
     fn get_snapshot(&self) -> Result<Arc<LoadedSnapshot>, Status> {
-        (self.snapshot.get_recent_snapshot())
+        let loaded = self.snapshot.borrow().clone();
+        loaded
+            .filter(|loaded| loaded.loaded_at.elapsed() < MAX_SNAPSHOT_AGE)
             .ok_or_else(|| Status::unavailable("the gateway cannot reach the database"))
     }
 }

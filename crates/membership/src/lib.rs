@@ -2,7 +2,7 @@
 //!
 //! Gateway, lease and ledger nodes hold the key ring, so each signs its own certificate and reads
 //! the cluster's state from the database ([`ServiceMember`]). A host gets both from the gateways'
-//! Membership service ([`HostMember`]), whenever a lease renewal shows a change or none succeeds.
+//! Membership service ([`HostMember`]).
 
 mod authority;
 mod error;
@@ -12,7 +12,6 @@ mod join_service;
 mod join_token;
 mod registry;
 mod service_member;
-mod summary;
 mod view;
 
 pub use authority::Authority;
@@ -21,5 +20,4 @@ pub use host_member::{HostMember, HostMemberConfig};
 pub use join_token::JoinToken;
 pub use registry::Registry;
 pub use service_member::{ServiceMember, ServiceMemberConfig};
-pub use summary::SnapshotCache;
 pub use view::ClusterView;

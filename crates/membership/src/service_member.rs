@@ -9,10 +9,10 @@ use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::{NodeCertificate, Service};
 use clonesafe_transport::{Backoff, NodeIdentity, PrivateKey, Role, check_address};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::join_service::JoinService;
-use crate::summary::{LoadedSnapshot, SnapshotCache};
+use crate::join_service::{JoinService, LoadedSnapshot};
 use crate::{ClusterView, MembershipError, Registry};
 
 /// The first polls are more frequent, because nodes often start together.
@@ -35,7 +35,7 @@ pub struct ServiceMemberConfig {
 pub struct ServiceMember {
     pub view: ClusterView,
     config: ServiceMemberConfig,
-    pub snapshot: SnapshotCache,
+    snapshot: watch::Sender<Option<Arc<LoadedSnapshot>>>,
 }
 
 /// What the last poll has applied and announced.
@@ -56,7 +56,7 @@ impl ServiceMember {
         Ok(Self {
             view: ClusterView::new(identity?),
             config,
-            snapshot: SnapshotCache::default(),
+            snapshot: watch::Sender::new(None),
         })
     }
 
@@ -76,7 +76,7 @@ impl ServiceMember {
                 let service = JoinService::new(
                     Registry::new(database, keys.clone()),
                     self.view.identity.clone(),
-                    self.snapshot.clone(),
+                    self.snapshot.subscribe(),
                     self.config.certificate_lifetime,
                 );
                 service.serve_hosts(listener).await?;
@@ -127,7 +127,7 @@ impl ServiceMember {
             progress.certificate = certificate;
             progress.state_digest = state.digest.clone();
         }
-        self.snapshot.store_snapshot(loaded);
+        self.snapshot.send_replace(Some(loaded));
 
         if (progress.announced_at).is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL) {
             for (service, address) in &self.config.addresses {

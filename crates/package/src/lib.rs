@@ -1,17 +1,14 @@
 //! Turns a function's directory into a root filesystem and the settings to run it.
 //!
-//! `docs/reference/manifest.md` describes the manifest and what the root filesystem holds.
+//! `docs/manifest.md` describes the manifest and what the root filesystem holds.
 
 mod bundle;
 mod cache;
 mod elf_file;
 mod error;
-mod go;
-mod java;
 mod libraries;
 mod manifest;
 mod migrations;
-mod node;
 mod package;
 mod pinned;
 mod process;

@@ -9,8 +9,8 @@ use glob::{MatchOptions, Pattern};
 use walkdir::DirEntry;
 
 use crate::bundle::{Bundle, TASK_DIRECTORY, is_under_mount_point};
-use crate::manifest::{MANIFEST_FILE_NAME, Runtime};
-use crate::{Manifest, PackageError, node};
+use crate::manifest::MANIFEST_FILE_NAME;
+use crate::{Manifest, PackageError};
 
 const EXCLUDED_NAMES: [&str; 13] = [
     ".cache",
@@ -56,13 +56,7 @@ pub(crate) fn add_task_files(
         secret_paths
             .borrow_mut()
             .extend(is_secret.then(|| entry.path().to_owned()));
-        // The Node runtime adds that directory itself.
-        let is_node_modules = manifest.runtime == Some(Runtime::Node)
-            && entry.path() == directory.join(node::MODULE_DIRECTORY_NAME);
-        is_secret
-            || is_node_modules
-            || is_development_file(entry)
-            || pinned_root.as_deref() == Some(entry.path())
+        is_secret || is_development_file(entry) || pinned_root.as_deref() == Some(entry.path())
     };
 
     bundle.add_entry(TASK_DIRECTORY, SourceEntry::Directory)?;
@@ -157,7 +151,6 @@ fn is_secret(entry: &DirEntry) -> bool {
     let name = entry.file_name().to_string_lossy();
     CLUSTER_SECRET_NAMES.contains(&&*name)
         || name == ".envrc"
-        || name == ".npmrc"
         || name.starts_with(".env.")
         || name.ends_with(".env")
 }

@@ -1,6 +1,6 @@
 //! Measures how long commits stall when a member fails, and counts false failovers under load.
 //!
-//! `cargo bench -p clonesafe-postgres -- [ROUND_COUNT [OVERLOAD_SECONDS]] [--released]`
+//! `cargo bench -p clonesafe-postgres -- [ROUND_COUNT [OVERLOAD_SECONDS]]`
 
 // The benchmark needs only some of the faults that the tests inject.
 #![allow(dead_code)]
@@ -18,9 +18,9 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::writer::Writer;
+use crate::writer::{Writer, start_writing};
 
-/// Separates the rounds, and shows a stall that follows the return of a member.
+/// Lets the Patroni of a member that has just rejoined start.
 const SETTLING_PERIOD: Duration = Duration::from_secs(4);
 const BUSY_THREADS_PER_CORE: usize = 8;
 
@@ -28,7 +28,6 @@ const BUSY_THREADS_PER_CORE: usize = 8;
 enum Fault {
     KillPrimary,
     StopPrimary,
-    ThrottlePrimary,
     KillPostmaster,
     KillStandby,
 }
@@ -42,23 +41,13 @@ async fn main() {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (round_count, overload_seconds) =
         (numbers.next().unwrap_or(10), numbers.next().unwrap_or(60));
-    let mut cluster = if std::env::args().any(|argument| argument == "--released") {
-        Cluster::start_released().await
-    } else {
-        Cluster::start("").await
-    };
-    let writer = Writer::start(&cluster).await;
+    let (mut cluster, writer, _) = start_writing("").await;
     for fault in [
         Fault::KillPrimary,
         Fault::StopPrimary,
-        Fault::ThrottlePrimary,
         Fault::KillPostmaster,
         Fault::KillStandby,
     ] {
-        // The released version never replaces such a primary.
-        if matches!(fault, Fault::ThrottlePrimary) && cluster.is_released[0] {
-            continue;
-        }
         let mut stalls = Vec::new();
         for _ in 0..round_count {
             stalls.push(measure_stall(&mut cluster, &writer, fault).await);
@@ -89,17 +78,7 @@ async fn measure_stall(cluster: &mut Cluster, writer: &Writer, fault: Fault) -> 
     let [primary, standby, _] = cluster.wait_until_healthy().await;
     let start_time = Instant::now();
     match fault {
-        Fault::KillPrimary => {
-            // Its server exits with it. `kill_member` would pause the member first.
-            cluster.signal_agent(primary, Signal::KILL);
-            cluster.wait_for_exit(primary);
-        }
-        Fault::ThrottlePrimary => {
-            cluster
-                .throttle_until_replaced(primary, Duration::from_millis(100))
-                .await;
-            println!("{fault:?}: replaced after {:.2?}", start_time.elapsed());
-        }
+        Fault::KillPrimary => cluster.kill_member(primary),
         Fault::StopPrimary => cluster.signal_member(primary, Signal::STOP),
         Fault::KillPostmaster => cluster.signal_postmaster(primary, Signal::KILL),
         Fault::KillStandby => cluster.kill_member(standby),
@@ -109,7 +88,7 @@ async fn measure_stall(cluster: &mut Cluster, writer: &Writer, fault: Fault) -> 
     match fault {
         Fault::KillPrimary => cluster.start_member(primary),
         Fault::StopPrimary => cluster.signal_member(primary, Signal::CONT),
-        Fault::ThrottlePrimary | Fault::KillPostmaster => {}
+        Fault::KillPostmaster => {}
         Fault::KillStandby => cluster.start_member(standby),
     }
     cluster.wait_until_healthy().await;

@@ -2,7 +2,7 @@
 //!
 //! [`PrivateServer`] is the single server of a local cluster, and [`TemporaryServer`] a disposable
 //! one for tests. [`run_member`] runs one of the three members of a replicated database, which
-//! `docs/operating/high-availability.md` describes.
+//! `docs/high-availability.md` describes.
 
 mod account;
 mod election;
@@ -20,7 +20,7 @@ mod writeback;
 
 pub use election::{DiskState, MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
-pub use installation::find_postgres_directory;
+pub use installation::{find_postgres_directory, find_tools_directory};
 pub use member::{
     MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, read_postmaster_pid,
     run_member,

@@ -74,15 +74,3 @@ pub(crate) fn build_settings(size: ServerSize) -> BTreeMap<&'static str, String>
     let fixed = FIXED_SETTINGS.map(|(name, value)| (name, value.to_owned()));
     fixed.into_iter().chain(sizes).collect()
 }
-
-/// Like [`build_settings`], but with 3 GiB of WAL between the starts of checkpoints instead of 1. After
-/// each start, commits wait while an image of every index page reaches a standby. A restarted member
-/// replays up to twice as much WAL. See journal/wal-volume.md.
-pub(crate) fn build_member_settings(size: ServerSize) -> BTreeMap<&'static str, String> {
-    let mut settings = build_settings(size);
-    if size == ServerSize::Machine {
-        settings.insert("max_wal_size", "4GB".into());
-        settings.insert("checkpoint_completion_target", "0.3".into());
-    }
-    settings
-}

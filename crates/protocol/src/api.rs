@@ -88,9 +88,6 @@ pub struct SecretStatus {
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SecretVersion {
     pub version: u32,
-    /// The function's versions whose images may still hold an earlier value, from `init_secrets`.
-    #[serde(default)]
-    pub stale_function_versions: Vec<u32>,
 }
 
 /// An element of the response of `GET /v1/keys`.

@@ -12,9 +12,6 @@ use crate::rpc::CredentialKey;
 
 pub const MAX_CREDENTIAL_LIFETIME_MS: u64 = 15_000;
 
-/// The grants of this slot and all later ones are deferred: see `Lease.GrantSlots`.
-pub const FIRST_DEFERRED_SLOT_INDEX: u32 = 1 << 30;
-
 /// A credential from a replaced key is accepted if it expires at most this long after the rotation.
 /// Its proof may be older, because a worker keeps the proof of its grant.
 const ROTATION_OVERLAP_MS: u64 = 60_000;
@@ -50,7 +47,7 @@ pub struct ParsedCredential {
     mac: [u8; 32],
 }
 
-/// Returns `Grant.proof` for a grant.
+/// Returns `Grant.proof` for a committed grant.
 pub fn mint_proof(keys: &KeyRing, claims: &Claims) -> Vec<u8> {
     let (version, key) = keys.get_current_key(KeyPurpose::Credential);
     compute_proof(version, key, claims)

@@ -10,10 +10,6 @@ pub struct LogLine {
     pub unix_time_us: u64,
     pub host: String,
     pub worker_id: Option<String>,
-    /// Absent if the host runs release 0.1.0.
-    pub version: Option<u32>,
-    /// Of the last request that the worker received. A card number in it is redacted.
-    pub request_id: Option<String>,
     /// The host reports a failure of a worker. Otherwise the function wrote the line.
     pub is_from_host: bool,
     pub text: String,

@@ -2,17 +2,13 @@
 
 pub mod access;
 pub mod api;
-pub mod canonical_json;
-pub mod commit;
 pub mod credential;
-pub mod deadline;
 pub mod diagnostics;
 pub mod identifiers;
 pub mod images;
 pub mod keys;
 pub mod limits;
 pub mod outbound;
-pub mod phase;
 pub mod postgres;
 pub mod status;
 pub mod time;

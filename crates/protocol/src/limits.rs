@@ -18,6 +18,3 @@ pub const MAX_CALL_ITEM_COUNT: usize = 4096;
 pub const MAX_SECRET_BYTES: usize = 32 * 1024;
 /// The secrets of one function.
 pub const MAX_SECRET_COUNT: u8 = 64;
-/// A commit with more content is *large*. It goes through a ledger node and waits for its turn, so
-/// that it delays no small commit.
-pub const MAX_SMALL_COMMIT_BYTES: usize = 32 * 1024;

@@ -137,9 +137,6 @@ pub struct DatabaseStatus {
     pub max_connection_count: u64,
     /// PostgreSQL refuses writes when it nears 2^31.
     pub transaction_id_age: u64,
-    /// PostgreSQL refuses a second shared lock on a row when it nears 2^31.
-    #[serde(default)]
-    pub multixact_age: u64,
     pub standby_count: u64,
     pub max_standby_lag_bytes: u64,
     /// Commits wait for a standby.

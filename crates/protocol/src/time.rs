@@ -2,8 +2,6 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::rpc::ScanRequestsRequest;
-
 pub fn get_unix_time_ms() -> u64 {
     convert_to_unix_ms(SystemTime::now())
 }
@@ -16,10 +14,4 @@ pub fn convert_to_unix_ms(time: SystemTime) -> u64 {
 
 pub fn convert_from_unix_ms(unix_time_ms: u64) -> SystemTime {
     UNIX_EPOCH + Duration::from_millis(unix_time_ms)
-}
-
-impl ScanRequestsRequest {
-    pub fn get_start_and_end_time(self) -> [Option<SystemTime>; 2] {
-        [self.since_unix_ms, self.until_unix_ms].map(|bound| bound.map(convert_from_unix_ms))
-    }
 }

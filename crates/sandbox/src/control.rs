@@ -11,40 +11,26 @@ use std::time::Duration;
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
-    SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg,
-    sendmsg, socketpair,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
 };
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::error::{Context, SandboxError, SystemError};
-use crate::layout::{
-    CONTROL_FD, PROGRAM_ADDRESS, PROGRAM_CAPACITY, VARIABLES_ADDRESS, VARIABLES_CAPACITY,
-};
+use crate::layout::{CONTROL_FD, OWN_PIDFD, PROGRAM_ADDRESS};
 use crate::program::{Program, Routine, StepKind};
 
-pub(crate) const TAG_FAILED: u64 = 1;
+const TAG_FAILED: u64 = 1;
 const TAG_FINISHED: u64 = 2;
 const TAG_STARTED: u64 = 3;
 const TAG_EXITED: u64 = 4;
-const TAG_INIT_EXITED: u64 = 5;
-
-/// An init process cannot signal itself, so it reports its worker's signal as a shell does.
-pub(crate) const SIGNAL_EXIT_CODE_BASE: i32 = 128;
-const MAX_SIGNAL: i32 = 64;
 
 // The first words of every program.
-pub(crate) const FIRST_ROUTINE_POINTER: u64 = PROGRAM_ADDRESS;
-const COMMAND_LOOP_POINTER: u64 = PROGRAM_ADDRESS + 8;
-const FINISH_ROUTINE_POINTER: u64 = PROGRAM_ADDRESS + 16;
-
-// The first variables of every program.
 /// The tag, the address of the failed step and its errno.
-pub(crate) const FAILURE_REPORT: u64 = VARIABLES_ADDRESS;
-/// The address of the routine to run.
-const COMMAND: u64 = FAILURE_REPORT + 24;
-const COMMAND_HEADER: u64 = COMMAND + 8;
-const COMMAND_ANCILLARY: u64 = COMMAND_HEADER + size_of::<libc::msghdr>() as u64;
+pub(crate) const FAILURE_REPORT: u64 = PROGRAM_ADDRESS;
+const COMMAND_LOOP_POINTER: u64 = PROGRAM_ADDRESS + 24;
+/// The address of the routine to run. The first one only sends a report.
+pub(crate) const COMMAND: u64 = PROGRAM_ADDRESS + 32;
 
 /// The kernel's `SCM_MAX_FD`.
 const MAX_FDS_PER_MESSAGE: usize = 253;
@@ -57,17 +43,13 @@ pub enum ExitStatus {
     Signal(i32),
 }
 
-/// A command, or a worker and its init process. Dropping the handle kills them.
-///
-/// Killing the init process ends the whole namespace, but only once that process is scheduled.
-pub struct WorkerProcess(Vec<OwnedFd>);
+/// A launcher's child. Dropping the handle kills the process.
+pub struct WorkerProcess(OwnedFd);
 
 impl Drop for WorkerProcess {
     fn drop(&mut self) {
-        for pidfd in &self.0 {
-            // The only possible error says that the process is already gone.
-            let _ = pidfd_send_signal(pidfd, Signal::KILL);
-        }
+        // The only possible error says that the process is already gone.
+        let _ = pidfd_send_signal(&self.0, Signal::KILL);
     }
 }
 
@@ -81,42 +63,19 @@ pub enum Report {
 }
 
 /// Returns a program that runs commands until the host closes the socket, and its first bytes.
-///
-/// The first command only passes a read-only descriptor of a file that starts with those bytes. The
-/// launcher maps it in their place, and so sees what the host appends.
 pub(crate) fn create_program() -> (Program, Vec<u8>) {
     let mut program = Program::default();
-    program.add_words(&[0; 3]);
-    program.add_variable(32 + size_of::<libc::msghdr>() + ANCILLARY_SIZE);
+    program.add_words(&[TAG_FAILED, 0, 0, 0, 0]);
     let mut command_loop = Routine::default();
     command_loop.receive_command(&mut program);
     command_loop.jump_through(COMMAND);
     let loop_entry = program.add_routine(command_loop);
-    let mut finish_routine = Routine::default();
-    finish_routine.send_report_and_return(program.add_words(&[TAG_FINISHED]), 8);
-    let finish_entry = program.add_routine(finish_routine);
     let mut first_routine = Routine::default();
-    let arguments = [
-        VARIABLES_ADDRESS,
-        VARIABLES_CAPACITY,
-        (libc::PROT_READ | libc::PROT_WRITE) as u64,
-        (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED) as u64,
-    ];
-    first_routine.add_call("map the variables", libc::SYS_mmap, &arguments);
-    first_routine.receive_command(&mut program);
-    let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
-    let arguments = [
-        PROGRAM_ADDRESS,
-        PROGRAM_CAPACITY,
-        libc::PROT_READ as u64,
-        flags,
-    ];
-    first_routine.add_call("map the program", libc::SYS_mmap, &arguments);
-    first_routine.report_finished();
+    first_routine.report_finished(&mut program);
     let first_entry = program.add_routine(first_routine);
     let (_, mut bytes) = program.take_pending_bytes();
-    bytes[..24].copy_from_slice(
-        [first_entry, loop_entry, finish_entry]
+    bytes[24..40].copy_from_slice(
+        [loop_entry, first_entry]
             .map(u64::to_le_bytes)
             .as_flattened(),
     );
@@ -125,13 +84,12 @@ pub(crate) fn create_program() -> (Program, Vec<u8>) {
 
 impl Routine {
     fn receive_command(&mut self, program: &mut Program) {
-        self.clear_bytes(COMMAND_ANCILLARY, ANCILLARY_SIZE as u64);
-        // msg_iov, msg_iovlen, msg_control and msg_controllen.
-        self.store_pointer(COMMAND_HEADER + 16, program.add_words(&[COMMAND, 8]));
-        self.store_word(COMMAND_HEADER + 24, 1);
-        self.store_pointer(COMMAND_HEADER + 32, COMMAND_ANCILLARY);
-        self.store_word(COMMAND_HEADER + 40, ANCILLARY_SIZE as u64);
-        let arguments = [CONTROL_FD, COMMAND_HEADER];
+        let iovec = program.add_words(&[COMMAND, 8]);
+        let ancillary = program.add_bytes(&[0; ANCILLARY_SIZE]);
+        let header = program.add_words(&[0, 0, iovec, 1, ancillary, 0, 0]);
+        // Each call overwrites msg_controllen.
+        self.store_word(header + 40, ANCILLARY_SIZE as u64);
+        let arguments = [CONTROL_FD, header];
         self.push_step(
             StepKind::Receive,
             "receive a command",
@@ -158,40 +116,35 @@ impl Routine {
         self.jump_through(COMMAND_LOOP_POINTER);
     }
 
-    /// The launcher leaves the routine before it reports, so the host may then erase the routine.
-    pub(crate) fn report_finished(&mut self) {
-        self.jump_through(FINISH_ROUTINE_POINTER);
+    pub(crate) fn report_finished(&mut self, program: &mut Program) {
+        self.send_report_and_return(program.add_words(&[TAG_FINISHED]), 8);
     }
 
-    pub(crate) fn report_started(&mut self, program: &mut Program, pidfds: &[u64]) {
+    pub(crate) fn report_started(&mut self, program: &mut Program) {
         let tag = program.add_words(&[TAG_STARTED]);
         let iovec = program.add_words(&[tag, 8]);
         let level_and_type = (libc::SOL_SOCKET as u64) | ((libc::SCM_RIGHTS as u64) << 32);
-        // One word holds up to two descriptors.
-        let fd_word = pidfds.iter().rev().fold(0, |word, fd| (word << 32) | fd);
-        let length = 16 + 4 * pidfds.len() as u64;
-        let ancillary = program.add_words(&[length, level_and_type, fd_word]);
+        let ancillary = program.add_words(&[20, level_and_type, OWN_PIDFD]);
         let header = program.add_words(&[0, 0, iovec, 1, ancillary, 24, 0]);
         self.add_call("report the start", libc::SYS_sendmsg, &[CONTROL_FD, header]);
     }
 
-    /// Waits for the command with `pid`, or else for an init process, and reports its exit.
-    ///
-    /// The first wait accesses no memory. After it, no task of a worker is left to write a variable.
+    /// Waits for the child with `pid`, or for any child, and reports its exit.
     pub(crate) fn report_exit(&mut self, program: &mut Program, pid: Option<u64>) {
-        let (tag, id_type) = match pid {
-            Some(_) => (TAG_EXITED, libc::P_PID),
-            None => (TAG_INIT_EXITED, libc::P_ALL),
+        let report = program.add_words(&[TAG_EXITED]);
+        let siginfo = program.add_bytes(&[0; 128]);
+        let id_type = if pid.is_some() {
+            libc::P_PID
+        } else {
+            libc::P_ALL
         };
-        // The command loop clears this buffer, so the next worker cannot read the exit status.
-        let report = COMMAND_ANCILLARY;
-        let (id_type, id) = (id_type.into(), pid.unwrap_or(0));
-        let arguments = [id_type, id, 0, (libc::WEXITED | libc::WNOWAIT) as u64];
+        let arguments = [
+            id_type.into(),
+            pid.unwrap_or(0),
+            siginfo,
+            libc::WEXITED as u64,
+        ];
         self.add_call("wait for the child", libc::SYS_waitid, &arguments);
-        self.clear_variables(program);
-        self.store_word(report, tag);
-        let arguments = [id_type, id, report + 8, libc::WEXITED as u64];
-        self.add_call("reap the child", libc::SYS_waitid, &arguments);
         self.send_report_and_return(report, 40);
     }
 }
@@ -245,7 +198,7 @@ impl ControlSocket {
         flags: RecvFlags,
     ) -> Result<Option<Report>, SandboxError> {
         let mut bytes = [0; 40];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut ancillary = RecvAncillaryBuffer::new(&mut space);
         let result = rustix::io::retry_on_intr(|| {
             let flags = flags | RecvFlags::CMSG_CLOEXEC;
@@ -256,7 +209,7 @@ impl ControlSocket {
                 flags,
             )
         });
-        let message = match result {
+        match result {
             Err(Errno::AGAIN) => return Ok(None),
             Err(Errno::CONNRESET) => return Err(SandboxError::LauncherExited),
             other => other.context("receive a report from the launcher")?,
@@ -272,22 +225,14 @@ impl ControlSocket {
                 }));
             }
             (TAG_FINISHED, _) => Report::Finished,
-            (TAG_STARTED, Some(RecvAncillaryMessage::ScmRights(fds)))
-                if !message.flags.contains(ReturnFlags::CTRUNC) =>
-            {
-                Report::Started(WorkerProcess(fds.collect()))
-            }
+            (TAG_STARTED, Some(RecvAncillaryMessage::ScmRights(mut fds))) => Report::Started(
+                WorkerProcess(fds.next().ok_or(SandboxError::UnexpectedReport)?),
+            ),
             // The tag is followed by a siginfo_t, with si_code at 8 and si_status at 24.
-            (tag @ (TAG_EXITED | TAG_INIT_EXITED), _) => {
-                let status = get_integer(8 + 24);
-                let signal = status - SIGNAL_EXIT_CODE_BASE;
-                let is_signal = tag == TAG_INIT_EXITED && (1..=MAX_SIGNAL).contains(&signal);
-                Report::Exited(match get_integer(8 + 8) {
-                    libc::CLD_EXITED if is_signal => ExitStatus::Signal(signal),
-                    libc::CLD_EXITED => ExitStatus::Code(status),
-                    _ => ExitStatus::Signal(status),
-                })
-            }
+            (TAG_EXITED, _) => Report::Exited(match get_integer(8 + 8) {
+                libc::CLD_EXITED => ExitStatus::Code(get_integer(8 + 24)),
+                _ => ExitStatus::Signal(get_integer(8 + 24)),
+            }),
             _ => return Err(SandboxError::UnexpectedReport),
         };
         Ok(Some(report))

@@ -77,9 +77,7 @@ pub struct Host {
     memory_directory: PathBuf,
     pub(crate) guest_users: &'static GuestUsers,
     pub(crate) cgroup_parent: Option<CgroupParent>,
-    pub(crate) seccomp_filter: seccompiler::BpfProgram,
-    /// `None` where `/proc/sys` is read-only.
-    pub(crate) last_pid_file: Option<File>,
+    pub(crate) seccomp_filter: Vec<u64>,
 }
 
 impl Host {
@@ -122,9 +120,6 @@ impl Host {
             guest_users: GUEST_USERS.get().expect("enter_host_namespaces was called"),
             seccomp_filter: seccomp::compile_filter(cgroup_parent.is_some(), limits_shared_memory)?,
             cgroup_parent,
-            last_pid_file: (File::options().write(true))
-                .open("/proc/sys/kernel/ns_last_pid")
-                .ok(),
         })
     }
 

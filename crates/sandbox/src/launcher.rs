@@ -10,16 +10,14 @@ use std::ptr::null;
 
 use libc::{c_char, c_int, c_void};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{
-    PidfdGetfdFlags, Signal, WaitId, WaitIdOptions, pidfd_getfd, pidfd_send_signal, waitid,
-};
+use rustix::process::{Signal, WaitId, WaitIdOptions, pidfd_send_signal, waitid};
 
-use crate::control::{FAILURE_REPORT, FIRST_ROUTINE_POINTER, SIGNAL_EXIT_CODE_BASE, TAG_FAILED};
+use crate::control::{COMMAND, FAILURE_REPORT};
 use crate::error::{Context, SystemError};
-use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS};
+use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
 use crate::program::{STEP_SIZE, StepKind};
 
-const INTERPRETER_SIZE: usize = 384;
+const INTERPRETER_SIZE: usize = 256;
 /// The exit code after a failed step, or after the host has closed the control socket.
 const FAILURE_EXIT_CODE: c_int = 125;
 
@@ -30,7 +28,7 @@ std::arch::global_asm!(
     ".globl clonesafe_interpreter",
     ".hidden clonesafe_interpreter",
     "clonesafe_interpreter:",
-    "   movabs rbx, {first_routine}",
+    "   movabs rbx, {command}",
     "2: mov rbx, [rbx]",
     "3: mov r12d, [rbx]",
     "   mov eax, [rbx + 4]",
@@ -44,22 +42,9 @@ std::arch::global_asm!(
     "   cmp r12d, {jump}",
     "   cmove rbx, rsp",
     "   je 2b",
-    "   cmp r12d, {clear}",
-    "   jne 25f",
-    "   mov rcx, rsi",
-    "   rep stosb",
-    "   jmp 6f",
-    "25: cmp r12d, {store}",
-    "   je 22f",
-    "   cmp r12d, {copy}",
-    "   jne 23f",
-    "   mov esi, [rsi]",
-    "   and esi, edx",
-    "22: mov [rdi], esi",
-    "   jmp 6f",
-    "23: cmp r12d, {invoke}",
+    "   cmp r12d, {store}",
     "   jne 4f",
-    "   call r9",
+    "   mov [rdi], esi",
     "   jmp 6f",
     "4: cmp r12d, {wait}",
     "   jne 5f",
@@ -74,14 +59,6 @@ std::arch::global_asm!(
     "   je 3b",
     "   cmp rax, -4095",
     "   jae 7f",
-    "   cmp r12d, {exact}",
-    "   jne 26f",
-    "   cmp rax, rsp",
-    "   je 6f",
-    "   mov rax, -{eio}",
-    "   jmp 7f",
-    "26: cmp r12d, {reap}",
-    "   je 24f",
     "   test rax, rax",
     "   jnz 6f",
     "   cmp r12d, {spawn}",
@@ -92,7 +69,6 @@ std::arch::global_asm!(
     "6: add rbx, {step_size}",
     "   jmp 3b",
     "7: movabs rsi, {failure_report}",
-    "   mov qword ptr [rsi], {failure_tag}",
     "   mov [rsi + 8], rbx",
     "   neg rax",
     "   mov [rsi + 16], rax",
@@ -101,20 +77,11 @@ std::arch::global_asm!(
     "   mov eax, {sys_write}",
     "   syscall",
     "8: mov edi, {exit_code}",
-    "9: mov eax, {sys_exit_group}",
+    "   mov eax, {sys_exit_group}",
     "   syscall",
-    "24: cmp eax, [rsp]",
-    "   jne 3b",
-    "   movzx edi, byte ptr [rsi + 1]",
-    "   mov eax, [rsi]",
-    "   and eax, 0x7f",
-    "   jz 9b",
-    "   lea edi, [rax + {signal_base}]",
-    "   jmp 9b",
     ".org clonesafe_interpreter + {size}, 0xcc",
     ".popsection",
-    first_routine = const FIRST_ROUTINE_POINTER,
-    failure_tag = const TAG_FAILED,
+    command = const COMMAND,
     failure_report = const FAILURE_REPORT,
     try_call = const StepKind::Try as u32,
     jump = const StepKind::Jump as u32,
@@ -122,13 +89,6 @@ std::arch::global_asm!(
     wait = const StepKind::Wait as u32,
     spawn = const StepKind::Spawn as u32,
     receive = const StepKind::Receive as u32,
-    copy = const StepKind::Copy as u32,
-    invoke = const StepKind::Invoke as u32,
-    reap = const StepKind::Reap as u32,
-    clear = const StepKind::Clear as u32,
-    exact = const StepKind::Exact as u32,
-    eio = const libc::EIO,
-    signal_base = const SIGNAL_EXIT_CODE_BASE,
     eintr = const libc::EINTR,
     step_size = const STEP_SIZE,
     control_fd = const CONTROL_FD,
@@ -149,7 +109,7 @@ fn build_executable(program: &[u8]) -> Vec<u8> {
     const HEADERS_SIZE: u64 = 64 + 3 * 56;
     let segment_type = |kind: u32, flags: u32| u64::from(kind) | (u64::from(flags) << 32);
     let code_size = HEADERS_SIZE + INTERPRETER_SIZE as u64;
-    let program_size = program.len() as u64;
+    let read_write = libc::PF_R | libc::PF_W;
     #[rustfmt::skip]
     let headers = [
         u64::from_le_bytes(*b"\x7fELF\x02\x01\x01\x00"), 0,
@@ -160,9 +120,9 @@ fn build_executable(program: &[u8]) -> Vec<u8> {
         // Each segment: type and flags, offset, two addresses, file size, memory size, alignment.
         segment_type(libc::PT_LOAD, libc::PF_R | libc::PF_X),
         0, CODE_ADDRESS, 0, code_size, code_size, PAGE_SIZE,
-        segment_type(libc::PT_LOAD, libc::PF_R),
-        PAGE_SIZE, PROGRAM_ADDRESS, 0, program_size, program_size, PAGE_SIZE,
-        segment_type(libc::PT_GNU_STACK, libc::PF_R | libc::PF_W),
+        segment_type(libc::PT_LOAD, read_write),
+        PAGE_SIZE, PROGRAM_ADDRESS, 0, program.len() as u64, PROGRAM_CAPACITY, PAGE_SIZE,
+        segment_type(libc::PT_GNU_STACK, read_write),
         0, 0, 0, 0, 0, 0,
     ];
     let mut file: Vec<u8> = headers.iter().flat_map(|word| word.to_le_bytes()).collect();
@@ -262,12 +222,6 @@ impl Launcher {
             | WaitIdOptions::NOHANG
             | WaitIdOptions::NOWAIT;
         matches!(self.wait_for_status(options), Ok(None))
-    }
-
-    pub(crate) fn copy_fd(&self, fd: u64) -> Result<OwnedFd, SystemError> {
-        let fd = c_int::try_from(fd).expect("the launcher's descriptor numbers are small");
-        pidfd_getfd(&self.pidfd, fd, PidfdGetfdFlags::empty())
-            .context("copy a descriptor of the launcher")
     }
 
     pub(crate) fn kill_process(&self) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use libc::c_long;
 use rustix::process::{Resource, getrlimit};
 
-use crate::layout::{PAGE_SIZE, PROGRAM_ADDRESS, VARIABLES_ADDRESS};
+use crate::layout::PROGRAM_ADDRESS;
 
 pub(crate) const STEP_SIZE: usize = 64;
 
@@ -27,17 +27,6 @@ pub(crate) enum StepKind {
     Store,
     /// Continues at the address that is stored at the operand.
     Jump,
-    /// Stores the 32-bit word at the second argument, masked with the third, at the first.
-    Copy,
-    /// Calls the function at the last argument with the others, on the stack at the operand.
-    Invoke,
-    /// Repeats `wait4` until it returns the PID that is stored at the operand, then ends the process
-    /// with that child's exit code, or with 128 plus its signal.
-    Reap,
-    /// Zeroes as many bytes as the second argument says, at the first.
-    Clear,
-    /// As `Call`. A result other than the operand counts as `EIO`.
-    Exact,
 }
 
 struct Step {
@@ -47,17 +36,6 @@ struct Step {
     /// The interpreter holds it in the stack pointer, where `rt_sigreturn` expects its frame.
     operand: u64,
     operation: Cow<'static, str>,
-}
-
-/// The arguments of `clone3`. A task that is not a thread sends `SIGCHLD` when it exits.
-#[derive(Clone, Copy, Default)]
-pub struct CloneArguments {
-    pub flags: i32,
-    pub pidfd_address: u64,
-    pub child_tid_address: u64,
-    pub tls_address: u64,
-    /// The address of the ID that the task gets in its PID namespace.
-    pub id_address: Option<u64>,
 }
 
 /// Steps that run in order.
@@ -77,23 +55,6 @@ impl Routine {
         self.push_step(StepKind::Call, operation, number, arguments, 0);
     }
 
-    /// Adds a system call that fails unless it returns `expected_result`.
-    pub fn add_exact_call(
-        &mut self,
-        operation: &'static str,
-        number: c_long,
-        arguments: &[u64],
-        expected_result: u64,
-    ) {
-        self.push_step(
-            StepKind::Exact,
-            operation,
-            number,
-            arguments,
-            expected_result,
-        );
-    }
-
     /// Adds a system call whose failure does not matter.
     pub fn add_optional_call(&mut self, number: c_long, arguments: &[u64]) {
         self.push_step(StepKind::Try, "", number, arguments, 0);
@@ -103,22 +64,8 @@ impl Routine {
         self.steps.extend(other.steps);
     }
 
-    /// Adds a `clone3` call whose child runs the routine at `child_entry`.
-    pub fn spawn_task(&mut self, program: &mut Program, task: CloneArguments, child_entry: u64) {
-        let is_thread = task.flags & libc::CLONE_THREAD != 0;
-        // The zeros are parent_tid, stack and stack_size.
-        let clone_args = [
-            task.flags.cast_unsigned().into(),
-            task.pidfd_address,
-            task.child_tid_address,
-            0,
-            if is_thread { 0 } else { libc::SIGCHLD as u64 },
-            0,
-            0,
-            task.tls_address,
-            task.id_address.unwrap_or(0),
-            task.id_address.is_some().into(),
-        ];
+    /// Adds a `clone3` call with `clone_args`, whose child runs the routine at `child_entry`.
+    pub fn spawn_task(&mut self, program: &mut Program, clone_args: [u64; 11], child_entry: u64) {
         let arguments = [
             program.add_words(&clone_args),
             size_of_val(&clone_args) as u64,
@@ -145,20 +92,6 @@ impl Routine {
             libc::SYS_futex,
             &[address, operation.into(), 0x7fff_ffff],
         );
-    }
-
-    /// Sets the flag at `flag_address` if the 32-bit word at `address` has a bit of `mask`. It wakes
-    /// no thread.
-    pub fn copy_to_flag(&mut self, flag_address: u64, address: u64, mask: u32) {
-        let arguments = [flag_address, address, mask.into()];
-        self.push_step(StepKind::Copy, "copy", 0, &arguments, 0);
-    }
-
-    /// Calls the guest's C function at `address` with `argument` and zeros. All tasks that share
-    /// the address space must have dropped their capabilities.
-    pub fn call_guest_function(&mut self, address: u64, argument: u64, stack_pointer: u64) {
-        let arguments = [argument, 0, 0, 0, 0, address];
-        self.push_step(StepKind::Invoke, "call", 0, &arguments, stack_pointer);
     }
 
     /// Loads all registers from the `ucontext` at `address`. No later step runs on this thread.
@@ -215,24 +148,8 @@ impl Routine {
         self.push_step(StepKind::Wait, "wait", libc::SYS_futex, &arguments, 0);
     }
 
-    pub fn store_word(&mut self, address: u64, value: u64) {
+    pub(crate) fn store_word(&mut self, address: u64, value: u64) {
         self.push_step(StepKind::Store, "store", 0, &[address, value], 0);
-    }
-
-    /// Stores all 64 bits of `value`.
-    pub(crate) fn store_pointer(&mut self, address: u64, value: u64) {
-        self.store_word(address, value);
-        self.store_word(address + 4, value >> 32);
-    }
-
-    /// Zeroes the pages of all variables. No variable can be added afterwards.
-    pub(crate) fn clear_variables(&mut self, program: &mut Program) {
-        program.are_variables_final = true;
-        self.clear_bytes(VARIABLES_ADDRESS, program.get_variables_length());
-    }
-
-    pub(crate) fn clear_bytes(&mut self, address: u64, length: u64) {
-        self.push_step(StepKind::Clear, "clear", 0, &[address, length], 0);
     }
 
     pub(crate) fn jump_through(&mut self, pointer_address: u64) {
@@ -260,35 +177,15 @@ impl Routine {
 }
 
 /// The contents of a launcher's memory. Each `add_` method returns the address of what it added.
-/// Only the host can write that memory, apart from the variables.
 #[derive(Default)]
 pub struct Program {
     /// The bytes at `PROGRAM_ADDRESS + flushed_length` that the launcher has not received yet.
     pending_bytes: Vec<u8>,
     flushed_length: usize,
     operations: BTreeMap<u64, Cow<'static, str>>,
-    variables_length: u64,
-    are_variables_final: bool,
 }
 
 impl Program {
-    /// Adds `length` writable bytes, which are zero at each launch. A guest can write them, so a task
-    /// with capabilities may read them only while the slot has no guest.
-    pub fn add_variable(&mut self, length: usize) -> u64 {
-        assert!(
-            !self.are_variables_final,
-            "no step would clear the variable"
-        );
-        let address = VARIABLES_ADDRESS + self.variables_length;
-        self.variables_length += length.next_multiple_of(4) as u64;
-        address
-    }
-
-    /// Returns a multiple of the page size.
-    pub(crate) fn get_variables_length(&self) -> u64 {
-        self.variables_length.next_multiple_of(PAGE_SIZE)
-    }
-
     pub fn add_aligned_bytes(&mut self, bytes: &[u8], alignment: usize) -> u64 {
         let offset = (self.flushed_length + self.pending_bytes.len()).next_multiple_of(alignment);
         self.pending_bytes.resize(offset - self.flushed_length, 0);
@@ -301,9 +198,12 @@ impl Program {
     }
 
     pub fn add_words(&mut self, words: &[u64]) -> u64 {
-        let address = self.add_bytes(&[]);
-        (self.pending_bytes).extend(words.iter().flat_map(|word| word.to_le_bytes()));
-        address
+        self.add_bytes(
+            &words
+                .iter()
+                .flat_map(|word| word.to_le_bytes())
+                .collect::<Vec<_>>(),
+        )
     }
 
     /// Adds `text` with a terminating NUL.
@@ -327,17 +227,6 @@ impl Program {
         let offset = self.flushed_length;
         self.flushed_length += self.pending_bytes.len();
         (offset, std::mem::take(&mut self.pending_bytes))
-    }
-
-    pub(crate) fn get_flushed_length(&self) -> usize {
-        self.flushed_length
-    }
-
-    /// Removes all but the first `length` bytes, which must have been flushed.
-    pub(crate) fn truncate_bytes(&mut self, length: usize) {
-        self.flushed_length = length;
-        self.operations
-            .split_off(&(PROGRAM_ADDRESS + length as u64));
     }
 
     pub(crate) fn get_operation(&self, step_address: u64) -> &str {

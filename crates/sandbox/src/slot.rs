@@ -8,11 +8,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::RecvFlags;
 use rustix::process::{Resource, getpriority_process};
 
-use crate::address_space::AddressSpace;
 use crate::control::{ControlSocket, Report, create_program};
 use crate::error::{Context, SandboxError, SystemError};
 use crate::filesystem::{GUEST_ROOT, SlotFilesystem};
@@ -21,15 +19,10 @@ use crate::guest_user::Owner;
 use crate::host::{Host, write_setting};
 use crate::launch::LaunchEntry;
 use crate::launcher::Launcher;
-use crate::layout::{
-    FIRST_STAGED_FD, GUEST_ID, GUEST_STACK_BYTES, LAST_PID_FD, PROGRAM_ADDRESS, PROGRAM_CAPACITY,
-    RESERVED_ADDRESSES, VARIABLES_ADDRESS, VARIABLES_CAPACITY,
-};
-use crate::memory_calls::{MemoryCallFilter, MemoryCallListener, compile_reset_calls};
+use crate::layout::{GUEST_ID, GUEST_STACK_BYTES, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
 use crate::network::{NetworkNamespace, SlotNetwork};
 use crate::procfs::read_proc_field;
 use crate::program::{Program, Routine};
-use crate::seccomp::encode_instruction;
 use crate::usage::{OVERHEAD_TASK_COUNT, UsageMonitor};
 
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -77,10 +70,8 @@ pub struct Slot {
     monitor: Arc<UsageMonitor>,
     host: Arc<Host>,
     control: ControlSocket,
-    /// The file that the launcher maps. A sealed slot keeps it only to reset its address space.
-    program_file: Option<File>,
-    /// The program's length when the slot was sealed.
-    sealed_length: Option<usize>,
+    /// The launcher's memory, until the slot is sealed.
+    memory: Option<File>,
     program: Program,
     filesystem: SlotFilesystem,
     network: NetworkNamespace,
@@ -105,9 +96,6 @@ impl Slot {
         let user = host.guest_users.reserve_user()?;
         let (program, initial_bytes) = create_program();
         let (control, launcher_end) = ControlSocket::create_pair()?;
-        let (program_file, read_only_file) =
-            create_program_file(&initial_bytes).context("create the launcher's program")?;
-        control.send_command(0, &[read_only_file.as_fd()])?;
         let network = NetworkNamespace::create(config.extra_addresses)?;
         let (filesystem, page, launcher) = host.run_outside_mount_namespace(|| {
             let (namespace, page) = SlotFilesystem::enter_new_namespace(host, config)?;
@@ -121,8 +109,7 @@ impl Slot {
             monitor: Arc::new(UsageMonitor::new(launcher, cgroup, limits, user)),
             host: host.clone(),
             control,
-            program_file: Some(program_file),
-            sealed_length: None,
+            memory: None,
             program,
             filesystem,
             network,
@@ -131,6 +118,8 @@ impl Slot {
         // `clone` returns as soon as exec has released the host's memory, which is before the
         // launcher has its own. Its first report says that exec is complete.
         slot.wait_until_finished()?;
+        let memory = File::options().write(true).open(slot.get_proc_path("mem"));
+        slot.memory = Some(memory.context("open the launcher's memory")?);
         slot.create_user_namespace(config.clock_offsets)?;
         slot.confine_launcher(&limits)?;
         Ok(slot)
@@ -185,11 +174,6 @@ impl Slot {
 
     fn confine_launcher(&mut self, limits: &Limits) -> Result<(), SandboxError> {
         let (mut routine, program) = (Routine::default(), &mut self.program);
-        let host = self.host.clone();
-        let last_pid_fd = host.last_pid_file.as_ref().map(File::as_fd);
-        if last_pid_fd.is_some() {
-            routine.move_first_fd(LAST_PID_FD);
-        }
         // The namespace maps no root, so the change of user keeps the capabilities.
         routine.add_call("set the group", libc::SYS_setresgid, &[GUEST_ID; 3]);
         routine.add_call("set the user", libc::SYS_setresuid, &[GUEST_ID; 3]);
@@ -245,56 +229,39 @@ impl Slot {
         }
         routine.disable_wakeup_preemption(program);
         routine.map_generation_page(program);
-        self.run_routine(routine, last_pid_fd.as_slice())
+        self.run_routine(routine, &[])
     }
 
     pub fn get_program(&mut self) -> &mut Program {
         &mut self.program
     }
 
-    /// Runs `routine` in the launcher of an empty slot, with `fds` open at 0, 1 and so on.
+    /// Runs `routine` in the launcher of a slot that is not sealed, with `fds` open at 0, 1 and so on.
     pub fn run_routine(
-        &mut self,
-        routine: Routine,
-        fds: &[BorrowedFd],
-    ) -> Result<(), SandboxError> {
-        self.start_routine(routine, fds)?;
-        self.wait_until_finished()
-    }
-
-    /// The same without waiting. [`Report::Finished`] follows.
-    pub fn start_routine(
         &mut self,
         mut routine: Routine,
         fds: &[BorrowedFd],
     ) -> Result<(), SandboxError> {
-        routine.report_finished();
+        routine.report_finished(&mut self.program);
         let entry = self.program.add_routine(routine);
         let (offset, bytes) = self.program.take_pending_bytes();
-        if (offset + bytes.len()) as u64 > PROGRAM_CAPACITY
-            || self.program.get_variables_length() >= VARIABLES_CAPACITY
-        {
+        if (offset + bytes.len()) as u64 > PROGRAM_CAPACITY {
             return Err(SandboxError::ProgramTooLarge {
                 byte_count: offset + bytes.len(),
             });
         }
-        (self.get_program_file().write_all_at(&bytes, offset as u64))
+        let memory = self
+            .memory
+            .as_ref()
+            .expect("run_routine is not called on a sealed slot");
+        memory
+            .write_all_at(&bytes, PROGRAM_ADDRESS + offset as u64)
             .context("write the program")?;
-        Ok(self.control.send_command(entry, fds)?)
+        self.control.send_command(entry, fds)?;
+        self.wait_until_finished()
     }
 
-    /// Erases the routines that have run since the slot was sealed, which a guest could read.
-    pub fn erase_routines(&mut self) -> Result<(), SystemError> {
-        let length = self.sealed_length.expect("the slot is sealed");
-        self.program.truncate_bytes(length);
-        (self.get_program_file().set_len(length as u64)).context("truncate the program")
-    }
-
-    fn get_program_file(&self) -> &File {
-        (self.program_file.as_ref()).expect("a sealed slot that forks runs no routine")
-    }
-
-    pub fn wait_until_finished(&self) -> Result<(), SandboxError> {
+    fn wait_until_finished(&self) -> Result<(), SandboxError> {
         match self
             .control
             .receive_report(&self.program, RecvFlags::empty())?
@@ -305,64 +272,17 @@ impl Slot {
         }
     }
 
-    /// Lets the launcher share its address space with workers. Call it once the program has its launch.
-    ///
-    /// Its mappings are sealed, so a guest can neither replace them nor make them writable.
-    pub fn protect_launcher(&mut self) -> Result<AddressSpace, SandboxError> {
-        let space = AddressSpace {
-            pid: self.get_launcher_pid(),
-        };
-        let mut routine = Routine::default();
-        // A child with CLONE_VM stays in its parent's time namespace.
-        let namespace = File::open(self.get_proc_path("ns/time_for_children"));
-        let namespace = namespace.context("open the time namespace")?;
-        let arguments = [0, libc::CLONE_NEWTIME as u64];
-        routine.add_call("enter the time namespace", libc::SYS_setns, &arguments);
-        let variables_end = VARIABLES_ADDRESS + self.program.get_variables_length();
-        let arguments = [variables_end, PROGRAM_ADDRESS.saturating_sub(variables_end)];
-        routine.add_call("unmap unused variables", libc::SYS_munmap, &arguments);
-        for mut range in space.list_areas()?.into_iter().map(|area| area.range) {
-            if range.start == VARIABLES_ADDRESS {
-                range.end = variables_end;
-            }
-            if RESERVED_ADDRESSES.contains(&range.start)
-                && !clonesafe_faults::is_injected("skip_mseal")
-            {
-                let arguments = [range.start, range.end - range.start];
-                routine.add_call("seal the launcher's memory", libc::SYS_mseal, &arguments);
-            }
-        }
-        self.run_routine(routine, &[namespace.as_fd()])?;
-        Ok(space)
-    }
-
-    /// Installs the seccomp filter. With `heap_bounds_address`, the address of a `prctl_mm_map` in the
-    /// program, routines can still run between workers to reset the address space.
-    pub fn seal_program(
-        &mut self,
-        memory_filter: &MemoryCallFilter,
-        heap_bounds_address: Option<u64>,
-    ) -> Result<Option<MemoryCallListener>, SandboxError> {
-        let mut prefix = heap_bounds_address.map_or_else(Vec::new, compile_reset_calls);
-        prefix.extend(memory_filter.compile_instructions());
-        let filter = prefix.iter().chain(&self.host.seccomp_filter);
-        let filter = Vec::from_iter(filter.map(encode_instruction));
-        let instructions = self.program.add_words(&filter);
+    /// Installs the seccomp filter and ends all changes to the program.
+    pub fn seal_program(&mut self) -> Result<(), SandboxError> {
+        let filter = &self.host.seccomp_filter;
+        let instructions = self.program.add_words(filter);
         let header = self.program.add_words(&[filter.len() as u64, instructions]);
-        let flags = memory_filter.listener_flags;
-        let (mut routine, mut listener) = (Routine::default(), None);
-        let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), flags, header];
+        let mut routine = Routine::default();
+        let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), 0, header];
         routine.add_call("install the seccomp filter", libc::SYS_seccomp, &arguments);
-        if flags != 0 {
-            routine.move_first_fd(FIRST_STAGED_FD);
-            self.run_routine(std::mem::take(&mut routine), &[])?;
-            listener = Some(self.monitor.launcher.copy_fd(FIRST_STAGED_FD)?);
-            routine.close_range(FIRST_STAGED_FD, FIRST_STAGED_FD);
-        }
         self.run_routine(routine, &[])?;
-        self.sealed_length = Some(self.program.get_flushed_length());
-        self.program_file.take_if(|_| heap_bounds_address.is_none());
-        Ok(listener.map(MemoryCallListener))
+        self.memory = None;
+        Ok(())
     }
 
     /// Destroys what the last worker left and binds new listeners. The last worker must have
@@ -375,10 +295,7 @@ impl Slot {
 
     /// Starts a child. [`Report::Started`] and [`Report::Exited`] follow.
     pub fn launch_child(&self, entry: LaunchEntry, fds: &[BorrowedFd]) -> Result<(), SystemError> {
-        assert!(
-            self.sealed_length.is_some(),
-            "a guest runs only in a sealed slot"
-        );
+        assert!(self.memory.is_none(), "a guest runs only in a sealed slot");
         self.control.send_command(entry.0, fds)
     }
 
@@ -414,22 +331,14 @@ impl Slot {
         self.monitor.user.get_owner(self.get_launcher_pid())
     }
 
-    /// Returns the host's paths to the slot's current [`crate::WRITABLE_DIRECTORIES`].
-    pub fn list_writable_paths(&self) -> Vec<PathBuf> {
-        self.filesystem.list_writable_paths()
+    /// Returns a path to the slot's current `/tmp` that works in the host's mount namespace.
+    pub fn get_tmp_path(&self) -> PathBuf {
+        self.filesystem.get_tmp_path()
     }
 
     fn get_proc_path(&self, name: &str) -> PathBuf {
         format!("/proc/{}/{name}", self.get_launcher_pid()).into()
     }
-}
-
-/// Returns a file with `bytes`, and a read-only descriptor, whose mappings can never be writable.
-fn create_program_file(bytes: &[u8]) -> io::Result<(File, File)> {
-    let file = File::from(memfd_create("program", MemfdFlags::CLOEXEC)?);
-    file.write_all_at(bytes, 0)?;
-    let read_only_file = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-    Ok((file, read_only_file))
 }
 
 /// Returns a line for `timens_offsets`. The file's offsets are relative to the initial time

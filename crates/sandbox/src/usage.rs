@@ -4,22 +4,20 @@
 //! limit only makes `clone` fail. Cgroups bound memory; without them it is polled too.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use crate::address_space::list_shared_anonymous_inodes;
 use crate::cgroup::SlotCgroup;
 use crate::guest_user::{SlotUser, find_exceeded_quota};
 use crate::launcher::Launcher;
 use crate::procfs::{
     list_children, list_live_threads, read_proc_file, read_proc_number, read_stat_field,
-    shares_address_space,
 };
 use crate::slot::Limits;
 use crate::socket_memory::{GUARANTEED_SOCKET_COUNT, MAX_SOCKET_COUNT, count_sockets};
 
-/// The launcher, a worker's init process, and the idle leader that some workers have.
-pub(crate) const OVERHEAD_TASK_COUNT: u64 = 3;
+/// The launcher, and the idle leader of a worker's threads.
+pub(crate) const OVERHEAD_TASK_COUNT: u64 = 2;
 /// Without cgroups, seccomp limits a shared anonymous mapping to this size.
 pub(crate) const MAX_SHARED_OBJECT_BYTES: u64 = 4 << 20;
 
@@ -49,11 +47,6 @@ pub struct UsageMonitor {
     violation: OnceLock<LimitViolation>,
     /// The worker's page faults and threads at the last poll, if it was a single process.
     last_activity: AtomicU64,
-    /// The PID of that process.
-    last_worker_pid: AtomicU32,
-    last_init_pid: AtomicU32,
-    /// Of both at the last poll.
-    last_cpu_time_ns: AtomicU64,
 }
 
 #[derive(Default)]
@@ -76,9 +69,6 @@ impl UsageMonitor {
             user,
             violation: OnceLock::new(),
             last_activity: 0.into(),
-            last_worker_pid: 0.into(),
-            last_init_pid: 0.into(),
-            last_cpu_time_ns: 0.into(),
         }
     }
 
@@ -146,56 +136,26 @@ impl UsageMonitor {
             .or_else(|| is_out_of_memory().then_some(memory_violation))
     }
 
-    /// Reads two clocks, because the files in `/proc` cost a host with 1,000 idle workers most of a core.
-    fn has_run_since_last_poll(&self) -> bool {
-        let pids = [&self.last_init_pid, &self.last_worker_pid];
-        let times = pids.map(|pid| read_cpu_time_ns(pid.load(Ordering::Relaxed)));
-        let time_ns = times.into_iter().sum::<Option<u64>>();
-        time_ns
-            .is_none_or(|time_ns| self.last_cpu_time_ns.swap(time_ns, Ordering::Relaxed) != time_ns)
-    }
-
     fn measure_processes(&self, is_thorough: bool) -> Usage {
-        if !is_thorough && !self.has_run_since_last_poll() {
-            return Usage::default();
-        }
         let pids = list_children(self.launcher.pid);
-        let init_pid = if let [pid] = pids[..] { pid } else { 0 };
-        self.last_init_pid.store(init_pid, Ordering::Relaxed);
         let activity = if let [pid] = pids[..] {
-            let worker_activity = read_activity(self.last_worker_pid.load(Ordering::Relaxed));
-            (read_activity(pid).zip(worker_activity)).map_or(0, |pair| pair.0.wrapping_add(pair.1))
+            read_activity(pid).unwrap_or(0)
         } else {
             0
         };
         if activity != 0 && !is_thorough && activity == self.last_activity.load(Ordering::Relaxed) {
             return Usage::default();
         }
-        let mut tids = list_live_threads(pids);
-        let mut statuses: Vec<_> = tids
-            .iter()
-            .map(|tid| read_proc_file(*tid, "status"))
-            .collect();
-        let count_threads = |status: &String| read_proc_number(status, "Threads:");
-        let thread_count = 1 + statuses.iter().map(count_threads).sum::<u64>();
-        // An init process has its worker's memory, until one of them calls exec.
-        if let [init_tid, other_tids @ ..] = &tids[..]
-            && other_tids
-                .iter()
-                .any(|tid| shares_address_space(*init_tid, *tid))
-        {
-            tids.remove(0);
-            statuses.remove(0);
+        let tids = list_live_threads(pids);
+        self.last_activity.store(
+            if tids.len() == 1 { activity } else { 0 },
+            Ordering::Relaxed,
+        );
+        let (mut thread_count, mut private_bytes) = (1, 0);
+        for status in tids.iter().map(|tid| read_proc_file(*tid, "status")) {
+            thread_count += read_proc_number(&status, "Threads:");
+            private_bytes += measure_private_memory(&status, read_proc_number(&status, "RssAnon:"));
         }
-        let worker_pid = match &statuses[..] {
-            [status] => u32::try_from(read_proc_number(status, "Tgid:")).unwrap_or(0),
-            _ => 0,
-        };
-        self.last_worker_pid.store(worker_pid, Ordering::Relaxed);
-        self.last_activity.store(activity, Ordering::Relaxed);
-        let mut private_bytes: u64 = (statuses.iter())
-            .map(|status| measure_private_memory(status, read_proc_number(status, "RssAnon:")))
-            .sum();
         let shared_bytes = measure_shared_memory(&tids);
         if private_bytes + shared_bytes > self.limits.memory_bytes && tids.len() > 1 {
             // The sum counts pages that a fork shares twice. Proportional sizes are slower to read.
@@ -224,7 +184,7 @@ pub fn kill_largest_socket_holder(monitors: impl Iterator<Item = Arc<UsageMonito
 }
 
 /// Adds page tables and swap to `anonymous_kib`, and returns bytes.
-pub(crate) fn measure_private_memory(status: &str, anonymous_kib: u64) -> u64 {
+fn measure_private_memory(status: &str, anonymous_kib: u64) -> u64 {
     let table_kib = read_proc_number(status, "VmPTE:");
     (anonymous_kib + table_kib + read_proc_number(status, "VmSwap:")) * 1024
 }
@@ -232,11 +192,12 @@ pub(crate) fn measure_private_memory(status: &str, anonymous_kib: u64) -> u64 {
 /// A shared anonymous object keeps all of its pages while any part of it is mapped, and only root
 /// can read its size. Each therefore counts as the largest that a guest can create.
 fn measure_shared_memory(tids: &[u32]) -> u64 {
-    let inodes: HashSet<_> = tids
-        .iter()
-        .copied()
-        .flat_map(list_shared_anonymous_inodes)
-        .collect();
+    let mut inodes = HashSet::new();
+    for maps in tids.iter().map(|tid| read_proc_file(*tid, "maps")) {
+        let lines = maps.lines();
+        let lines = lines.filter_map(|line| line.strip_suffix("/dev/zero (deleted)"));
+        inodes.extend(lines.filter_map(|line| line.split(' ').nth(4)?.parse::<u64>().ok()));
+    }
     inodes.len() as u64 * MAX_SHARED_OBJECT_BYTES
 }
 
@@ -245,18 +206,4 @@ fn read_activity(pid: u32) -> Option<u64> {
     let stat = read_proc_file(pid, "stat");
     let (fault_count, thread_count) = (read_stat_field(&stat, 10)?, read_stat_field(&stat, 20)?);
     Some((u64::from(pid) << 42) ^ (thread_count << 28) ^ fault_count)
-}
-
-/// Returns the CPU time of all threads of a process. `pid` 0 stands for no process.
-fn read_cpu_time_ns(pid: u32) -> Option<u64> {
-    let (mut clock_id, mut time) = (0, libc::timespec::default());
-    if pid == 0 {
-        return None;
-    }
-    // SAFETY: Each call writes only through its pointer, which is to a live local of the right type.
-    let is_read = unsafe {
-        libc::clock_getcpuclockid(pid.cast_signed(), &raw mut clock_id) == 0
-            && libc::clock_gettime(clock_id, &raw mut time) == 0
-    };
-    is_read.then(|| (time.tv_sec * 1_000_000_000 + time.tv_nsec).cast_unsigned())
 }

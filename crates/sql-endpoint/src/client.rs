@@ -1,7 +1,4 @@
 //! One stream to each ledger node, shared by all workers of a host and opened on first use.
-//!
-//! The nodes are pinged only while the client is in use. The first transaction after an idle period
-//! waits for the answer to one ping.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -13,7 +10,7 @@ use clonesafe_protocol::rpc::{SqlCall, SqlReply, SqlRequest, SqlResponse};
 use clonesafe_transport::{CallStream, ReplicaSet};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -24,15 +21,11 @@ const PING_INTERVAL: Duration = Duration::from_millis(100);
 const REOPEN_DELAY: Duration = Duration::from_millis(100);
 const OPEN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The client is idle after this many polls of the membership without a use.
-const IDLE_POLL_COUNT: u32 = 40;
 const SLOW_PING_DURATION: Duration = Duration::from_millis(100);
 const STALLED_PING_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
-    /// It has not been pinged since the client was idle.
-    Unknown,
     /// Its transactions are given up if another node is responsive.
     Stalled,
     ShuttingDown,
@@ -54,8 +47,6 @@ struct Link {
 struct Links {
     current: watch::Sender<Vec<(Arc<Link>, Health)>>,
     server_version: OnceLock<String>,
-    use_notice: Notify,
-    is_idle: watch::Sender<bool>,
 }
 
 pub struct SqlClient {
@@ -88,9 +79,7 @@ impl SqlClient {
             task.spawn(links.clone().follow_members(service));
             (links, task)
         };
-        let links = &self.started.get_or_init(start_links).0;
-        links.use_notice.notify_one();
-        links
+        &self.started.get_or_init(start_links).0
     }
 
     /// Waits only until the first ledger node has answered once.
@@ -108,13 +97,7 @@ impl SqlClient {
     /// Waits for a ledger node that is not stalled, and picks one of the most responsive.
     pub(crate) async fn choose_route(&self) -> Option<Route> {
         let mut receiver = self.get_links().current.subscribe();
-        let links = receiver.wait_for(|links| {
-            let min_health = match links.iter().any(|link| link.1 == Health::Unknown) {
-                true => Health::Responsive,
-                false => Health::ShuttingDown,
-            };
-            links.iter().any(|link| link.1 >= min_health)
-        });
+        let links = receiver.wait_for(|links| links.iter().any(|link| link.1 > Health::Stalled));
         let links = links.await.ok()?;
         let (link, _) = links
             .iter()
@@ -162,7 +145,6 @@ async fn open_stream(
 
 impl Links {
     async fn follow_members(self: Arc<Self>, service: ReplicaSet) {
-        let mut unused_poll_count = 0;
         loop {
             let mut members = service.list_channels();
             self.current.send_if_modified(|links| {
@@ -178,23 +160,6 @@ impl Links {
                 has_lost_member
             });
             sleep(MEMBERSHIP_POLL_INTERVAL).await;
-            // Each call in flight holds a receiver.
-            let is_used = self.use_notice.notified().now_or_never().is_some()
-                || self.current.receiver_count() > 0;
-            unused_poll_count = if is_used { 0 } else { unused_poll_count + 1 };
-            if unused_poll_count == IDLE_POLL_COUNT {
-                self.is_idle.send_replace(true);
-                self.use_notice.notified().await;
-                self.is_idle.send_replace(false);
-                unused_poll_count = 0;
-            }
-        }
-    }
-
-    async fn wait_while_idle(&self, address: &str) {
-        if *self.is_idle.borrow() {
-            self.set_health(address, Health::Unknown);
-            let _ = self.is_idle.subscribe().wait_for(|is_idle| !is_idle).await;
         }
     }
 
@@ -226,13 +191,11 @@ impl Links {
             stream.run_stream(open).await;
             self.set_health(&address, Health::Stalled);
             sleep(REOPEN_DELAY).await;
-            self.wait_while_idle(&address).await;
         }
     }
 
     async fn monitor_health(self: Arc<Self>, address: String, stream: Arc<SqlStream>) {
         loop {
-            self.wait_while_idle(&address).await;
             let mut ping = std::pin::pin!(stream.send_call(SqlRequest::default()));
             let mut result = timeout(SLOW_PING_DURATION, &mut ping).await;
             if result.is_err() {

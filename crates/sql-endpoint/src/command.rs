@@ -45,8 +45,6 @@ pub(crate) enum Command {
     Reset(Option<String>),
     Deallocate(Option<String>),
     DiscardAll,
-    /// `SELECT pg_advisory_unlock_all()`, with which pools reset a connection that is returned.
-    UnlockAll,
     /// Has no effect beyond what the invocation's end has. It holds the command tag.
     Ignored(&'static str),
     Unsupported(&'static str),
@@ -100,8 +98,6 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
         }
         ["discard", "all"] => Command::DiscardAll,
         ["close", "all"] => Command::Ignored("CLOSE CURSOR ALL"),
-        ["unlisten", "*"] => Command::Ignored("UNLISTEN"),
-        ["select", "pg_advisory_unlock_all", "(", ")"] => Command::UnlockAll,
         ["listen", ..] => Command::Unsupported(
             "LISTEN is not supported, because a database session ends with its invocation",
         ),
@@ -283,8 +279,6 @@ mod tests {
                 "BEGIN ISOLATION LEVEL REPEATABLE READ",
                 Command::Unsupported(ISOLATION_MESSAGE),
             ),
-            ("SELECT pg_advisory_unlock_all();", Command::UnlockAll),
-            ("SELECT pg_advisory_unlock_all(), 1", Command::Other),
             ("DEALLOCATE ALL", Command::Deallocate(None)),
             (
                 "SELECT 'pg_advisory_lock', pg_advisory_xact_lock(1)",

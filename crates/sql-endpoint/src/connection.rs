@@ -2,13 +2,11 @@
 
 use std::collections::HashMap;
 use std::ffi::CStr;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use clonesafe_faults::is_injected;
 use clonesafe_protocol::postgres::{EMPTY_BINDING, MAX_STATEMENT_BYTES, write_message};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::budget::Charge;
@@ -16,9 +14,8 @@ use crate::command::Command;
 use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::frames::ConnectionId;
-use crate::image_sessions::SavedSession;
 use crate::parser::{parse_statement, take_statement};
-use crate::portal::{Portal, PreparedStatement, Statements, parse_types};
+use crate::portal::{Portal, PreparedStatement, parse_types};
 use crate::session::Session;
 use crate::startup::{accept_startup, read_startup_message};
 
@@ -35,7 +32,7 @@ struct Connection {
     stream: BufReader<TcpStream>,
     output: BytesMut,
     session: Session,
-    statements: Statements,
+    statements: HashMap<Bytes, Arc<PreparedStatement>>,
     portals: HashMap<Bytes, Portal>,
     /// A Describe of this portal waits for the next message, which is usually its Execute.
     described_portal: Option<(Bytes, Charge)>,
@@ -45,98 +42,35 @@ struct Connection {
 
 pub(crate) async fn serve_connection(
     stream: TcpStream,
-    client_address: SocketAddr,
     id: ConnectionId,
     is_excess: bool,
     worker: Arc<WorkerState>,
 ) -> Option<()> {
-    let mut stream = configure_stream(stream)?;
+    stream.set_nodelay(true).ok()?;
+    let mut stream = BufReader::with_capacity(INPUT_BUFFER_BYTES, stream);
     let (message, mut output) = (read_startup_message(&mut stream).await?, BytesMut::new());
     let settings = match accept_startup(&message, is_excess, &worker, &mut output).await {
         Ok(settings) => settings,
         Err(error) => return stream.write_all(&error.0).await.ok(),
     };
-    let mut connection = Connection::new(stream, output, Session::new(worker, id, settings));
-    connection.send_ready().await?;
-    let is_idle = connection.serve_messages().await.is_some() && connection.is_idle();
-    let request = connection
-        .session
-        .worker
-        .session_requests
-        .lock()
-        .remove(&client_address);
-    if let Some(sender) = request.filter(|_| is_idle || is_injected("replace_busy_connections")) {
-        let _ = sender.send(SavedSession::new(
-            connection.session.get_settings(),
-            &connection.statements,
-        ));
-    }
+    let mut connection = Connection {
+        stream,
+        output,
+        session: Session::new(worker, id, settings),
+        statements: HashMap::new(),
+        portals: HashMap::new(),
+        described_portal: None,
+        is_skipping: false,
+    };
+    connection.serve_messages().await;
     connection.session.end_block(false).await.ok()
 }
 
-/// Serves the connection that replaces one of the image. Its session is built when the guest first
-/// uses it, from the one at `index` of the image's sessions.
-pub(crate) async fn serve_replaced_connection(
-    stream: std::net::TcpStream,
-    id: ConnectionId,
-    index: usize,
-    worker: Arc<WorkerState>,
-) -> Option<()> {
-    let stream = TcpStream::from_std(stream).ok()?;
-    if stream.peek(&mut [0]).await.ok()? == 0 {
-        return None;
-    }
-    // Boxed, so that the task of an unused connection is small.
-    Box::pin(async move {
-        let mut stream = configure_stream(stream)?;
-        let saved = &worker.image_sessions.0[index];
-        let (settings, statements) = match saved.restore_state(&worker.budget).await {
-            Ok(restored) => restored,
-            Err(error) => return stream.write_all(&error.0).await.ok(),
-        };
-        let session = Session::new(worker, id, settings);
-        let mut connection = Connection::new(stream, BytesMut::new(), session);
-        connection.statements = statements;
-        connection.serve_messages().await;
-        connection.session.end_block(false).await.ok()
-    })
-    .await
-}
-
-fn configure_stream(stream: TcpStream) -> Option<BufReader<TcpStream>> {
-    stream.set_nodelay(true).ok()?;
-    Some(BufReader::with_capacity(INPUT_BUFFER_BYTES, stream))
-}
-
 impl Connection {
-    fn new(stream: BufReader<TcpStream>, output: BytesMut, session: Session) -> Self {
-        Self {
-            stream,
-            output,
-            session,
-            statements: HashMap::new(),
-            portals: HashMap::new(),
-            described_portal: None,
-            is_skipping: false,
-        }
-    }
-
-    /// Returns whether the settings and the prepared statements are all of the connection's state.
-    /// That holds also after a Parse and a Describe with a Flush but no Sync, as asyncpg sends them.
-    fn is_idle(&self) -> bool {
-        self.session.is_idle()
-            && self.output.is_empty()
-            && self.portals.is_empty()
-            && self.described_portal.is_none()
-            && !self.is_skipping
-    }
-
-    /// Returns when the connection ends: `Some` if its input has ended between two messages.
+    /// Returns when the connection ends.
     async fn serve_messages(&mut self) -> Option<()> {
+        self.send_ready().await?;
         loop {
-            if self.stream.fill_buf().await.ok()?.is_empty() {
-                return Some(());
-            }
             let (tag, message) = self.read_message().await?;
             if tag == b'X' {
                 return None;
@@ -352,7 +286,10 @@ fn describe_missing_portal() -> GuestError {
     GuestError::new("34000", "the portal does not exist")
 }
 
-fn deallocate_statements(statements: &mut Statements, command: &Command) {
+fn deallocate_statements(
+    statements: &mut HashMap<Bytes, Arc<PreparedStatement>>,
+    command: &Command,
+) {
     match command {
         Command::Deallocate(Some(name)) => drop(statements.remove(name.as_bytes())),
         Command::Deallocate(None) | Command::DiscardAll => statements.clear(),

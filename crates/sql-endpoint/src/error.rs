@@ -1,10 +1,9 @@
 //! The errors that a guest's driver receives.
 
 use bytes::{Bytes, BytesMut};
-use clonesafe_protocol::postgres::{HEADER_BYTES, split_messages, write_report};
+use clonesafe_protocol::postgres::write_report;
 
 pub(crate) const FEATURE_NOT_SUPPORTED: &str = "0A000";
-pub(crate) const READ_ONLY_TRANSACTION: &str = "25006";
 pub(crate) const LIMIT_EXCEEDED: &str = "54000";
 
 /// Encoded messages, of which the last is an ErrorResponse.
@@ -25,13 +24,4 @@ impl GuestError {
     pub(crate) fn create_malformed() -> Self {
         Self::new("08P01", "invalid message format")
     }
-}
-
-/// The last of `messages` must be an ErrorResponse.
-pub(crate) fn has_error_code(messages: &[u8], expected_code: &str) -> bool {
-    let mut fields = split_messages(messages)
-        .last()
-        .map_or(&[][..], |error| &error[HEADER_BYTES..])
-        .split(|byte| *byte == 0);
-    fields.any(|field| field.strip_prefix(b"C") == Some(expected_code.as_bytes()))
 }

@@ -1,7 +1,6 @@
 //! Prepared statements and portals. They exist only in the host: a backend parses each execution
 //! anew, so any backend can serve any connection and none keeps a plan that a migration outdates.
 
-use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -11,11 +10,10 @@ use clonesafe_protocol::postgres::{
 use clonesafe_protocol::rpc::SqlStatement;
 use postgres_protocol::escape::escape_identifier;
 
-use crate::budget::{Budget, Charge};
+use crate::budget::Charge;
 use crate::command::Command;
 use crate::error::GuestError;
-use crate::image_sessions::{SavedBytes, SavedStatement};
-use crate::parser::{ParsedStatement, parse_statement};
+use crate::parser::ParsedStatement;
 use crate::session::Session;
 
 /// The bytes of a column's description after its name: table, column number, type and so on.
@@ -23,9 +21,6 @@ const COLUMN_SUFFIX_BYTES: usize = 18;
 
 /// A column's name and type.
 type Column<'a> = (&'a [u8], &'a [u8]);
-
-/// A connection's prepared statements, by name.
-pub(crate) type Statements = HashMap<Bytes, Arc<PreparedStatement>>;
 
 pub(crate) struct PreparedStatement {
     text: Bytes,
@@ -43,18 +38,6 @@ struct Description {
     _charge: Charge,
 }
 
-impl Description {
-    fn new(messages: Bytes, budget: &Budget) -> Result<Self, GuestError> {
-        let types = split_messages(&messages).find(|message| message[0] == b't');
-        let types = types.and_then(|message| message.get(HEADER_BYTES + 2..));
-        Ok(Self {
-            parameter_types: parse_types(types.unwrap_or_default()),
-            _charge: budget.charge_bytes(messages.len())?,
-            messages,
-        })
-    }
-}
-
 impl PreparedStatement {
     pub(crate) fn new(
         parsed: ParsedStatement,
@@ -70,41 +53,20 @@ impl PreparedStatement {
         })
     }
 
-    pub(crate) async fn from_saved(
-        saved: &SavedStatement,
-        budget: &Budget,
-    ) -> Result<Arc<Self>, GuestError> {
-        let (text, types) = (&saved.text.0, &saved.declared_types);
-        let charge = budget.charge_bytes(text.len() + size_of_val(&types[..]))?;
-        let parsed = saved.parsed.get_or_init(|| parse_statement(text.clone()));
-        let statement = Self::new(parsed.await.clone(), types.clone(), Some(charge));
-        if let Some(messages) = &saved.description {
-            let description = Description::new(messages.0.clone(), budget)?;
-            statement.description.get_or_init(|| description);
-        }
-        Ok(statement)
-    }
-
-    pub(crate) fn to_saved(&self, name: &Bytes) -> SavedStatement {
-        let description = self.description.get();
-        SavedStatement {
-            name: SavedBytes(name.clone()),
-            text: SavedBytes(self.text.clone()),
-            declared_types: self.declared_types.clone(),
-            description: description.map(|known| SavedBytes(known.messages.clone())),
-            parsed: Default::default(),
-        }
-    }
-
     pub(crate) async fn describe_result(&self, session: &mut Session) -> Result<Bytes, GuestError> {
         if let Some(description) = self.description.get() {
             return Ok(description.messages.clone());
         }
         let statement = self.create_statement(Bytes::new(), false);
         let messages = session.run_command(&self.command, statement).await?;
-        // A slice would keep the whole buffer of the ledger's stream alive.
-        let copy = Bytes::copy_from_slice(&messages);
-        let description = Description::new(copy, &session.worker.budget)?;
+        let types = split_messages(&messages).find(|message| message[0] == b't');
+        let types = types.and_then(|message| message.get(HEADER_BYTES + 2..));
+        let description = Description {
+            parameter_types: parse_types(types.unwrap_or_default()),
+            _charge: session.worker.budget.charge_bytes(messages.len())?,
+            // A slice would keep the whole buffer of the ledger's stream alive.
+            messages: Bytes::copy_from_slice(&messages),
+        };
         self.description.get_or_init(|| description);
         Ok(messages)
     }
@@ -242,8 +204,6 @@ impl Portal {
             if !columns.starts_with(&known_columns)
                 && !clonesafe_faults::is_injected("skip_result_type_check")
             {
-                let image_sessions = &session.worker.image_sessions;
-                image_sessions.mark_outdated(&self.statement.text);
                 return Err(session.reject_outdated_statement().await);
             }
             if columns.len() > known_columns.len() {

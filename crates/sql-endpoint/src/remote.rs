@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use clonesafe_protocol::rpc::sql_request::End;
-use clonesafe_protocol::rpc::{
-    SqlBegin, SqlInserts, SqlRequest, SqlResponse, SqlRollback, SqlStatement,
-};
+use clonesafe_protocol::rpc::{SqlBegin, SqlRequest, SqlResponse, SqlRollback, SqlStatement};
 use tokio::time::{Instant, timeout_at};
 
 use crate::client::{Route, SqlClient};
@@ -48,10 +46,10 @@ impl RemoteTransaction {
                 ),
             };
             let request = SqlRequest {
+                transaction_id: 0,
                 begin,
                 statements,
                 end,
-                ..SqlRequest::default()
             };
             let route = self.route.insert(route);
             let response = self.client.send_request(route, request).await?;
@@ -62,25 +60,11 @@ impl RemoteTransaction {
         timeout_at(deadline, send).await.ok()?
     }
 
-    pub(crate) fn is_open(&self) -> bool {
-        self.route.is_some()
-    }
-
-    /// Commits `inserts` without beginning this transaction. Returns `None` if the outcome is unknown.
-    pub(crate) async fn commit_inserts(&self, mut inserts: SqlInserts) -> Option<SqlResponse> {
-        let send = async {
-            let route = self.client.choose_route().await?;
-            inserts.timeout_ms = get_remaining_ms(self.deadline);
-            let request = SqlRequest {
-                inserts: Some(inserts),
-                ..SqlRequest::default()
-            };
-            self.client.send_request(&route, request).await
-        };
-        timeout_at(self.deadline, send).await.ok()?
-    }
-
     fn describe_begin(&self) -> SqlBegin {
+        let get_remaining_ms = |deadline: Instant| {
+            let remaining = deadline.saturating_duration_since(Instant::now());
+            u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX)
+        };
         SqlBegin {
             function_name: self.function_name.clone(),
             timeout_ms: get_remaining_ms(self.deadline),
@@ -101,11 +85,6 @@ impl RemoteTransaction {
         runtime
             .spawn(async move { timeout_at(deadline, client.send_request(&route, request)).await });
     }
-}
-
-fn get_remaining_ms(deadline: Instant) -> u32 {
-    let remaining = deadline.saturating_duration_since(Instant::now());
-    u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX)
 }
 
 impl Drop for RemoteTransaction {

@@ -1,18 +1,15 @@
 //! One connection's transaction block and settings, as its driver expects them from a server.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::{Bytes, BytesMut};
-use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message, write_report};
+use clonesafe_protocol::postgres::{create_command, write_message, write_report};
 use clonesafe_protocol::rpc::SqlStatement;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::command::Command;
 use crate::endpoint::WorkerState;
-use crate::error::{
-    FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED, READ_ONLY_TRANSACTION, has_error_code,
-};
+use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::frames::ConnectionId;
 use crate::settings::{Scope, Setting, Settings};
 use crate::transaction::{Caller, SharedTransaction, Transaction};
@@ -37,8 +34,6 @@ pub(crate) struct Session {
     levels: Vec<(String, Settings)>,
     /// The transaction in which the block has run a statement.
     transaction: Option<SharedTransaction>,
-    /// `transaction` belongs to this block of an initializer alone, and can only be rolled back.
-    is_warming_up: bool,
     /// ParameterStatus messages for the driver.
     pub(crate) parameter_statuses: BytesMut,
 }
@@ -53,21 +48,8 @@ impl Session {
             levels: vec![(String::new(), settings.clone())],
             settings,
             transaction: None,
-            is_warming_up: false,
             parameter_statuses: BytesMut::new(),
         }
-    }
-
-    pub(crate) fn get_settings(&self) -> &Settings {
-        &self.settings
-    }
-
-    /// Returns whether no block is open, and no command since the last Sync has left an effect.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.state == BlockState::Implicit
-            && !self.is_read_only
-            && self.transaction.is_none()
-            && self.settings == self.levels[0].1
     }
 
     /// Returns the status for ReadyForQuery.
@@ -102,11 +84,7 @@ impl Session {
             Command::Unsupported(message) => {
                 return Err(GuestError::new(FEATURE_NOT_SUPPORTED, message));
             }
-            // The invocation's end releases the locks.
-            Command::UnlockAll if statement.is_executed && statement.binding == EMPTY_BINDING => {
-                return Ok(create_unlock_output());
-            }
-            Command::Other | Command::UnlockAll => return self.run_statement(statement).await,
+            Command::Other => return self.run_statement(statement).await,
             _ if statement.binding.is_empty() => write_message(&mut output, b't', &[&[0, 0]]),
             _ => {}
         }
@@ -216,7 +194,7 @@ impl Session {
             Command::Deallocate(None) => "DEALLOCATE ALL",
             Command::Deallocate(Some(_)) => "DEALLOCATE",
             Command::Ignored(tag) => tag,
-            Command::Empty | Command::Other | Command::UnlockAll | Command::Unsupported(_) => "",
+            Command::Empty | Command::Other | Command::Unsupported(_) => "",
         })
     }
 
@@ -236,13 +214,7 @@ impl Session {
     }
 
     pub(crate) async fn end_block(&mut self, is_commit: bool) -> Result<(), GuestError> {
-        let was_warming_up = std::mem::take(&mut self.is_warming_up);
         let result = match (self.lock_transaction().await, is_commit) {
-            (_, true) if was_warming_up => {
-                let message = "initialization cannot commit a write; end this transaction block \
-                    with ROLLBACK";
-                Err(GuestError::new(READ_ONLY_TRANSACTION, message))
-            }
             (Ok(Some(mut transaction)), true) => transaction.release_frames(self.id, 0),
             (Ok(Some(mut transaction)), false) => transaction.roll_back_frames(self.id, 0),
             (Err(error), true) => Err(error),
@@ -291,31 +263,10 @@ impl Session {
         };
         let output = match transaction {
             Some(mut transaction) => transaction.run_statement(&caller, statement).await?,
-            None => {
-                let (worker, settings) = (&self.worker, &self.settings);
-                match Transaction::run_standalone(worker, settings, statement.clone()).await {
-                    // A block that only reads holds no backend between its statements.
-                    Err(error)
-                        if self.can_warm_up()
-                            && has_error_code(&error.0, READ_ONLY_TRANSACTION) =>
-                    {
-                        let transaction = Arc::new(Transaction::create_standalone(worker).into());
-                        self.is_warming_up = true;
-                        let mut transaction = self.transaction.insert(transaction).lock().await;
-                        transaction.run_statement(&caller, statement).await?
-                    }
-                    result => result?,
-                }
-            }
+            None => Transaction::run_standalone(&self.worker, &self.settings, statement).await?,
         };
         self.parameter_statuses.extend(output.parameter_statuses);
         Ok(output.messages)
-    }
-
-    fn can_warm_up(&self) -> bool {
-        self.worker.is_initializer.load(Ordering::Relaxed)
-            && self.state == BlockState::Explicit
-            && !self.is_read_only
     }
 
     /// Returns the transaction that holds the block's frames. A block that only read continues
@@ -379,19 +330,4 @@ impl Session {
         let message = || format!("savepoint \"{name}\" does not exist");
         Ok(1 + index.ok_or_else(|| GuestError::new("3B001", &message()))?)
     }
-}
-
-/// Returns the server's messages for `SELECT pg_advisory_unlock_all()`: one `void` in text format.
-fn create_unlock_output() -> Bytes {
-    let (void_oid, size, modifier) = (2278_u32.to_be_bytes(), [0, 4], (-1_i32).to_be_bytes());
-    let name = b"pg_advisory_unlock_all\0";
-    let mut output = BytesMut::new();
-    write_message(
-        &mut output,
-        b'T',
-        &[&[0, 1], name, &[0; 6], &void_oid, &size, &modifier, &[0; 2]],
-    );
-    write_message(&mut output, b'D', &[&[0, 1], &[0; 4]]);
-    write_message(&mut output, b'C', &[b"SELECT 1\0"]);
-    output.freeze()
 }

@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::budget::{Budget, Charge};
+use crate::budget::Charge;
 use crate::error::{GuestError, LIMIT_EXCEEDED};
-use crate::image_sessions::{SavedBytes, SavedSetting};
 
 const MAX_SETTING_COUNT: usize = 64;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Scope {
     Startup,
     Session,
@@ -40,28 +38,6 @@ impl Eq for Setting {}
 pub(crate) struct Settings(Vec<Arc<Setting>>);
 
 impl Settings {
-    pub(crate) fn from_saved(saved: &[SavedSetting], budget: &Budget) -> Result<Self, GuestError> {
-        let mut settings = Self::default();
-        for SavedSetting { scope, name, text } in saved {
-            settings.add_setting(Setting {
-                scope: *scope,
-                name: name.clone(),
-                text: text.0.clone(),
-                _charge: budget.charge_bytes(text.0.len())?,
-            })?;
-        }
-        Ok(settings)
-    }
-
-    pub(crate) fn to_saved(&self) -> Vec<SavedSetting> {
-        let save_setting = |setting: &Arc<Setting>| SavedSetting {
-            scope: setting.scope,
-            name: setting.name.clone(),
-            text: SavedBytes(setting.text.clone()),
-        };
-        self.0.iter().map(save_setting).collect()
-    }
-
     pub(crate) fn add_setting(&mut self, setting: Setting) -> Result<(), GuestError> {
         self.remove_settings(setting.scope, Some(&setting.name));
         if self.0.len() == MAX_SETTING_COUNT {

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use clonesafe_database::{Database, MarkerWriter, PrimaryWatch, RoleLogin, Socket, parameters};
+use clonesafe_database::{Database, PrimaryWatch, RoleLogin, Socket, parameters};
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::postgres::{
     HEADER_BYTES, MAX_STATEMENT_BYTES, get_message_size, write_message,
@@ -24,9 +24,6 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 const IDENTITY_SQL: &str = "
     SELECT pid || ' ' || extract(epoch FROM backend_start)
     FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())";
-const PRESENCE_SQL: &str = "
-    SELECT FROM pg_stat_get_activity(split_part($1, ' ', 1)::integer)
-    WHERE pid || ' ' || extract(epoch FROM backend_start) = $1";
 const TERMINATION_SQL: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(split_part($1, ' ', 1)::integer)
     WHERE pid || ' ' || extract(epoch FROM backend_start) = $1";
@@ -46,12 +43,6 @@ pub(crate) struct Backend {
     pub(crate) login: RoleLogin,
     /// The status from the last ReadyForQuery, or `None` while an exchange is unfinished.
     pub(crate) status: Option<u8>,
-    pub(crate) markers: MarkerWriter,
-    /// Whether the runner's own connections have seen this backend. Only their server is known to
-    /// wait for its standbys, and the same address can lead to another one.
-    pub(crate) is_on_checked_primary: bool,
-    /// The session's reset has been sent, and its response is unread.
-    pub(crate) has_pending_reset: bool,
 }
 
 impl Backend {
@@ -79,27 +70,15 @@ impl Backend {
             identity: String::new(),
             login,
             status: None,
-            markers: database.acquire_marker_writer(),
-            is_on_checked_primary: false,
-            has_pending_reset: false,
         };
         backend.identity = backend.run_query(IDENTITY_SQL).await?.concat();
-        let identity = parameters![backend.identity.clone()];
-        let rows = database.query_rows(PRESENCE_SQL, identity, Duration::MAX);
-        backend.is_on_checked_primary = !rows.await?.is_empty();
         Ok(backend)
     }
 
     /// Runs `text` as a simple query, and returns the first column of its rows.
     pub(crate) async fn run_query(&mut self, text: &str) -> Result<Vec<String>, SqlError> {
-        let mut request = BytesMut::new();
+        let (mut request, mut values, mut error) = (BytesMut::new(), Vec::new(), None);
         write_query(&mut request, text);
-        self.complete_query(&request).await
-    }
-
-    /// Sends `request`, the unsent part of a simple query, and returns the first column of its rows.
-    pub(crate) async fn complete_query(&mut self, request: &[u8]) -> Result<Vec<String>, SqlError> {
-        let (mut values, mut error) = (Vec::new(), None);
         let handle_message = |message: &[u8], _| {
             match message[0] {
                 b'D' => values.extend(read_first_column(message).map(str::to_owned)),
@@ -108,7 +87,7 @@ impl Backend {
             }
             Ok(())
         };
-        self.exchange_messages(request, handle_message).await?;
+        self.exchange_messages(&request, handle_message).await?;
         error.map_or(Ok(values), |error| Err(SqlError::Server(error)))
     }
 

@@ -17,7 +17,6 @@ pub(crate) struct Collector {
     byte_count: usize,
     is_check_next: bool,
     pub(crate) has_failed_check: bool,
-    pub(crate) has_notice: bool,
     /// The server's error, if it sent one.
     pub(crate) error: Option<ServerError>,
 }
@@ -31,14 +30,12 @@ impl Collector {
             byte_count: 0,
             is_check_next: false,
             has_failed_check: false,
-            has_notice: false,
             error: None,
         }
     }
 
     pub(crate) fn add_message(&mut self, message: &[u8], is_truncated: bool) -> io::Result<()> {
         let tag = message[0];
-        self.has_notice |= tag == b'N' && !clonesafe_faults::is_injected("ignore_warnings");
         if tag == b'E' {
             self.has_failed_check = self.is_check_next;
             self.error = Some(match is_truncated {

@@ -4,20 +4,16 @@
 //! Nothing here parses SQL. The safety of a transaction rests on checks that the database makes.
 
 mod backend;
-mod batch;
 mod collector;
 mod error;
-mod limit;
 mod migrate;
 mod permits;
 mod pool;
 mod queue;
-mod reset;
 mod server_error;
 mod transaction;
 mod wire;
 
-pub use batch::list_batch_prologue;
 pub use error::SqlError;
 pub use migrate::{MigrationError, apply_migrations};
 pub use pool::BackendPool;

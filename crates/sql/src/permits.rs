@@ -16,8 +16,7 @@ struct Share<Waiter> {
 pub(crate) struct Permits<Waiter> {
     /// Only functions that hold or await a permit.
     shares: HashMap<String, Share<Waiter>>,
-    pub(crate) permit_count: usize,
-    held_count: usize,
+    free_count: usize,
     arrival_count: u64,
 }
 
@@ -25,14 +24,13 @@ impl<Waiter> Permits<Waiter> {
     pub(crate) fn new(permit_count: usize) -> Self {
         Self {
             shares: HashMap::new(),
-            permit_count,
-            held_count: 0,
+            free_count: permit_count,
             arrival_count: 0,
         }
     }
 
     pub(crate) fn count_free_permits(&self) -> usize {
-        self.permit_count.saturating_sub(self.held_count)
+        self.free_count
     }
 
     /// Returns the number of the function's waiters, without those at the front for which `is_cancelled` holds.
@@ -64,20 +62,19 @@ impl<Waiter> Permits<Waiter> {
     /// Gives a permit to the oldest waiter of the function that holds the fewest, if it may get one.
     pub(crate) fn grant_permit(&mut self) -> Option<(String, Waiter)> {
         let get_rank = |share: &Share<Waiter>| Some((share.held_count, share.waiters.front()?.0));
-        let free_count = self.count_free_permits();
         let shares = self.shares.iter_mut();
         let (_, function_name, share) = shares
             .filter_map(|(name, share)| Some((get_rank(share)?, name, share)))
             .min_by_key(|(rank, ..)| *rank)?;
         let limit = match clonesafe_faults::is_injected("skip_sql_fairness") {
-            true => share.held_count + free_count,
-            false => SHARE_FACTOR * free_count,
+            true => share.held_count + self.free_count,
+            false => SHARE_FACTOR * self.free_count,
         };
         if share.held_count >= limit {
             return None;
         }
         share.held_count += 1;
-        self.held_count += 1;
+        self.free_count -= 1;
         Some((function_name.clone(), share.waiters.pop_front()?.1))
     }
 
@@ -85,7 +82,7 @@ impl<Waiter> Permits<Waiter> {
         let Some(share) = self.shares.get_mut(function_name) else {
             return;
         };
-        self.held_count -= 1;
+        self.free_count += 1;
         share.held_count -= 1;
         if share.held_count == 0 && share.waiters.is_empty() {
             self.shares.remove(function_name);
@@ -110,18 +107,6 @@ mod tests {
         }
         permits.release_permit("a");
         assert_eq!(grant_all(&mut permits), [("d".to_owned(), 0)]);
-    }
-
-    #[test]
-    fn lowered_count_grants_nothing_until_enough_permits_are_released() {
-        let mut permits = Permits::new(4);
-        (0..4).for_each(|index| permits.add_waiter("a", index));
-        assert_eq!(grant_all(&mut permits).len(), 3);
-        permits.permit_count = 1;
-        for expected_count in [0, 0, 1] {
-            permits.release_permit("a");
-            assert_eq!(grant_all(&mut permits).len(), expected_count);
-        }
     }
 
     #[test]

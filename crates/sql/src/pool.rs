@@ -1,23 +1,21 @@
 //! A bounded set of backends for all functions. A backend serves one function for its whole life.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, Keys};
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::keys::generate_random_bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backend::Backend;
-use crate::limit::{MIN_BACKEND_LIMIT, read_backend_limit};
 use crate::queue::{Permit, PermitQueue};
-use crate::reset::reset_session;
 use crate::{SqlError, Transaction};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
-const LIMIT_INTERVAL: Duration = Duration::from_secs(1);
 const RESET_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The endpoint reports the first four settings to its clients. The timeouts apply only after a
@@ -29,10 +27,14 @@ const BACKEND_OPTIONS: &str = "-c DateStyle=ISO,MDY -c IntervalStyle=postgres -c
     -c idle_in_transaction_session_timeout=10s -c client_connection_check_interval=1s \
     -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s";
 
+/// `DISCARD ALL`, but without `DISCARD PLANS`, after which the next commit would plan every
+/// statement of the fence again.
+const RESET_SQL: &str = "RESET ALL; SET SESSION AUTHORIZATION DEFAULT; CLOSE ALL; DEALLOCATE ALL; \
+    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; SELECT pg_catalog.pg_advisory_unlock_all()";
+
 pub struct BackendPool {
     pub(crate) database: Database,
     keys: Keys,
-    max_backend_count: usize,
     queue: Arc<PermitQueue>,
     /// With their functions' names. The most recently used one is last. Locked before `queue`.
     idle_backends: Mutex<VecDeque<(String, Backend)>>,
@@ -44,24 +46,9 @@ impl BackendPool {
         Arc::new(Self {
             database,
             keys,
-            max_backend_count: max_backend_count.get(),
-            queue: PermitQueue::new(max_backend_count.get().min(MIN_BACKEND_LIMIT)),
+            queue: PermitQueue::new(max_backend_count.get()),
             idle_backends: Mutex::default(),
         })
-    }
-
-    /// Keeps the bound at this node's share of the server's free connections, up to `max_backend_count`.
-    pub async fn follow_backend_limit(&self) -> Infallible {
-        loop {
-            if let Ok(limit) = read_backend_limit(&self.database).await {
-                self.queue
-                    .set_permit_count(limit.min(self.max_backend_count));
-                while let Some(backend) = self.take_surplus_backend() {
-                    backend.close_connection(&self.database).await;
-                }
-            }
-            sleep(LIMIT_INTERVAL).await;
-        }
     }
 
     /// Waits for a backend, for at most half of `handler_timeout`, the time that the handler has
@@ -134,4 +121,19 @@ impl BackendPool {
         // Under the lock, so that the backend never counts as both idle and in use.
         drop(permit);
     }
+}
+
+async fn reset_session(backend: &mut Backend) -> Option<()> {
+    let rollback = if backend.status? == b'I' {
+        ""
+    } else {
+        "ROLLBACK;"
+    };
+    // After a function's setseed(), the next worker would otherwise get predictable numbers.
+    let seed = i64::from_le_bytes(generate_random_bytes()) as f64 / i64::MAX as f64;
+    let script = match is_injected("skip_session_reset") {
+        true => rollback.to_owned(),
+        false => format!("{rollback} {RESET_SQL}, pg_catalog.setseed('{seed}')"),
+    };
+    backend.run_query(&script).await.ok().map(drop)
 }

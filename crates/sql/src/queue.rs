@@ -32,13 +32,6 @@ impl PermitQueue {
         Arc::new(Self(Mutex::new(Permits::new(permit_count))))
     }
 
-    /// Permits that are held beyond `permit_count` stay valid, and are not granted again.
-    pub(crate) fn set_permit_count(self: &Arc<Self>, permit_count: usize) {
-        let mut permits = self.0.lock();
-        permits.permit_count = permit_count;
-        self.grant_permits(permits);
-    }
-
     pub(crate) fn count_free_permits(&self) -> usize {
         self.0.lock().count_free_permits()
     }

@@ -12,8 +12,6 @@ pub struct ServerError {
     pub code: String,
     pub message: String,
     pub detail: String,
-    /// In the verdict of a commit, which of the caller's statements has failed, if any.
-    pub statement_index: Option<usize>,
     constraint_name: Option<String>,
     pub(crate) is_fatal: bool,
 }

@@ -19,20 +19,18 @@ use tokio_postgres::types::{ToSql, Type};
 use crate::backend::Backend;
 use crate::collector::Collector;
 use crate::queue::Permit;
-use crate::reset::format_reset_script;
-use crate::wire::{write_parse, write_parsed_statement, write_query, write_statement};
+use crate::wire::{write_parse, write_statement};
 use crate::{BackendPool, SqlError};
 
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
 /// `clonesafe.guard_commit` raises this with the outcome as its message.
 const REJECTION_CODE: &str = "CS001";
-const COMMIT_COMPLETE_MESSAGE: &[u8] = b"C\0\0\0\x0bCOMMIT\0";
 const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
 const SERVER_TIMEOUT_MARGIN_MS: u128 = 100;
 
-/// The types of the parameters of `clonesafe_api.authorize_request`.
-const AUTHORIZATION_TYPES: [Type; 21] = [
+/// The types of the parameters of `clonesafe_api.authorize_commit`.
+const AUTHORIZATION_TYPES: [Type; 16] = [
     Type::BYTEA,
     Type::TEXT_ARRAY,
     Type::INT4_ARRAY,
@@ -44,27 +42,20 @@ const AUTHORIZATION_TYPES: [Type; 21] = [
     Type::INT8_ARRAY,
     Type::BOOL_ARRAY,
     Type::INT4_ARRAY,
-    Type::INT8_ARRAY,
-    Type::BYTEA_ARRAY,
     Type::BYTEA_ARRAY,
     Type::BYTEA_ARRAY,
     Type::INT4_ARRAY,
     Type::INT4_ARRAY,
     Type::TEXT_ARRAY,
-    Type::INT4_ARRAY,
-    Type::UUID_ARRAY,
-    Type::INT8_ARRAY,
 ];
-const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request(\
-    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, $21)";
+const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_commit(\
+    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)";
 
 pub enum CommitVerdict {
-    /// The transaction has committed with a marker, and is replicated.
-    Committed,
-    /// The transaction may have committed, and may not be replicated. Only a lookup tells.
+    /// The transaction has committed, or may have. A function can cancel the replication wait of
+    /// its role's other backends, so only a lookup on the runner's own connection is proof.
     Unconfirmed,
-    /// The fence rolled the transaction back. These are the outcomes of `commit_batch`, separated
-    /// by spaces, and the error of its first item.
+    /// The fence rolled the transaction back. These are the results of `commit_requests`.
     Rejected { outcome: String, error: String },
     /// The transaction is rolled back.
     Failed(SqlError),
@@ -108,10 +99,9 @@ impl Transaction {
         let mut request = BytesMut::new();
         let prologue = self.write_prologue(&mut request);
         let all_statements = || prologue.iter().chain(statements);
-        write_checked_statements(&mut request, all_statements());
+        all_statements().for_each(|statement| write_checked_statement(&mut request, statement));
         let mut collector = Collector::new(all_statements());
-        write_message(&mut request, b'S', &[]);
-        self.exchange_messages(&request, &mut collector).await?;
+        self.exchange_messages(request, &mut collector).await?;
         let has_ended = collector.has_failed_check || self.get_backend().status == Some(b'I');
         if has_ended && !is_injected("skip_transaction_check") {
             return Err(SqlError::EndedByStatement);
@@ -151,63 +141,38 @@ impl Transaction {
             .await
     }
 
-    /// Runs `statements`, and commits with `arguments` for `commit_batch`.
+    /// Runs `statements`, and commits with `arguments` for `commit_requests`.
     ///
     /// The fence is taken inside the COMMIT, which is one message. So no lock on a slot or on a
     /// request ID is held while the server waits for this node.
     pub async fn commit_request(
         mut self,
         statements: &[SqlStatement],
-        mut arguments: Parameters,
+        arguments: Parameters,
     ) -> CommitVerdict {
         let mut request = BytesMut::new();
         let mut checked = self.write_prologue(&mut request);
-        let own_indexes = checked.len()..checked.len() + statements.len();
         checked.extend_from_slice(statements);
         // The function's client_encoding would otherwise apply to the arguments.
         checked.push(create_command("RESET ALL"));
-        let [writer_id, mut sequence] = self.get_backend().markers.build_next_marker();
-        // An unchecked server may lack the writer's last commit, which a higher sequence would hide.
-        if !self.get_backend().is_on_checked_primary && !is_injected("advance_unchecked_marker") {
-            sequence = 0;
-        }
-        arguments.push(Box::new(vec![writer_id, sequence]));
         match create_authorization(&self.get_backend().login.commit_secret, &arguments) {
             Ok(authorization) => checked.push(authorization),
             Err(error) => return CommitVerdict::Failed(error.into()),
         }
-        write_checked_statements(&mut request, checked.iter());
+        for statement in &checked {
+            write_checked_statement(&mut request, statement);
+        }
         let commit = create_command("COMMIT");
         write_statement(&mut request, &commit);
         let mut collector = Collector::new(checked.iter().chain([&commit]));
-        write_message(&mut request, b'S', &[]);
-        write_query(&mut request, &format_reset_script());
-        self.get_backend().has_pending_reset = true;
-        let result = self.exchange_messages(&request, &mut collector).await;
-        let backend = self.get_backend();
-        // A function can cancel the replication wait of its role's other backends. The COMMIT then
-        // succeeds with a warning, which `guard_commit` keeps the function from suppressing.
-        let is_replicated = !collector.has_notice
-            && backend.is_on_checked_primary
-            && (collector.response.outputs.get(checked.len()))
-                .is_some_and(|output| output.ends_with(COMMIT_COMPLETE_MESSAGE));
+        let result = self.exchange_messages(request, &mut collector).await;
         match (result, collector.error) {
             (_, Some(error)) if error.code == REJECTION_CODE => CommitVerdict::Rejected {
                 outcome: error.message,
                 error: error.detail,
             },
             // An error of this severity is never raised after the commit record.
-            (_, Some(mut error)) => {
-                let index = collector.response.outputs.len().saturating_sub(1);
-                error.statement_index = own_indexes
-                    .contains(&index)
-                    .then(|| index - own_indexes.start);
-                CommitVerdict::Failed(SqlError::Server(error))
-            }
-            (Ok(()), None) if is_replicated => {
-                backend.markers.record_commit();
-                CommitVerdict::Committed
-            }
+            (_, Some(error)) => CommitVerdict::Failed(SqlError::Server(error)),
             (_, None) => CommitVerdict::Unconfirmed,
         }
     }
@@ -229,13 +194,14 @@ impl Transaction {
 
     async fn exchange_messages(
         &mut self,
-        request: &[u8],
+        mut request: BytesMut,
         collector: &mut Collector,
     ) -> Result<(), SqlError> {
+        write_message(&mut request, b'S', &[]);
         let deadline = self.deadline;
         let add_message =
             |message: &[u8], is_truncated| collector.add_message(message, is_truncated);
-        let exchange = self.get_backend().exchange_messages(request, add_message);
+        let exchange = self.get_backend().exchange_messages(&request, add_message);
         let result = timeout_at(deadline, exchange).await;
         result.unwrap_or(Err(SqlError::Deadline))
     }
@@ -249,28 +215,15 @@ impl Drop for Transaction {
     }
 }
 
-/// The server parses consecutive equal statements once, and soon reuses their plan.
-fn write_checked_statements<'a>(
-    request: &mut BytesMut,
-    statements: impl Iterator<Item = &'a SqlStatement>,
-) {
-    let mut parsed = None;
-    for statement in statements {
-        let source = (&statement.text, &statement.parameter_types);
-        match parsed.replace(source) == Some(source) {
-            true => write_parsed_statement(request, statement),
-            false => write_statement(request, statement),
-        }
-        if is_injected("skip_transaction_check") {
-            // Gets the same answer from a portal that always exists.
-            write_parse(request, b"", &[]);
-            write_message(request, b'B', &[b"\0\0", &EMPTY_BINDING]);
-            write_message(request, b'D', &[b"P\0"]);
-            parsed = None;
-        } else {
-            write_message(request, b'D', &[b"P", GUARD_PORTAL]);
-        }
+fn write_checked_statement(request: &mut BytesMut, statement: &SqlStatement) {
+    write_statement(request, statement);
+    if is_injected("skip_transaction_check") {
+        // Gets the same answer from a portal that always exists.
+        write_parse(request, b"", &[]);
+        write_message(request, b'B', &[b"\0\0", &EMPTY_BINDING]);
+        return write_message(request, b'D', &[b"P\0"]);
     }
+    write_message(request, b'D', &[b"P", GUARD_PORTAL]);
 }
 
 fn create_authorization(secret: &[u8], arguments: &Parameters) -> io::Result<SqlStatement> {

@@ -8,11 +8,6 @@ use clonesafe_protocol::rpc::SqlStatement;
 /// neither list nor replace, and which a schema change cannot outdate.
 pub(crate) fn write_statement(output: &mut BytesMut, statement: &SqlStatement) {
     write_parse(output, &statement.text, &statement.parameter_types);
-    write_parsed_statement(output, statement);
-}
-
-/// The unnamed statement must already have the text and the parameter types of `statement`.
-pub(crate) fn write_parsed_statement(output: &mut BytesMut, statement: &SqlStatement) {
     if statement.binding.is_empty() {
         return write_message(output, b'D', &[b"S\0"]);
     }

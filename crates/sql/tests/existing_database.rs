@@ -1,4 +1,4 @@
-//! The two ways of `docs/functions/sql.md` to give a function a role where the runner is no superuser.
+//! The two ways of `docs/sql.md` to give a function a role where the runner is no superuser.
 
 #![allow(clippy::unwrap_used)]
 
@@ -48,15 +48,11 @@ async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) ->
         vec![1_i64],
         vec![true],
         vec![1_i32],
-        vec![1_i64],
-        bytes(),
         bytes(),
         bytes(),
         vec![1_i32],
         vec![0_i32],
         texts("{}"),
-        Vec::<i32>::new(),
-        Vec::<uuid::Uuid>::new(),
     ];
     transaction
         .commit_request(&[create_command("INSERT INTO items VALUES (1)")], arguments)
@@ -119,7 +115,7 @@ async fn functions_commit_and_are_terminated_without_a_superuser() {
 
         assert!(matches!(
             commit_item(&pool, name).await,
-            CommitVerdict::Committed
+            CommitVerdict::Unconfirmed
         ));
         let verdict = commit_item(&pool, name).await;
         assert!(

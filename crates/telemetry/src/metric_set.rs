@@ -47,17 +47,7 @@ impl MetricSet {
     }
 
     pub fn add_counter(&mut self, name: &'static str, help: &'static str, value: f64) {
-        self.add_labeled_counter(name, help, &[], value);
-    }
-
-    pub fn add_labeled_counter(
-        &mut self,
-        name: &'static str,
-        help: &'static str,
-        labels: Labels,
-        value: f64,
-    ) {
-        self.add_series(name, help, labels, Value::Counter(value));
+        self.add_series(name, help, &[], Value::Counter(value));
     }
 
     /// Adds a series for every value of `L`, so that `rate` sees the first increment of each.

@@ -17,14 +17,3 @@ pub fn assert_test_fails(test_name: &str, fault_name: &str, expected_message: &s
         "{test_name} did not report '{expected_message}' under {fault_name}:\n{error_output}"
     );
 }
-
-/// Returns SQL that replaces `original` in a routine of the runner's schema.
-pub fn format_mutation(routine_name: &str, original: &str, replacement: &str) -> String {
-    format!(
-        "DO $mutation$ DECLARE source text := pg_get_functiondef('clonesafe.{routine_name}'::regproc);
-         BEGIN
-             ASSERT strpos(source, $text${original}$text$) > 0, 'the mutation no longer matches';
-             EXECUTE replace(source, $text${original}$text$, $text${replacement}$text$);
-         END $mutation$;"
-    )
-}

@@ -4,7 +4,6 @@
 //! are ready together share one frame and one wakeup.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 
@@ -14,15 +13,13 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-const QUEUE_CAPACITY: usize = 16_384;
-/// New calls leave this much of the queue to the later messages of running ones.
-const RESERVED_CAPACITY: usize = 12_288;
+const QUEUE_CAPACITY: usize = 4096;
 
 /// A call ID and its request. `None` cancels the call.
 pub type CallMessage<Request> = (u64, Option<Request>);
 
 /// The calling side, which outlives the streams that it uses in turn.
-pub struct CallStream<Request, Response>(Arc<Mutex<Option<OpenStream<Request, Response>>>>);
+pub struct CallStream<Request, Response>(Mutex<Option<OpenStream<Request, Response>>>);
 
 struct OpenStream<Request, Response> {
     messages: mpsc::Sender<CallMessage<Request>>,
@@ -31,7 +28,7 @@ struct OpenStream<Request, Response> {
 
 impl<Request, Response> Default for CallStream<Request, Response> {
     fn default() -> Self {
-        Self(Arc::default())
+        Self(Mutex::new(None))
     }
 }
 
@@ -68,12 +65,6 @@ impl<Request: Send + 'static, Response> CallStream<Request, Response> {
     /// Returns `Err(request)`, unsent, if no stream is open or its queue is full. `Ok(None)` means
     /// that the stream ended and the outcome is unknown. Dropping the future cancels the call.
     pub async fn send_call(&self, request: Request) -> Result<Option<Response>, Request> {
-        let mut call = self.start_call(request)?;
-        Ok(call.receive_response().await)
-    }
-
-    /// Like [`Self::send_call`], for a call that has further messages.
-    pub fn start_call(&self, request: Request) -> Result<OpenCall<Request, Response>, Request> {
         static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(0);
         let call_id = NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed);
         let (reply, response) = oneshot::channel();
@@ -82,46 +73,22 @@ impl<Request: Send + 'static, Response> CallStream<Request, Response> {
             let Some(open) = stream.as_mut() else {
                 return Err(request);
             };
-            let (RESERVED_CAPACITY.., Ok(permit)) =
-                (open.messages.capacity(), open.messages.try_reserve())
-            else {
+            let Ok(permit) = open.messages.try_reserve() else {
                 return Err(request);
             };
             open.replies.insert(call_id, reply);
             permit.send((call_id, Some(request)));
         }
-        Ok(OpenCall {
-            stream: Self(Arc::clone(&self.0)),
-            call_id,
-            response,
-        })
+        let _cancellation = Cancellation(self, call_id);
+        Ok(response.await.ok())
     }
 }
 
-/// Dropping it cancels the call, unless that has been answered.
-pub struct OpenCall<Request, Response> {
-    stream: CallStream<Request, Response>,
-    call_id: u64,
-    response: oneshot::Receiver<Response>,
-}
+struct Cancellation<'a, Request, Response>(&'a CallStream<Request, Response>, u64);
 
-impl<Request, Response> OpenCall<Request, Response> {
-    /// Returns `None` if the stream ended. Call it once.
-    pub async fn receive_response(&mut self) -> Option<Response> {
-        (&mut self.response).await.ok()
-    }
-
-    /// Sends `message` under the call's ID. It is lost if the stream has ended or its queue is full.
-    pub fn send_message(&self, message: Request) {
-        if let Some(open) = &*self.stream.0.lock() {
-            let _ = open.messages.try_send((self.call_id, Some(message)));
-        }
-    }
-}
-
-impl<Request, Response> Drop for OpenCall<Request, Response> {
+impl<Request, Response> Drop for Cancellation<'_, Request, Response> {
     fn drop(&mut self) {
-        let (stream, call_id) = (&self.stream, self.call_id);
+        let Self(stream, call_id) = *self;
         if let Some(open) = &mut *stream.0.lock()
             && open.replies.remove(&call_id).is_some()
         {

@@ -18,11 +18,8 @@ use crate::{NodeIdentity, Peer, Role, TransportError};
 const MAX_HANDSHAKE_COUNT: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// An HTTP/2 ping wakes both processes. The kernel detects a lost peer without that (see
-/// [`PeerStream`]), and a caller detects a stalled one, so this ping only frees the connection.
-const IDLE_PING_INTERVAL: Duration = Duration::from_secs(60);
-const FREQUENT_PING_INTERVAL: Duration = Duration::from_secs(2);
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A payload of the largest size needs no window update.
 const STREAM_WINDOW_BYTES: u32 = 8 * 1024 * 1024;
 const CONNECTION_WINDOW_BYTES: u32 = 64 * 1024 * 1024;
@@ -33,35 +30,16 @@ const MAX_STREAM_COUNT: u16 = u16::MAX;
 
 /// Returns a channel to the node at `address` (HOST:PORT), which must have `peer_role`.
 ///
-/// A call connects whenever the channel has no connection. The caller must detect a stalled peer,
-/// as with a timeout or a hedge. Needs a Tokio runtime.
+/// A call connects whenever the channel has no connection. Needs a Tokio runtime.
 pub fn connect_lazily(
     identity: &NodeIdentity,
     peer_role: Role,
     address: &str,
 ) -> Result<Channel, TransportError> {
-    build_channel(identity, peer_role, address, IDLE_PING_INTERVAL)
-}
-
-/// Like [`connect_lazily`], but calls fail once the peer's process has stalled for 12 s.
-pub fn connect_with_pings(
-    identity: &NodeIdentity,
-    peer_role: Role,
-    address: &str,
-) -> Result<Channel, TransportError> {
-    build_channel(identity, peer_role, address, FREQUENT_PING_INTERVAL)
-}
-
-fn build_channel(
-    identity: &NodeIdentity,
-    peer_role: Role,
-    address: &str,
-    ping_interval: Duration,
-) -> Result<Channel, TransportError> {
     // The connector does the TLS handshake, with the credentials that are current then.
     let endpoint = parse_address(address)?
-        .http2_keep_alive_interval(ping_interval)
-        .keep_alive_timeout(PING_TIMEOUT)
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
         .keep_alive_while_idle(true)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -89,8 +67,8 @@ fn parse_address(address: &str) -> Result<tonic::transport::Endpoint, TransportE
 /// Returns a server for the connections of [`accept_connections`].
 pub fn build_server() -> Server {
     Server::builder()
-        .http2_keepalive_interval(Some(IDLE_PING_INTERVAL))
-        .http2_keepalive_timeout(Some(PING_TIMEOUT))
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)

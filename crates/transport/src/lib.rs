@@ -2,7 +2,6 @@
 
 mod backoff;
 mod batcher;
-mod byte_shares;
 mod call_stream;
 mod certificate;
 mod connection;
@@ -20,12 +19,11 @@ mod role;
 
 pub use backoff::Backoff;
 pub use batcher::{BatchError, BatchLimits, Batcher, ExtraBatches};
-pub use byte_shares::{BytePermit, ByteShares};
-pub use call_stream::{CallMessage, CallStream, OpenCall, serve_calls};
+pub use call_stream::{CallMessage, CallStream, serve_calls};
 pub use certificate::{CertificateAuthority, DEFAULT_CERTIFICATE_LIFETIME, Peer, check_node_name};
 pub use connection::{
     accept_connections, accept_join_connections, authorize_peer, build_server, check_address,
-    connect_lazily, connect_with_pings, identify_peer, is_untrusted_server, limit_shutdown,
+    connect_lazily, identify_peer, is_untrusted_server, limit_shutdown,
 };
 pub use error::TransportError;
 pub use group_batcher::GroupBatcher;

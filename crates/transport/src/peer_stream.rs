@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use clonesafe_faults::is_injected;
 use rustls::pki_types::ServerName;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -20,11 +19,6 @@ use crate::{NodeIdentity, Peer, Role};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The kernel closes a connection whose data or keepalive probes stay unacknowledged for this long.
-const TCP_USER_TIMEOUT: Duration = Duration::from_secs(12);
-const TCP_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(5))
-    .with_interval(Duration::from_secs(1));
 
 /// Which clients a listener accepts.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +48,7 @@ impl PeerStream {
         address: Arc<str>,
     ) -> io::Result<Self> {
         let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*address)).await??;
-        configure_socket(&stream)?;
+        stream.set_nodelay(true)?;
         let domain = ServerName::try_from(format_role_domain(peer_role));
         let domain = domain.map_err(io::Error::other)?;
         let handshake = async {
@@ -70,7 +64,7 @@ impl PeerStream {
         stream: TcpStream,
         admission: Admission,
     ) -> io::Result<Self> {
-        configure_socket(&stream)?;
+        stream.set_nodelay(true)?;
         let handshake = async {
             let configs = identity.wait_for_tls_configs().await;
             let config = match admission {
@@ -106,7 +100,7 @@ impl PeerStream {
         Ok(stream)
     }
 
-    /// Runs before each read and write. HTTP/2 pings bring an idle connection here.
+    /// Runs before each read and write. HTTP/2 keepalives bring an idle connection here.
     fn check_peer(&mut self) -> io::Result<Pin<&mut TlsStream<TcpStream>>> {
         let revoked_count = self.identity.get_revoked_count();
         if let (Some(checked_count), Some(peer)) = (&mut self.checked_count, &self.peer)
@@ -120,13 +114,6 @@ impl PeerStream {
         }
         Ok(Pin::new(&mut self.stream))
     }
-}
-
-fn configure_socket(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let socket = SockRef::from(stream);
-    socket.set_tcp_keepalive(&TCP_KEEPALIVE)?;
-    socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))
 }
 
 impl Connected for PeerStream {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::transport::Channel;
@@ -47,19 +47,10 @@ impl ReachabilityMonitor {
         let state = Arc::<State>::default();
         let task_state = Arc::clone(&state);
         let task = tokio::spawn(async move {
-            let (send, mut is_periodic) = (&send, false);
-            for probe_index in 0usize.. {
-                let channels = replicas.list_channels();
-                let first_index = probe_index.checked_rem(channels.len());
-                // One answer is enough, so a periodic probe starts with one replica, in rotation.
-                let send_probe = |(index, (_, channel))| async move {
-                    if is_periodic && Some(index) != first_index {
-                        sleep(TIMEOUT_INTERVAL).await;
-                    }
-                    send(channel).await
-                };
+            loop {
+                let channels = replicas.list_channels().into_iter();
                 let probes: FuturesUnordered<_> =
-                    channels.into_iter().enumerate().map(send_probe).collect();
+                    channels.map(|(_, channel)| send(channel)).collect();
                 let answer = probes.any(|result| std::future::ready(result.is_ok()));
                 let is_answered = tokio::select! {
                     biased;
@@ -74,10 +65,10 @@ impl ReachabilityMonitor {
                         false => tracing::info!("a {role} node is reachable again"),
                     }
                 }
-                let next_probe_time = Instant::now() + MIN_PROBE_INTERVAL;
-                let request = timeout(idle_interval, task_state.probe_request.notified());
-                is_periodic = !is_unreachable && request.await.is_err();
-                sleep_until(next_probe_time).await;
+                sleep(MIN_PROBE_INTERVAL).await;
+                if !is_unreachable {
+                    let _ = timeout(idle_interval, task_state.probe_request.notified()).await;
+                }
             }
         });
         Self {

@@ -2,7 +2,7 @@
 //! the two ledger entries and the response commit together, exactly once for each request ID.
 
 use clonesafe_sdk::{Context, Error, Function};
-use deadpool_postgres::{Manager, Pool};
+use deadpool_postgres::{Manager, ManagerConfig, Pool, RecyclingMethod};
 use tokenize::{Payment, Receipt, Tokenizer, initialize_tokenizer, tokenize_payment};
 use tokio::runtime::Runtime;
 use tokio_postgres::NoTls;
@@ -29,10 +29,14 @@ fn initialize_state() -> Result<State, Error> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let manager = Manager::new(std::env::var("DATABASE_URL")?.parse()?, NoTls);
+    // A worker finds the image's connections reset. With this check the pool replaces them instead
+    // of handing one out. The host answers it without asking the database.
+    let config = ManagerConfig {
+        recycling_method: RecyclingMethod::Verified,
+    };
+    let manager = Manager::from_config(std::env::var("DATABASE_URL")?.parse()?, NoTls, config);
     let pool = Pool::builder(manager).max_size(POOL_SIZE).build()?;
-    // The deployment fails here if the statement does not fit the schema. Each worker finds the
-    // connection open and the statement prepared.
+    // The deployment fails here if the statement does not fit the schema.
     runtime.block_on(async {
         pool.get().await?.prepare_cached(INSERT_SQL).await?;
         Ok::<_, Error>(())

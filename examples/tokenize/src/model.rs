@@ -68,8 +68,7 @@ impl FraudModel {
     }
 }
 
-/// Returns the positive integer in the environment variable `name`, or `default` if it is not set.
-pub fn read_setting(name: &str, default: usize) -> Result<usize, Error> {
+fn read_setting(name: &str, default: usize) -> Result<usize, Error> {
     let Ok(text) = std::env::var(name) else {
         return Ok(default);
     };

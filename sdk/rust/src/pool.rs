@@ -10,28 +10,11 @@ static IDLE_CONNECTIONS: Mutex<Vec<(Epoch, Connection)>> = Mutex::new(Vec::new()
 
 /// Sends `request` on a connection of the current epoch.
 pub(crate) fn call_host(request: &Request<'_>) -> Result<Response, SdkError> {
-    loop {
-        let epoch = Epoch::observe();
-        match use_connection(epoch, |connection| connection.send_request(request)) {
-            // The checkpoint interrupted the call, and the restore reset its connection.
-            Err(SdkError::Connection(_)) if epoch != Epoch::observe() => {}
-            result => return result,
-        }
-    }
-}
-
-/// Sends a `request` that the host does not answer.
-pub(crate) fn notify_host(request: &Request<'_>) -> Result<(), SdkError> {
-    use_connection(Epoch::observe(), |connection| {
-        connection.send_notification(request)
-    })
-}
-
-fn use_connection<T>(epoch: Epoch, operation: impl FnOnce(&mut Connection) -> T) -> T {
+    let epoch = Epoch::observe();
     let mut connection = take_connection(epoch);
-    let output = operation(&mut connection);
+    let result = connection.send_request(request);
     lock_connections().push((epoch, connection));
-    output
+    result
 }
 
 /// Removes a connection from the pool, and closes the stale ones that it passes.

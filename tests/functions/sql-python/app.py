@@ -37,60 +37,26 @@ def write_outside_invocation() -> Any:
         ]
 
 
-def write_in_blocks() -> list[Any]:
-    """Ends one block with ROLLBACK and one with COMMIT, and then counts what they have left."""
-    insert = "INSERT INTO items VALUES ('warm-up')"
-    count = "SELECT count(*) FROM items WHERE name = 'warm-up'"
-    texts = ["BEGIN", count, insert, "SAVEPOINT a", insert, "ROLLBACK TO a", count, "ROLLBACK"]
-    texts += ["BEGIN", insert, "COMMIT", count]
-    results = [run_statement(connections["image"], text) for text in texts]
-    return [result for text, result in zip(texts, results) if text in (insert, count, "COMMIT")]
-
-
-def try_to_commit_warm_up() -> None:
-    """Ends blocks that have written in every other way that commits on a server."""
-    for text in [
-        "END",
-        "COMMIT AND CHAIN",
-        "SELECT 1; /* comment */ COMMIT",
-        "PREPARE TRANSACTION 'warm-up'",
-        "DO $$ BEGIN COMMIT; END $$",
-        "SET CONSTRAINTS ALL IMMEDIATE; COMMIT",
-    ]:
-        connection = psycopg.connect()
-        assert run_statement(connection, "INSERT INTO items VALUES ('warm-up')") == "INSERT 0 1"
-        assert run_statement(connection, text).startswith("error"), text
-        connection.close()
-
-
-if os.environ.get("WARMS_UP"):
-    try_to_commit_warm_up()
 pool.wait()
 with pool.connection() as pooled:
     pooled.execute("SELECT count(*) FROM items")
-connections["image"] = psycopg.connect(autocommit=True)
+image_connection = psycopg.connect(autocommit=True)
 outside_results = write_outside_invocation()
-block_results = [write_in_blocks()] if os.environ.get("WARMS_UP") else []
 
 
 @clonesafe.register_after_restore
 def replace_connections() -> None:
     pool.drain()
     outside_results.extend(write_outside_invocation())
-    if block_results:
-        block_results.append(write_in_blocks())
 
 
 def run_step(step: Any) -> Any:
-    """A number sleeps. A text runs on the connection `a`, and [name, text] on the named one.
-
-    A name that contains `=` is also the connection string.
-    """
+    """A number sleeps. A text runs on the connection `a`, and [name, text] on the named one."""
     if not isinstance(step, (str, list)):
         return time.sleep(step)
     name, text = ("a", step) if isinstance(step, str) else step
     if name not in connections or connections[name].closed:
-        connections[name] = psycopg.connect(name if "=" in name else "", autocommit=True)
+        connections[name] = psycopg.connect(autocommit=True)
     return run_statement(connections[name], text, is_prepared=name == "prepared")
 
 
@@ -132,9 +98,7 @@ def handler(event: dict[str, Any], context: Any) -> Any:
     if event.get("action") == "use_pool":
         return use_pool(event["name"])
     if event.get("action") == "use_image":
-        return [run_statement(connections["image"], "SELECT 1"), outside_results]
-    if event.get("action") == "get_block_results":
-        return block_results
+        return [run_statement(image_connection, "SELECT 1"), outside_results]
     if event.get("action") == "send_random_messages":
         return send_random_messages(event["seed"])
     results = [run_step(step) for step in event["steps"]]

@@ -7,8 +7,6 @@
 use std::path::Path;
 use std::process::Command;
 
-use clonesafe_test_support::{format_mutation, reuse_function_builds};
-
 const SQL_LOAD: &str = "--sql-rate=20";
 /// Keeps workers with SQL alive through a lease outage.
 const LONG_LIVED_SQL_WORKERS: &str = "--sql-invocation-limit=1000000";
@@ -20,15 +18,15 @@ fn run_with_faults(defects: &str, rounds: &[&str]) -> (bool, String) {
 /// Returns whether the run passed, and its output followed by the log of a gateway.
 fn run_with_options(options: &[&str], defects: &str, rounds: &[&str]) -> (bool, String) {
     let output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_clonesafe-history"));
-    reuse_function_builds(&mut command);
-    let output = command
+    let build_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("functions");
+    let output = Command::new(env!("CARGO_BIN_EXE_clonesafe-history"))
         .arg("run")
         .arg(output_directory.path())
         .args(["--warm-rate=200", "--cold-rate=40", "--retry-timeout=5s"])
         .args(options)
         .arg(format!("--defects={defects}"))
         .args(rounds.iter().map(|round| format!("--round={round}")))
+        .env("CARGO_BUILD_BUILD_DIR", build_directory)
         .output()
         .unwrap();
     let mut text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
@@ -69,24 +67,6 @@ fn promises_hold_through_every_kind_of_fault_under_load() {
 }
 
 #[test]
-fn promises_hold_for_batched_inserts_under_load() {
-    let (has_passed, output) = run_with_options(
-        &[
-            "--sql-rate=100",
-            "--sql-insert-percent=85",
-            "--warm-rate=0",
-            "--cold-rate=0",
-        ],
-        "",
-        &[
-            "lose-machine:primary:3s:1,kill:ledger-0:1s:2",
-            "pause-node:host-2:12s:3,pause-node:ledger-1:3s:4",
-        ],
-    );
-    assert!(has_passed, "{output}");
-}
-
-#[test]
 fn promises_hold_through_pauses_inside_transactions_and_revocations_under_load() {
     let (has_passed, output) = run_with_options(
         &[SQL_LOAD],
@@ -102,38 +82,23 @@ fn promises_hold_through_pauses_inside_transactions_and_revocations_under_load()
     assert!(!output.contains("idle for over 10 s"), "{output}");
 }
 
-/// Restarts each node onto this build. `initial_options` select the build that runs before that.
-fn assert_rolling_restart_fails_no_request(initial_options: &[&str]) {
+/// Both builds are the same here, so no migration runs. docs/guarantees.md has the run with two.
+#[test]
+fn rolling_restart_rotations_and_rollouts_fail_no_request_under_load() {
     let program = Path::new(env!("CARGO_BIN_EXE_clonesafe-history")).with_file_name("clonesafe");
-    let options = [
-        // A saturated machine fails requests too, so these rates fit two cores.
-        "--warm-rate=100",
-        "--cold-rate=10",
-        "--sql-rate=10",
-        "--retry-timeout=30s",
-        &format!("--next-program={}", program.display()),
-    ];
     let (has_passed, output) = run_with_options(
-        &[&options, initial_options].concat(),
+        &[
+            // A saturated machine fails requests too, so these rates fit two cores.
+            "--warm-rate=100",
+            "--cold-rate=10",
+            "--sql-rate=10",
+            "--retry-timeout=30s",
+            &format!("--next-program={}", program.display()),
+        ],
         "",
         &["rollback:history-sql:1s,canary:history:1s,deploy:history-cold:1s,drain-host:host-0:1s"],
     );
     assert!(has_passed, "{output}");
-}
-
-#[test]
-fn rolling_restart_rotations_and_rollouts_fail_no_request_under_load() {
-    assert_rolling_restart_fails_no_request(&[]);
-}
-
-/// `scripts/build-released-version.sh` provides the released version.
-#[test]
-fn rolling_upgrade_from_the_released_version_fails_no_request_under_load() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/released");
-    assert_rolling_restart_fails_no_request(&[
-        &format!("--program={directory}/clonesafe"),
-        &format!("--source-directory={directory}"),
-    ]);
 }
 
 /// Returns whether each round changed the primary, and whether a gateway excluded `host-0`.
@@ -175,14 +140,8 @@ fn catches_a_request_after_a_failed_hook() {
 }
 
 #[test]
-fn catches_a_ledger_nodes_acknowledgement_before_the_commit() {
+fn catches_an_acknowledgement_before_the_commit() {
     let rounds = ["kill:ledger-0:0s,kill:ledger-1:0s"];
-    assert_defect_is_caught("acknowledge_before_commit", &rounds, "P3, LostWrite");
-}
-
-#[test]
-fn catches_a_gateways_acknowledgement_before_the_commit() {
-    let rounds = ["kill:gateway-1:0s"];
     assert_defect_is_caught("acknowledge_before_commit", &rounds, "P3, LostWrite");
 }
 
@@ -197,20 +156,35 @@ fn catches_missing_deduplication() {
     assert_defect_is_caught("skip_deduplication", &[], "P5, WrongResponse");
 }
 
+/// Returns SQL that replaces `original` in a routine of the runner's schema.
+fn format_mutation(routine_name: &str, original: &str, replacement: &str) -> String {
+    format!(
+        "DO $mutation$ DECLARE source text := pg_get_functiondef('clonesafe.{routine_name}'::regproc);
+         BEGIN
+             ASSERT strpos(source, $text${original}$text$) > 0, 'the mutation no longer matches';
+             EXECUTE replace(source, $text${original}$text$, $text${replacement}$text$);
+         END $mutation$;"
+    )
+}
+
 /// Only workers with SQL outlive their lease here, so the stale writes are theirs. The cold function
 /// supplies their successors.
 #[test]
 fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
     let script = [
         "ALTER TABLE fn_history_sql.executions SET UNLOGGED;".to_owned(),
-        format_mutation("commit_batch", "AND generation = generations[index]", ""),
-        format_mutation("commit_batch", "expires_at <= clock_timestamp()", "false"),
+        format_mutation("commit_requests", "AND generation = generations[index]", ""),
         format_mutation(
-            "commit_batch",
+            "commit_requests",
+            "expires_at <= clock_timestamp()",
+            "false",
+        ),
+        format_mutation(
+            "commit_requests",
             "credential_expiries_ms[index] <= now_ms",
             "false",
         ),
-        format_mutation("guard_commit", "'committed' <> ANY (outcomes)", "false"),
+        format_mutation("guard_commit", "outcomes[1] <> 'committed'", "false"),
     ];
     let script_option = format!("--database-script={}", script.concat());
     let (has_passed, output) = run_with_options(
@@ -258,6 +232,6 @@ fn catches_a_resume_without_a_grant() {
 #[test]
 fn catches_a_late_response() {
     // Longer than the doubled deadline, so that stalls of the recorder cannot account for it.
-    let rounds = ["pause:primary:16s,pause:standby-0:16s,pause:standby-1:16s"];
+    let rounds = ["pause:ledger-0:16s,pause:ledger-1:16s"];
     assert_defect_is_caught("extend_attempt_deadline", &rounds, "contract, LateResponse");
 }

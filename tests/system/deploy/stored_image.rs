@@ -124,17 +124,6 @@ async fn a_corrupt_image_never_runs_and_an_upload_repairs_it() {
 }
 
 #[tokio::test]
-async fn up_waits_for_only_one_host_to_refuse_a_corrupt_image() {
-    let builder = Cluster::create_builder().set_host_count(4);
-    let mut cluster = builder.start_cluster().await;
-    flip_bit(&deploy_with_data_file(&cluster).await);
-    cluster.restart_nodes().await;
-    let log = cluster.read_log("up");
-    assert_eq!(log.matches("cannot load test").count(), 1, "{log}");
-    assert!(!log.contains("is still loading"), "{log}");
-}
-
-#[tokio::test]
 async fn without_verification_a_corrupt_image_runs() {
     let mut cluster = Cluster::start_with_faults(&["skip_object_verification"]).await;
     substitute_object(&cluster, &deploy_with_data_file(&cluster).await).await;

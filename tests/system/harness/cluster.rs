@@ -11,12 +11,10 @@ use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use super::command::create_unprivileged_command;
-use super::process::{
-    describe_threads, list_descendants, list_workers, read_start_time, stop_child,
-};
+use super::process::{list_workers, stop_child};
 use super::{
-    Binary, Client, CommandOutput, POLLER, Signal, Worker, logs, run_command, send_signal,
-    wait_until,
+    Client, CommandOutput, Signal, Worker, create_command, logs, run_command, send_signal,
+    wait_for_value, wait_until,
 };
 
 #[derive(Deserialize)]
@@ -38,7 +36,6 @@ pub struct Node {
 /// The default is one node of each role.
 #[derive(Default)]
 pub struct ClusterBuilder {
-    binary: Binary,
     host_count: Option<usize>,
     arguments: Vec<String>,
     /// The value of `CLONESAFE_FAULTS`.
@@ -48,12 +45,6 @@ pub struct ClusterBuilder {
 }
 
 impl ClusterBuilder {
-    /// Selects the version of `clonesafe up` and of the client commands.
-    pub fn set_binary(mut self, binary: Binary) -> Self {
-        self.binary = binary;
-        self
-    }
-
     pub fn set_host_count(mut self, host_count: usize) -> Self {
         self.host_count = Some(host_count);
         self
@@ -82,11 +73,6 @@ impl ClusterBuilder {
     pub fn drop_privileges(mut self) -> Self {
         self.is_unprivileged = true;
         self
-    }
-
-    /// Makes hosts commit every execution through a ledger node, as they do for large ones.
-    pub fn relay_commits(self, is_enabled: bool) -> Self {
-        self.set_variable("CLONESAFE_RELAY_COMMITS", &is_enabled.to_string())
     }
 
     pub async fn start_cluster(self) -> Cluster {
@@ -153,12 +139,6 @@ impl Cluster {
         self.database_url = file.database_url;
     }
 
-    /// Like [`Self::restart_nodes`], onto another version, which client commands then use too.
-    pub async fn restart_with_binary(&mut self, binary: Binary) {
-        self.options.binary = binary;
-        self.restart_nodes().await;
-    }
-
     /// Replaces the faults that the next [`Self::restart_nodes`] injects.
     pub fn set_faults(&mut self, fault_names: &[&str]) {
         self.options.faults = fault_names.join(",");
@@ -179,7 +159,7 @@ impl Cluster {
         let mut command = if self.options.is_unprivileged {
             create_unprivileged_command(self.get_path())
         } else {
-            self.options.binary.create_command()
+            create_command()
         };
         command.current_dir(self.get_path());
         command.args(["up", "--data-dir=data", "--port=0", "--small-database"]);
@@ -227,7 +207,7 @@ impl Cluster {
 
     /// Returns a `clonesafe` command that finds this cluster.
     pub fn create_client_command(&self, arguments: &[&str]) -> Command {
-        let mut command = self.options.binary.create_command();
+        let mut command = create_command();
         command.env("CLONESAFE_CLUSTER", self.find_cluster_file());
         command.args(arguments);
         command
@@ -243,21 +223,6 @@ impl Cluster {
         let arguments = Vec::from_iter(arguments.split(' ').chain(["--json"]));
         let output = self.run_client(&arguments).await.assert_success();
         serde_json::from_str(&output.stdout).unwrap()
-    }
-
-    /// Runs `clonesafe secrets set` with `input` on standard input.
-    pub async fn set_secret(
-        &self,
-        function_name: &str,
-        secret_name: &str,
-        input: impl AsRef<[u8]>,
-    ) -> CommandOutput {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&file, input).unwrap();
-        let mut command =
-            self.create_client_command(&["secrets", "set", function_name, secret_name]);
-        command.stdin(fs::File::open(&file).unwrap());
-        run_command(command).await
     }
 
     pub fn list_nodes(&self, role: &str) -> Vec<Node> {
@@ -282,21 +247,11 @@ impl Cluster {
     /// Sends SIGKILL and waits until the node has a new process, which may not be ready yet.
     pub async fn kill_node(&self, name: &str) -> Node {
         let old_pid = self.get_node(name).pid;
-        let old_start_time = read_start_time(old_pid);
         send_signal(old_pid, Signal::KILL);
-        let result = POLLER.wait_for_success(async || {
-            let node = self.get_node(name);
-            let has_reused_pid =
-                read_start_time(old_pid).is_some_and(|time| Some(time) != old_start_time);
-            (node.pid != old_pid
-                || has_reused_pid && list_descendants(self.get_supervisor_pid()).contains(&old_pid))
-            .then_some(node)
-            .ok_or(())
-        });
-        result.await.unwrap_or_else(|_| {
-            let [node, supervisor] = [old_pid, self.get_supervisor_pid()].map(describe_threads);
-            panic!("{name} was not restarted\nits threads: {node}\nthose of `up`: {supervisor}")
+        wait_for_value("the node is restarted", async || {
+            Some(self.get_node(name)).filter(|node| node.pid != old_pid)
         })
+        .await
     }
 
     /// Returns the workers of the hosts that `clonesafe up` supervises.

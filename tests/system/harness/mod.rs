@@ -11,7 +11,6 @@
 //! error or panicked. A failed test prints the end of every log.
 
 mod client;
-mod clones;
 mod cluster;
 mod command;
 mod database;
@@ -29,11 +28,11 @@ use clonesafe_test_support::Poller;
 pub use client::{CARD_NUMBER, Client, Response, build_payment};
 pub use cluster::{Cluster, ClusterBuilder, ClusterFile, Node};
 pub use command::{
-    Binary, CommandOutput, create_command, create_shell_command, find_files, find_released_path,
-    find_repository_path, run_command, use_template_build_directory,
+    CommandOutput, create_command, create_shell_command, find_files, find_repository_path,
+    run_command,
 };
 pub use extra_node::ExtraNode;
-pub use process::{Pause, ProcessSet, Worker, is_running, list_descendants, send_signal};
+pub use process::{Pause, Worker, is_running, list_descendants, send_signal};
 pub use rustix::process::Signal;
 pub use s3_server::{S3Server, SECRET_ACCESS_KEY};
 

@@ -1,6 +1,5 @@
 //! Finds and signals the processes of a cluster.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Child;
@@ -35,48 +34,6 @@ pub fn is_running(pid: u32) -> bool {
     status.is_ok_and(|status| !status.contains("State:\tZ"))
 }
 
-/// PIDs with their start times. Concurrent tests reuse a PID within seconds, also for a thread.
-pub struct ProcessSet(Vec<(u32, u64)>);
-
-impl ProcessSet {
-    pub fn from_pids<'a>(pids: impl IntoIterator<Item = &'a u32>) -> Self {
-        let add_start_time = |pid: &u32| Some((*pid, read_start_time(*pid)?));
-        Self(pids.into_iter().filter_map(add_start_time).collect())
-    }
-
-    pub async fn wait_for_exits(&self) {
-        let has_exited = |&(pid, start_time): &(u32, u64)| {
-            read_start_time(pid) != Some(start_time) || !is_running(pid)
-        };
-        super::wait_until("all processes have exited", async || {
-            self.0.iter().all(has_exited)
-        })
-        .await;
-    }
-}
-
-pub(super) fn read_start_time(pid: u32) -> Option<u64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let start_time = stat.rsplit_once(") ")?.1.split(' ').nth(19);
-    Some(start_time.unwrap().parse().unwrap())
-}
-
-/// Returns the distinct states of the threads of `pid`, with the kernel functions in which they wait.
-pub(super) fn describe_threads(pid: u32) -> String {
-    let describe_thread = |task: fs::DirEntry| {
-        let stat = fs::read_to_string(task.path().join("stat")).ok()?;
-        let state = stat.rsplit_once(") ")?.1.chars().next()?;
-        Some((state, fs::read_to_string(task.path().join("wchan")).ok()))
-    };
-    let tasks = fs::read_dir(format!("/proc/{pid}/task"));
-    let states = tasks
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter_map(describe_thread);
-    format!("{:?}", BTreeSet::from_iter(states))
-}
-
 /// Returns whether no thread of `pid` can run.
 fn is_stopped(pid: u32) -> bool {
     let tasks = fs::read_dir(format!("/proc/{pid}/task"));
@@ -109,8 +66,7 @@ fn list_descendants_by_depth(pid: u32) -> Vec<Vec<u32>> {
     std::iter::successors(list_children(&vec![pid]), list_children).collect()
 }
 
-/// Returns the started workers. A host's children are the slots' launchers, theirs are the init
-/// processes, and theirs are the workers.
+/// Returns the started workers. A host's children are the slots' launchers, and theirs are workers.
 pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
     let read_worker = |pid| {
         let page = File::open(format!("/proc/{pid}/root/dev/sysgenid")).ok()?;
@@ -119,7 +75,7 @@ pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
         let generation = u64::from_le_bytes(bytes);
         (generation != 0).then_some(Worker { pid, generation })
     };
-    let pids = list_descendants_by_depth(host_pid).into_iter().nth(2);
+    let pids = list_descendants_by_depth(host_pid).into_iter().nth(1);
     pids.into_iter().flatten().filter_map(read_worker).collect()
 }
 

@@ -8,9 +8,7 @@ use std::{env, fs};
 use futures::future::join_all;
 
 use self::script::Script;
-use crate::harness::{
-    Cluster, create_shell_command, find_repository_path, run_command, use_template_build_directory,
-};
+use crate::harness::{Cluster, create_shell_command, find_repository_path, run_command};
 
 /// The gateway of a cluster that `clonesafe up` starts without options.
 const DOCUMENTED_GATEWAY_URL: &str = "http://127.0.0.1:9000";
@@ -40,7 +38,6 @@ async fn run_pages(pages: &[&str], cluster: Option<&Cluster>) {
     fs::set_permissions(&wrapper_path, fs::Permissions::from_mode(0o755)).unwrap();
 
     let mut command = create_shell_command();
-    use_template_build_directory(&mut command);
     if let Some(cluster) = cluster {
         let gateway_url = &cluster.read_cluster_file().gateway_urls[0];
         markdown = markdown.replace(DOCUMENTED_GATEWAY_URL, gateway_url);
@@ -78,22 +75,17 @@ async fn run_pages(pages: &[&str], cluster: Option<&Cluster>) {
 
 #[tokio::test]
 async fn readme_and_backup_examples_run() {
-    run_pages(&["README.md", "docs/operating/backup.md"], None).await;
+    run_pages(&["README.md", "docs/backup.md"], None).await;
 }
 
 #[tokio::test]
 async fn function_examples_run() {
     let cluster = Cluster::start_default().await;
     let pages: [&[&str]; _] = [
-        &[
-            "docs/functions/tutorial.md",
-            "docs/functions/aws-clients.md",
-        ],
-        &["docs/functions/snapstart.md"],
-        &["docs/functions/node-sdk.md"],
-        &["docs/functions/python-sdk.md"],
-        &["docs/functions/rust-sdk.md"],
-        &["docs/functions/java-sdk.md"],
+        &["docs/tutorial.md", "docs/aws-clients.md"],
+        &["docs/snapstart.md"],
+        &["docs/python-sdk.md"],
+        &["docs/rust-sdk.md"],
     ];
     join_all(pages.iter().map(|pages| run_pages(pages, Some(&cluster)))).await;
 }

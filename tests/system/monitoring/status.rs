@@ -68,31 +68,22 @@ pub async fn check_sum_over_gateways(cluster: &Cluster) {
 
 pub async fn check_fenced_write(cluster: &Cluster) {
     let database = cluster.connect_database().await;
-    let count_records = |node_name| {
-        cluster
-            .read_log(node_name)
+    wait_until("a warm worker's write is fenced", async || {
+        // The idle workers of `warm` now hold outdated generations.
+        let sql = "UPDATE clonesafe.slots SET generation = generation + 1000000000";
+        database.execute(sql, &[]).await.unwrap();
+        send_requests(cluster.get_client(), 1).await;
+        cluster.read_log("ledger-0").contains("fenced a commit")
+    })
+    .await;
+    wait_for_status(cluster, "it is counted", |status| {
+        let logged_count = cluster
+            .read_log("ledger-0")
             .matches("fenced a commit")
-            .count() as u64
-    };
-    // A gateway commits a small request itself, and a ledger node a large one.
-    for (node_name, padding_bytes) in [("gateway-0", 0), ("ledger-0", 20_000)] {
-        wait_until("a warm worker's write is fenced", async || {
-            // The idle workers of `warm` now hold outdated generations.
-            let sql = "UPDATE clonesafe.slots SET generation = NULL";
-            database.execute(sql, &[]).await.unwrap();
-            let request_id = format!("fenced-{}", fastrand::u64(..));
-            let payload = json!({"padding": "x".repeat(padding_bytes)});
-            (cluster.get_client())
-                .invoke_until_acknowledged("warm", &request_id, payload)
-                .await;
-            count_records(node_name) > 0
-        })
-        .await;
-        wait_for_status(cluster, "it is counted", |status| {
-            status.fenced_commit_count == count_records("gateway-0") + count_records("ledger-0")
-        })
-        .await;
-    }
+            .count();
+        status.fenced_commit_count == logged_count as u64
+    })
+    .await;
 }
 
 pub async fn check_problems(cluster: &Cluster) {

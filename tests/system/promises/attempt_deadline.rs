@@ -11,8 +11,7 @@ use crate::harness::{Cluster, Pause};
 
 /// Pauses the nodes and their descendants. A pause is the slowest failure to detect.
 async fn check_answers_during_pause(node_names: &[&str], faults: &[&str]) -> Verdict {
-    let builder = Cluster::create_builder().relay_commits(node_names == ["ledger-0"]);
-    let cluster = builder.inject_faults(faults).start_cluster().await;
+    let cluster = Cluster::start_with_faults(faults).await;
     deploy_function(&cluster, "warm", &[]).await;
     deploy_function(&cluster, "cold", &[SINGLE_USE]).await;
     let history = History::new(&cluster);
@@ -43,18 +42,18 @@ async fn check_answers_during_pause(node_names: &[&str], faults: &[&str]) -> Ver
     history.check_record(&cluster).await
 }
 
-/// The request waits in the socket of a paused gateway, and then for a paused database.
+/// The request waits in the socket of a paused gateway, and then for a paused ledger node.
 async fn check_answer_after_late_read(faults: &[&str]) -> Verdict {
     let cluster = Cluster::start_with_faults(faults).await;
     deploy_function(&cluster, "warm", &[]).await;
     let history = History::new(&cluster);
-    let [database_pause, gateway_pause] = ["database-0", "gateway-0"]
-        .map(|name| Pause::stop_process_tree(cluster.get_node(name).pid));
+    let [ledger_pause, gateway_pause] =
+        ["ledger-0", "gateway-0"].map(|name| Pause::stop_process(cluster.get_node(name).pid));
     let (response, ()) = tokio::join!(history.send_attempt("warm", "new", ""), async {
         tokio::time::sleep(Duration::from_secs(4)).await;
         drop(gateway_pause);
     });
-    drop(database_pause);
+    drop(ledger_pause);
     require!(response.is_some(), "no answer");
     history.retry_until_acknowledged("warm", "new", "").await;
     history.check_record(&cluster).await
@@ -103,8 +102,6 @@ async fn attempts_are_answered_while_all_but_the_gateway_is_paused() {
 
 #[tokio::test]
 async fn attempts_are_answered_late_with_a_longer_deadline() {
-    for node_name in ["ledger-0", "database-0"] {
-        let verdict = check_answers_during_pause(&[node_name], &["extend_attempt_deadline"]).await;
-        assert_violation(verdict, "late answer");
-    }
+    let verdict = check_answers_during_pause(&["ledger-0"], &["extend_attempt_deadline"]).await;
+    assert_violation(verdict, "late answer");
 }

@@ -52,8 +52,7 @@ async fn wait_for_progress(load: &Load) {
 
 /// Each role has one node, so progress shows that the killed one has served again.
 async fn check_kills(node_name: &str, function_names: &[&'static str], faults: &[&str]) -> Verdict {
-    let builder = Cluster::create_builder().relay_commits(node_name == "ledger-0");
-    let cluster = builder.inject_faults(faults).start_cluster().await;
+    let cluster = Cluster::start_with_faults(faults).await;
     deploy_function(&cluster, "warm", &[]).await;
     deploy_function(&cluster, "cold", &[SINGLE_USE]).await;
     let (history, load) = (History::new(&cluster), Arc::<Load>::default());
@@ -124,8 +123,6 @@ async fn killed_database_loses_no_acknowledged_write_under_load() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn early_acknowledgement_loses_writes_under_load() {
     // A resume would fence its predecessor's delayed write, and lose it without any kill.
-    for node_name in ["gateway-0", "ledger-0"] {
-        let verdict = check_kills(node_name, &["warm"], &["acknowledge_before_commit"]).await;
-        assert_violation(verdict, "acknowledged write");
-    }
+    let verdict = check_kills("ledger-0", &["warm"], &["acknowledge_before_commit"]).await;
+    assert_violation(verdict, "acknowledged write");
 }

@@ -5,7 +5,6 @@
 
 use std::process::Command;
 
-use clonesafe_protocol::credential::FIRST_DEFERRED_SLOT_INDEX;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
 use clonesafe_protocol::rpc::{GrantSlotsRequest, SlotRequest};
 use clonesafe_transport::Role;
@@ -49,27 +48,8 @@ async fn wait_for_live_lease_count(cluster: &Cluster, expected_count: i64) {
     .await;
 }
 
-/// Which commit of its worker the stale one is.
-#[derive(Clone, Copy, PartialEq)]
-enum StaleCommit {
-    /// It carries the takeover, and the slot has no row until then.
-    First,
-    Second,
-}
-
-/// Runs `check` for both kinds of commit.
-async fn run_checks(check: impl AsyncFn(StaleCommit) -> Verdict) -> [Verdict; 2] {
-    tokio::join!(check(StaleCommit::First), check(StaleCommit::Second)).into()
-}
-
-fn assert_stale_writes(verdicts: [Verdict; 2]) {
-    for verdict in verdicts {
-        assert_violation(verdict, "stale write was committed");
-    }
-}
-
 impl Scenario {
-    async fn start_cluster(commit: StaleCommit, faults: &[&str]) -> Self {
+    async fn start_cluster(faults: &[&str]) -> Self {
         let faults = [faults, &["skip_credential_check"]].concat();
         let cluster = Cluster::create_builder()
             .set_host_count(0)
@@ -81,15 +61,10 @@ impl Scenario {
         deploy_function(&cluster, "fenced", &[]).await;
         let dispatcher =
             Dispatcher::connect_host(&cluster, &original.get_address(), "fenced").await;
-        if commit == StaleCommit::Second {
-            let dispatch = dispatcher.spawn_dispatch("first", "");
-            dispatch.await.unwrap().unwrap();
-            assert_eq!(count_entries(&cluster, "first").await, 2);
-        }
         dispatcher.spawn_dispatch("stale", "wait");
         let worker = wait_for_barrier(|| original.list_workers()).await;
         Self {
-            slot_index: FIRST_DEFERRED_SLOT_INDEX.into(),
+            slot_index: get_slot_index(&cluster, worker.generation).await,
             original,
             worker,
             cluster,
@@ -129,8 +104,8 @@ enum Lease {
     Live,
 }
 
-async fn check_replaced_host(commit: StaleCommit, lease: Lease, faults: &[&str]) -> Verdict {
-    let scenario = Scenario::start_cluster(commit, faults).await;
+async fn check_replaced_host(lease: Lease, faults: &[&str]) -> Verdict {
+    let scenario = Scenario::start_cluster(faults).await;
     let cluster = &scenario.cluster;
     let pause = Pause::stop_process_tree(scenario.original.get_pid());
     if lease == Lease::Expired {
@@ -159,16 +134,15 @@ async fn check_replaced_host(commit: StaleCommit, lease: Lease, faults: &[&str])
 }
 
 /// The host keeps its epoch and renews its lease. Only the slot's generation changes.
-async fn check_regranted_slot(commit: StaleCommit, faults: &[&str]) -> Verdict {
-    let scenario = Scenario::start_cluster(commit, faults).await;
+async fn check_regranted_slot(faults: &[&str]) -> Verdict {
+    let scenario = Scenario::start_cluster(faults).await;
     let cluster = &scenario.cluster;
     let epoch = cluster.query_count(EPOCH_QUERY).await;
-    let version_id = cluster.find_latest_version_id().await;
     let request = GrantSlotsRequest {
         epoch: epoch.cast_unsigned(),
         highest_seen_generation: 0,
         slots: vec![SlotRequest {
-            version_id,
+            version_id: cluster.find_latest_version_id().await,
             slot_index: scenario.slot_index.try_into().unwrap(),
             sequence: 1_000_000,
         }],
@@ -181,13 +155,7 @@ async fn check_regranted_slot(commit: StaleCommit, faults: &[&str]) -> Verdict {
         .grant_slots(request)
         .await
         .unwrap();
-    let generation = response.into_inner().grants[0].generation;
-    assert!(generation > scenario.worker.generation);
-    let takeover = format!(
-        "SELECT count(clonesafe.take_over_slot('{HOST_ID}', {}, {epoch}, {generation}, {version_id}))",
-        scenario.slot_index
-    );
-    assert_eq!(cluster.query_count(&takeover).await, 0);
+    assert!(response.into_inner().grants[0].generation > scenario.worker.generation);
     scenario.check_commit_is_fenced().await?;
     assert_eq!(cluster.query_count(EPOCH_QUERY).await, epoch);
     Ok(())
@@ -195,37 +163,33 @@ async fn check_regranted_slot(commit: StaleCommit, faults: &[&str]) -> Verdict {
 
 #[tokio::test]
 async fn host_replaced_after_its_lease_expired_is_fenced() {
-    let verdicts =
-        run_checks(async |commit| check_replaced_host(commit, Lease::Expired, &[]).await);
-    assert_eq!(verdicts.await, [Ok(()), Ok(())]);
+    check_replaced_host(Lease::Expired, &[]).await.unwrap();
 }
 
 #[tokio::test]
 async fn host_replaced_after_its_lease_expired_commits_without_the_fence() {
-    let check = async |commit| check_replaced_host(commit, Lease::Expired, &["skip_fence"]).await;
-    assert_stale_writes(run_checks(check).await);
+    let verdict = check_replaced_host(Lease::Expired, &["skip_fence"]).await;
+    assert_violation(verdict, "stale write was committed");
 }
 
 #[tokio::test]
 async fn host_replaced_under_a_live_lease_is_fenced() {
-    let verdicts = run_checks(async |commit| check_replaced_host(commit, Lease::Live, &[]).await);
-    assert_eq!(verdicts.await, [Ok(()), Ok(())]);
+    check_replaced_host(Lease::Live, &[]).await.unwrap();
 }
 
 #[tokio::test]
 async fn host_replaced_under_a_live_lease_commits_without_the_fence() {
-    let check = async |commit| check_replaced_host(commit, Lease::Live, &["skip_fence"]).await;
-    assert_stale_writes(run_checks(check).await);
+    let verdict = check_replaced_host(Lease::Live, &["skip_fence"]).await;
+    assert_violation(verdict, "stale write was committed");
 }
 
 #[tokio::test]
 async fn superseded_generation_of_the_same_epoch_is_fenced() {
-    let verdicts = run_checks(async |commit| check_regranted_slot(commit, &[]).await);
-    assert_eq!(verdicts.await, [Ok(()), Ok(())]);
+    check_regranted_slot(&[]).await.unwrap();
 }
 
 #[tokio::test]
 async fn superseded_generation_of_the_same_epoch_commits_without_the_fence() {
-    let check = async |commit| check_regranted_slot(commit, &["skip_fence"]).await;
-    assert_stale_writes(run_checks(check).await);
+    let verdict = check_regranted_slot(&["skip_fence"]).await;
+    assert_violation(verdict, "stale write was committed");
 }

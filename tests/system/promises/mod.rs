@@ -1,26 +1,19 @@
-//! The promises of `docs/evaluating/guarantees.md`, checked against what clients get and what the ledger holds.
+//! The promises of `docs/guarantees.md`, checked against what clients get and what the ledger holds.
 //!
 //! A scenario returns a [`Verdict`]. Its test expects no violation. Its negative control runs the
 //! same scenario with a protection removed, and expects a specific violation.
 
 mod attempt_deadline;
-mod cold_request;
 mod crashes;
 mod dead_worker;
-mod early_output;
 mod exactly_once;
 mod fence;
 pub mod function;
 mod history;
 mod hooks;
 mod image_state;
-mod java;
 mod lease_outage;
-mod lease_ranges;
 mod paused_worker;
-mod relay_fallback;
-mod retries;
-mod unique_values;
 mod versions;
 
 /// The error describes a broken promise.

@@ -32,11 +32,7 @@ async fn take_over_slots(cluster: &Cluster) {
 }
 
 /// Returns whether a transaction that began before `event` commits after it, or else a new one.
-async fn commits_across(
-    cluster: &Cluster,
-    connection_name: &str,
-    event: impl Future<Output = ()>,
-) -> bool {
+async fn commits_across(cluster: &Cluster, event: impl Future<Output = ()>) -> bool {
     let barrier = close_barrier(cluster).await;
     // The item tells whether its transaction began before the event.
     let insert = "INSERT INTO items SELECT count(*) FROM deferred_items";
@@ -50,8 +46,7 @@ async fn commits_across(
         event.await;
         drop(barrier);
     };
-    let steps = json!([[connection_name, insert], [connection_name, BARRIER_STEP]]);
-    tokio::join!(run_steps(cluster, steps), interrupt);
+    tokio::join!(run_steps(cluster, json!([insert, BARRIER_STEP])), interrupt);
     execute_script(cluster, "DELETE FROM fn_sql_python.deferred_items").await;
     let items = take_items(cluster).await;
     assert_eq!(items.len(), 1);
@@ -101,21 +96,19 @@ async fn acknowledges_unreplicated_commit(cluster: &Cluster) -> bool {
 #[tokio::test]
 async fn commit_needs_a_live_generation_and_a_standby() {
     let mut cluster = start_cluster(Cluster::create_builder()).await;
-    assert!(!commits_across(&cluster, "a", take_over_slots(&cluster)).await);
-    assert!(!commits_across(&cluster, "image", take_over_slots(&cluster)).await);
+    assert!(!commits_across(&cluster, take_over_slots(&cluster)).await);
     assert!(!acknowledges_unreplicated_commit(&cluster).await);
 
     restart_with_faults(&mut cluster, &["skip_sql_confirmation"]).await;
     assert!(acknowledges_unreplicated_commit(&cluster).await);
     mutate_routine(
         &cluster,
-        "commit_batch",
+        "commit_requests",
         "AND generation = generations[index]",
         "",
     )
     .await;
-    assert!(commits_across(&cluster, "a", take_over_slots(&cluster)).await);
-    assert!(commits_across(&cluster, "image", take_over_slots(&cluster)).await);
+    assert!(commits_across(&cluster, take_over_slots(&cluster)).await);
 }
 
 #[tokio::test]
@@ -126,9 +119,9 @@ async fn ledger_node_finishes_its_transactions_after_sigterm() {
         // Other calls get 2 s.
         tokio::time::sleep(Duration::from_millis(2500)).await;
     };
-    assert!(commits_across(&cluster, "a", stop_ledger_node(&cluster)).await);
+    assert!(commits_across(&cluster, stop_ledger_node(&cluster)).await);
     restart_with_faults(&mut cluster, &["skip_sql_drain"]).await;
-    assert!(!commits_across(&cluster, "a", stop_ledger_node(&cluster)).await);
+    assert!(!commits_across(&cluster, stop_ledger_node(&cluster)).await);
 }
 
 /// Fails a statement of the first execution with `code`, and returns its result in the response.

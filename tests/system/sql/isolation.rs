@@ -119,14 +119,10 @@ async fn get_hook_write_result(cluster: &Cluster) -> Value {
 async fn check_privileges(cluster: &Cluster) {
     let call_fence = "SELECT clonesafe_api.authorize_commit('guess', '{}', '{}', '{}', '{}', '{}',
         '{sql-python}', '{}', '{}', '{}', '{}', '{}', '{}', '{}', '{}', '{}')";
-    let call_current_fence = call_fence
-        .replace("_commit", "_request")
-        .replace(')', ", '{}', '{}', '{}', '{}')");
     let attach_guard = "CREATE TRIGGER guard AFTER INSERT ON items
         FOR EACH ROW EXECUTE FUNCTION clonesafe.guard_commit()";
     let steps = json!([
         call_fence,
-        call_current_fence,
         attach_guard,
         "SELECT commit_secret_hash FROM clonesafe.sql_functions",
         "SELECT count(*) FROM clonesafe.ledger_entries",
@@ -137,7 +133,7 @@ async fn check_privileges(cluster: &Cluster) {
     ]);
     assert_eq!(
         run_steps(cluster, steps).await,
-        json!(vec!["error 42501"; 9])
+        json!(vec!["error 42501"; 8])
     );
     let accessible_tables = "SELECT count(*) FROM pg_class WHERE relnamespace = 'clonesafe'::regnamespace
         AND relkind IN ('r', 'p', 'v') AND has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, TRIGGER')";
@@ -145,7 +141,7 @@ async fn check_privileges(cluster: &Cluster) {
         WHERE prosecdef AND has_function_privilege(oid, 'EXECUTE')";
     assert_eq!(
         run_steps(cluster, json!([accessible_tables, privileged_routines])).await,
-        json!([0, "authorize_commit authorize_request begin_invocation"])
+        json!([0, "authorize_commit begin_invocation"])
     );
 
     // PostgreSQL has no privilege that hides a name from some of the roles that read a catalog.
@@ -175,12 +171,12 @@ async fn check_privileges(cluster: &Cluster) {
 
     let original = mutate_routine(
         cluster,
-        "authorize_request",
+        "authorize_commit",
         "sha256(secret)",
         "commit_secret_hash",
     )
     .await;
-    let payload = json!({"steps": [call_current_fence], "raises": true});
+    let payload = json!({"steps": [call_fence], "raises": true});
     let response = invoke_until_answered(cluster, FUNCTION_NAME, payload).await;
     assert!(!response.body.contains("42501"), "{response:?}");
     execute_script(cluster, &original).await;

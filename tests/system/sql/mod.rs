@@ -1,10 +1,8 @@
 //! The SQL endpoint, through drivers inside real sandboxes.
 
 mod credentials;
-mod deferral;
 mod drivers;
 mod failures;
-mod image_connections;
 mod isolation;
 mod load;
 mod locks;
@@ -81,7 +79,7 @@ async fn execute_script(cluster: &Cluster, script: &str) {
 }
 
 /// Replaces `original` in a routine of the runner, and returns the script that restores it.
-pub async fn mutate_routine(
+async fn mutate_routine(
     cluster: &Cluster,
     name: &str,
     original: &str,

@@ -54,7 +54,7 @@ async fn blocks_settings_and_errors_behave_as_on_a_server() {
     assert_eq!(results[3], 0);
 }
 
-pub(super) async fn check_blocks(cluster: &Cluster) {
+async fn check_blocks(cluster: &Cluster) {
     let pairs = json!([
         [insert_item("a"), INSERTED],
         [insert_item("a"), "error 23505"],
@@ -119,7 +119,7 @@ fn create_unlocking_rollback(lock: &str) -> Value {
     ])
 }
 
-pub(super) async fn check_overlapping_blocks(cluster: &Cluster) {
+async fn check_overlapping_blocks(cluster: &Cluster) {
     let pairs = json!([
         ["BEGIN", "BEGIN"],
         [insert_item("a"), INSERTED],
@@ -195,7 +195,7 @@ async fn check_refusals_and_limits(cluster: &Cluster) {
     assert_steps(cluster, pairs.into(), &["a"]).await;
 }
 
-pub(super) async fn check_invocation_boundaries(cluster: &Cluster) {
+async fn check_invocation_boundaries(cluster: &Cluster) {
     let entry_count = cluster.count_ledger_entries().await;
     let steps = json!([format!("BEGIN; {}; COMMIT", insert_item("a"))]);
     let payload = json!({"steps": steps, "raises": true});

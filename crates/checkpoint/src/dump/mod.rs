@@ -1,53 +1,34 @@
 //! The checkpoint of a running process.
 
-mod asyncio;
 mod channels;
 mod data_writer;
 mod descriptors;
-mod fork_handlers;
-mod go_runtime;
-mod guest_call;
-pub(crate) mod init_thread;
-mod init_tracer;
-mod locks;
-mod main_thread_id;
 mod memory;
-mod memory_scan;
 mod sockets;
-mod sqlite;
 mod threads;
 mod tmp;
-pub(crate) mod tracer;
-mod tsc_clocks;
+mod tracer;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, read_proc_field};
 
 use self::data_writer::DataWriter;
-pub use self::init_tracer::InitTracer;
 use self::tmp::TmpSnapshot;
 use self::tracer::{Tracer, read_thread_state};
 use crate::error::CheckpointError;
-use crate::format::{Clocks, ProcessImage, VectorCapacity};
+use crate::format::{Clocks, ProcessImage};
 use crate::{cpu, proc_maps};
-
-/// Gets each TCP connection of the stopped process. If the host will serve a replacement in each
-/// worker, it returns the bytes that the process has not read. It must leave connections to other
-/// peers than the host untouched.
-pub type SaveConnection = dyn Fn(std::net::TcpStream) -> Option<Vec<u8>> + Send;
 
 /// A command that a slot's launcher has started.
 pub struct DumpTarget<'a> {
     pub launcher_pid: u32,
-    pub writable_paths: &'a [PathBuf],
-    pub init_tracer: &'a InitTracer,
+    pub tmp_directory: &'a Path,
     /// The inode of the pipe behind the process's stdout.
     pub output_inode: u64,
     /// The local port of the connection on which the process waits for the Runtime API.
     pub pending_call_port: u16,
-    pub save_connection: &'a SaveConnection,
     pub reseed_thread_id: Option<u32>,
     /// An image also stores pages that cost the process nothing: zero pages and small gaps.
     pub max_data_bytes: u64,
@@ -68,9 +49,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         .first()
         .ok_or(CheckpointError::ProcessExited)?;
     refuse_other_processes(target.launcher_pid, pid)?;
-    let tracer = Tracer::stop_process(pid, target.init_tracer.release_process()?)?;
-    let first_tid = find_first_thread(&tracer, target.reseed_thread_id)?;
-    let (tracer, fork_handlers) = fork_handlers::run_prepare_handlers(tracer, first_tid)?;
+    let tracer = Tracer::stop_process(pid)?;
     refuse_other_processes(target.launcher_pid, pid)?;
     if !read_proc_file(pid, "timers")?.is_empty() {
         return Err(CheckpointError::Unsupported(
@@ -78,35 +57,21 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         ));
     }
 
-    let cpu_profile = cpu::detect_cpu_profile();
     let mut image = ProcessImage {
-        vector_capacity: Some(VectorCapacity::for_builder(&cpu_profile)),
-        cpu_features: cpu_profile.features,
+        cpu_features: cpu::list_features(),
         clocks: Clocks::read(),
         reseed_thread_id: target.reseed_thread_id,
-        fork_handlers,
         ..ProcessImage::default()
     };
     // The areas are read first, because reading the threads maps a scratch page.
     let areas = proc_maps::read_areas(&format!("/proc/{pid}/smaps"))?;
     threads::dump_threads(&tracer, &mut image)?;
     dump_filesystem_state(pid, &mut image)?;
-    image.random_ranges =
-        go_runtime::prepare_runtimes(&tracer.memory, &areas).context("prepare Go's runtime")?;
 
     let mut writer = DataWriter::create(directory, target.max_data_bytes)?;
-    let mut tmp = TmpSnapshot::create(target.writable_paths, &mut writer)?;
+    let mut tmp = TmpSnapshot::create(target.tmp_directory, &mut writer)?;
     image.files = descriptors::dump_files(pid, target, &mut tmp, &mut writer)?;
     memory::dump_memory(&tracer, &areas, &mut tmp, &mut writer, &mut image)?;
-    image.file_locks = locks::dump_locks(pid, &image.files)?;
-    image.stored_file_ids = sqlite::find_stored_file_ids(pid, &tracer.memory, &image)
-        .context("find SQLite's open databases")?;
-    image.stored_pid_addresses =
-        asyncio::find_stored_pids(&tracer.memory, &image).context("find running event loops")?;
-    let start_sample = target.init_tracer.start_sample;
-    tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
-    image.replaces_main_thread_id =
-        main_thread_id::is_replaceable(&tracer, &image).context("find the main thread's locks")?;
     tracer.check_still_stopped()?;
     image.tmp_entries = tmp.into_entries();
     image.data_length = writer.get_length();
@@ -120,28 +85,15 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         .iter()
         .filter(|thread| thread.id != first_thread_id);
     let other_thread_names: Vec<_> = other_threads.map(|thread| thread.name.clone()).collect();
+    if other_thread_names.len() == image.threads.len() {
+        let description = format!("named a thread {first_thread_id} to reseed that does not exist");
+        return Err(CheckpointError::Unsupported(description));
+    }
     image.write_to(directory)?;
     Ok(DumpReport {
         other_thread_names,
         memory_bytes: image.data_length,
     })
-}
-
-/// Returns the host's ID of the thread that runs first in a worker.
-fn find_first_thread(
-    tracer: &Tracer,
-    reseed_thread_id: Option<u32>,
-) -> Result<u32, CheckpointError> {
-    let Some(id) = reseed_thread_id else {
-        return Ok(tracer.pid);
-    };
-    for thread in &tracer.threads {
-        if parse_field(&read_proc_file(thread.tid, "status")?, "NSpid:", 10)? == u64::from(id) {
-            return Ok(thread.tid);
-        }
-    }
-    let description = format!("named a thread {id} to reseed that does not exist");
-    Err(CheckpointError::Unsupported(description))
 }
 
 /// Refuses children of the process, and its orphans, which the launcher has adopted.
@@ -195,7 +147,7 @@ fn parse_field(text: &str, prefix: &'static str, radix: u32) -> Result<u64, Chec
 }
 
 /// Converts a path that `/proc` shows for the slot's mount namespace.
-pub(crate) fn convert_to_guest_path(path: &str) -> Option<String> {
+fn convert_to_guest_path(path: &str) -> Option<String> {
     let guest_path = path.strip_prefix(GUEST_ROOT)?;
     Some(
         if guest_path.is_empty() {

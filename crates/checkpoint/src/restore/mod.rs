@@ -1,86 +1,54 @@
 //! The restore of workers from an image.
 //!
-//! The address space and the signal actions are restored once, in a slot's launcher, which never runs
-//! the guest's code. Workers use that address space in turn, with a reset after each, or else forks
-//! of it. Descriptors, `/tmp` and threads are restored for each worker.
+//! Whatever `fork` copies is restored once, in a slot's launcher: the address space and the signal
+//! actions. The launcher never runs the guest's code. Descriptors, `/tmp` and threads are restored
+//! for each worker.
 
 mod descriptors;
 mod generation_files;
-mod locks;
 mod memory;
-mod memory_calls;
-mod reset;
-mod stored_values;
 mod threads;
 mod tmp;
 mod working_set;
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::path::Path;
+use std::sync::OnceLock;
 
-use clonesafe_sandbox::{
-    ChildRoutine, ClockOffsets, Context, InitRoutine, LaunchEntry, MemoryCallFilter, Routine, Slot,
-    is_memory_retention_enabled,
-};
+use clonesafe_sandbox::{ChildRoutine, ClockOffsets, Context, LaunchEntry, Routine, Slot};
 
 pub use self::generation_files::GenerationFiles;
-use self::memory::{MemoryMode, MemoryPlan};
-pub use self::memory_calls::MemoryCallServer;
-use self::memory_calls::{ImageLayout, SharedHiddenChange};
-use self::reset::ResidentPages;
-pub use self::reset::RetainedMemory;
+use self::memory::MemoryPlan;
 use self::working_set::ReadFaults;
 pub use self::working_set::WorkingSet;
-use crate::compatibility::check_this_host;
+use crate::cpu;
 use crate::error::CheckpointError;
-use crate::format::{Clocks, DATA_FILE_NAME, FileLockKind, ProcessImage};
+use crate::format::{Clocks, DATA_FILE_NAME, ProcessImage};
 use crate::vector_state::VectorLayout;
-
-/// The steps that replace all mappings must fit into the launcher's program a second time.
-const MAX_RETAINED_MAPPING_COUNT: usize = 16_384;
-
-/// How slots install an image.
-pub struct SlotPlan {
-    mode: MemoryMode,
-    layout: Arc<ImageLayout>,
-    working_set: WorkingSet,
-    /// Set by the first slot that retains its address space.
-    resident_pages: OnceLock<Arc<ResidentPages>>,
-}
-
-/// An image in a sealed slot.
-pub struct Installation {
-    /// Restores a worker when it is launched with [`GenerationFiles::guest_fds`].
-    pub entry: LaunchEntry,
-    pub call_server: Option<MemoryCallServer>,
-    /// If present, it must be reset after each worker.
-    pub retained_memory: Option<RetainedMemory>,
-}
 
 /// A checkpointed process that this host can restore.
 pub struct Image {
     process: ProcessImage,
-    directory: PathBuf,
     data: File,
     memory_plan: MemoryPlan,
     vector_layout: VectorLayout,
     clock_offsets: ClockOffsets,
+    working_set: OnceLock<WorkingSet>,
 }
 
 impl Image {
     /// Opens the files that [`crate::dump_process`] wrote to `directory`.
     pub fn open(directory: &Path) -> Result<Self, CheckpointError> {
         let process = ProcessImage::read_from(directory)?;
-        check_this_host(&process)?;
+        cpu::check_features(&process.cpu_features)?;
         let data = File::open(directory.join(DATA_FILE_NAME)).context("open the image's data")?;
-        let memory_plan = MemoryPlan::create(&process, &data)?;
         Ok(Self {
-            memory_plan,
+            memory_plan: MemoryPlan::create(&process, &data)?,
             vector_layout: VectorLayout::detect()?,
             clock_offsets: process.clocks.compute_offsets(&Clocks::read()),
+            working_set: WorkingSet::read_from(directory)?
+                .map_or_else(OnceLock::new, OnceLock::from),
             process,
-            directory: directory.to_owned(),
             data,
         })
     }
@@ -99,100 +67,35 @@ impl Image {
         self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
     }
 
-    pub fn has_thread_id(&self, id: u32) -> bool {
-        self.process.threads.iter().any(|thread| thread.id == id)
-    }
-
-    /// Returns the pages of the image that the worker with `pid` has touched. Its slot must follow
-    /// [`Self::create_sampling_plan`].
+    /// Returns the pages of the image that the worker with `pid` has touched.
     pub fn sample_working_set(&self, pid: u32) -> Result<WorkingSet, CheckpointError> {
         let sample = WorkingSet::sample_worker(pid, &self.process.mappings);
         Ok(sample.context("sample a worker's pages")?)
     }
 
-    /// Adds the pages that all of `samples` have to the image's files.
-    pub fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), CheckpointError> {
-        WorkingSet::intersect_samples(samples).write_to(&self.directory)
-    }
-
-    /// Returns the plan with the fastest resumes, for the working set in the image's files.
-    pub fn create_slot_plan(&self) -> Result<SlotPlan, CheckpointError> {
-        let ProcessImage {
-            mappings,
-            file_locks,
-            ..
-        } = &self.process;
-        let extent_count: usize = mappings.iter().map(|mapping| mapping.extents.len()).sum();
-        let can_retain = is_memory_retention_enabled()
-            && MemoryCallFilter::can_intercept_calls()
-            && self.process.file_copy_addresses.is_some()
-            && mappings.len() + extent_count <= MAX_RETAINED_MAPPING_COUNT
-            // After any other kind of lock, each reset would replace all mappings.
-            && file_locks.iter().all(|lock| matches!(lock.kind, FileLockKind::Posix));
-        let mode = if can_retain {
-            MemoryMode::Retained
-        } else {
-            MemoryMode::Forked
-        };
-        self.create_plan(mode, WorkingSet::read_from(&self.directory)?)
-    }
-
-    /// Returns a plan under which a worker's page tables hold only what it has touched.
-    pub fn create_sampling_plan(&self) -> Result<SlotPlan, CheckpointError> {
-        self.create_plan(MemoryMode::Forked, WorkingSet::default())
-    }
-
-    fn create_plan(
+    /// Adds the pages that all of `samples` have to the image in `directory`, unless it has a
+    /// working set. Slots that are installed afterwards fault them in ahead.
+    pub fn store_working_set(
         &self,
-        mode: MemoryMode,
-        working_set: WorkingSet,
-    ) -> Result<SlotPlan, CheckpointError> {
-        Ok(SlotPlan {
-            mode,
-            layout: Arc::new(
-                self.memory_plan
-                    .create_layout(&self.process, &self.data, mode)?,
-            ),
-            working_set,
-            resident_pages: OnceLock::new(),
-        })
+        samples: &[WorkingSet],
+        directory: &Path,
+    ) -> Result<(), CheckpointError> {
+        self.working_set
+            .get_or_init(|| WorkingSet::intersect_samples(samples))
+            .write_to(directory)
     }
 
-    /// Maps the image in a new slot and seals the slot.
-    pub fn install_in_slot(
-        &self,
-        slot: &mut Slot,
-        plan: &SlotPlan,
-    ) -> Result<Installation, CheckpointError> {
-        let heap_bounds_address =
-            (self.memory_plan).install_mappings(slot, &self.process, &self.data, plan.mode)?;
-        let entry = self.add_launch(slot, plan)?;
-        let heap_bounds_address =
-            (plan.mode == MemoryMode::Retained).then_some(heap_bounds_address);
-        let hidden_change = SharedHiddenChange::default();
-        let mut retained_memory = heap_bounds_address
-            .map(|address| RetainedMemory::create(slot, self, plan, address, hidden_change.clone()))
-            .transpose()?;
-        let listener = slot.seal_program(&plan.layout.filter, heap_bounds_address)?;
-        if let Some(memory) = &mut retained_memory {
-            memory.populate_pages(slot, self, plan)?;
-        }
-        let call_server = listener.map(|listener| MemoryCallServer {
-            listener,
-            layout: plan.layout.clone(),
-            launcher_pid: slot.get_launcher_pid(),
-            hidden_change,
-        });
-        Ok(Installation {
-            entry,
-            call_server,
-            retained_memory,
-        })
+    pub fn has_working_set(&self) -> bool {
+        self.working_set.get().is_some()
     }
 
-    fn add_launch(&self, slot: &mut Slot, plan: &SlotPlan) -> Result<LaunchEntry, CheckpointError> {
+    /// Maps the image in a new slot and seals the slot. Returns the routine that restores a worker
+    /// when it is launched with [`GenerationFiles::guest_fds`].
+    pub fn install_in_slot(&self, slot: &mut Slot) -> Result<LaunchEntry, CheckpointError> {
+        self.memory_plan
+            .install_mappings(slot, &self.process, &self.data)?;
         let program = slot.get_program();
-        let mut child = ChildRoutine::new(descriptors::count_passed_files(&self.process));
+        let mut child = ChildRoutine::for_worker(descriptors::count_passed_files(&self.process));
         let mut launcher = Routine::default();
         launcher.add_call("set the umask", libc::SYS_umask, &[self.process.umask]);
         for (signal, action) in &self.process.signal_actions {
@@ -210,10 +113,8 @@ impl Image {
         child
             .steps
             .add_call(format!("enter {directory}"), libc::SYS_chdir, &[path]);
-        memory::add_worker_mappings(&self.process, plan.mode, program, &mut child.steps);
-        stored_values::add_updates(&self.process, program, &mut child.steps);
+        memory::add_worker_mappings(&self.process, program, &mut child.steps);
         descriptors::add_descriptors(&self.process, program, &mut child);
-        locks::add_locks(&self.process.file_locks, program, &mut child);
         tmp::add_unlink_steps(&self.process, program, &mut child.steps);
         for (kind, value) in &self.process.interval_timers {
             child.steps.add_call(
@@ -222,12 +123,10 @@ impl Image {
                 &[*kind, program.add_words(value)],
             );
         }
-        let (mut init, mut read_faults) = (InitRoutine::default(), ReadFaults::default());
-        init.shares_launcher_memory = plan.mode == MemoryMode::Retained;
-        if !init.shares_launcher_memory {
-            plan.working_set
-                .add_write_faults(&mut init.steps_before_worker);
-            read_faults = plan.working_set.build_read_faults();
+        let mut read_faults = ReadFaults::default();
+        if let Some(working_set) = self.working_set.get() {
+            working_set.add_write_faults(&mut child.steps);
+            read_faults = working_set.build_read_faults();
         }
         threads::add_threads(
             &self.process,
@@ -235,10 +134,10 @@ impl Image {
             read_faults,
             program,
             &mut child,
-            &mut init,
         );
-        let entry = child.add_worker_launch(init, program);
+        let entry = child.add_launch_routine(program);
         slot.run_routine(launcher, &[])?;
+        slot.seal_program()?;
         Ok(entry)
     }
 

@@ -14,8 +14,6 @@ use crate::node::listen_for_shutdown;
 use crate::output::{print_json, print_line};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The distance between the PostgreSQL ports of members that share an IP address.
-const PORT_STRIDE: u16 = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,15 +36,15 @@ enum Command {
             default_value = "127.0.0.1,127.0.0.1,127.0.0.1"
         )]
         members: Vec<IpAddr>,
-        /// PostgreSQL's port. A member also uses the next port, and a further member at the same
-        /// address starts five ports higher
+        /// PostgreSQL's port. A member uses five consecutive ports, and a further member at the
+        /// same address the next five
         #[arg(long, default_value_t = 5440, value_parser = clap::value_parser!(u16).range(1..=65000))]
         port: u16,
         /// Give PostgreSQL 64 MiB of buffers instead of an eighth of the machine's memory
         #[arg(long)]
         small_database: bool,
     },
-    /// Run one member: PostgreSQL and the agent that elects the primary
+    /// Run one member: PostgreSQL, Patroni and etcd
     Run {
         #[command(flatten)]
         config: ConfigOption,
@@ -141,8 +139,8 @@ fn assign_ports(ip_addresses: &[IpAddr], first_port: u16) -> Result<[MemberAddre
     let mut free_ports = std::collections::BTreeMap::new();
     Ok(ip_addresses.map(|ip_address| {
         let next_port = free_ports.entry(ip_address).or_insert(first_port);
-        let port = std::mem::replace(next_port, *next_port + PORT_STRIDE);
-        MemberAddress::new(ip_address, [port, port + 1])
+        let ports = std::array::from_fn(|_| std::mem::replace(next_port, *next_port + 1));
+        MemberAddress::new(ip_address, ports)
     }))
 }
 

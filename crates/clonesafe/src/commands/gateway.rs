@@ -49,11 +49,6 @@ pub struct Arguments {
     /// Use only these ledger nodes [default: all that announce themselves]
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     ledger: Vec<String>,
-    /// Leave all lookups and commits to ledger nodes, and open 9 fewer database connections
-    // Off because it adds two network round trips to each request. Turn it on when there are more
-    // gateways than the database has connections for. See journal/cold-request.md.
-    #[arg(long, env = "CLONESAFE_RELAY_COMMITS")]
-    relay_commits: bool,
     /// How long the gateway keeps accepting requests after SIGTERM, while /healthz answers 503
     #[arg(long, value_name = "DURATION", default_value = "5s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -102,7 +97,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ledger: (node.member.view).connect_service(Service::Ledger, &arguments.ledger)?,
         gateways: node.member.view.connect_service(Service::Store, &[])?,
         leases: node.member.view.connect_service(Service::Lease, &[])?,
-        relays_commits: arguments.relay_commits,
         store_location,
     };
     let role = clonesafe_gateway::run_gateway(config, listen_for_shutdown()?);

@@ -71,7 +71,7 @@ pub struct WorkerOptions {
     max_queued_requests: usize,
     /// The empty sandboxes that one host keeps ready for bursts [default: 8 for each core]
     #[arg(long, value_name = "N")]
-    pub spare_slots: Option<NonZero<usize>>,
+    spare_slots: Option<NonZero<usize>>,
     /// The memory for images on one host [default: 70% of its memory]
     #[arg(long, value_name = "MIB")]
     image_cache_mib: Option<u32>,
@@ -101,11 +101,6 @@ impl WorkerOptions {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    // The main thread polls no timer or socket, so each event for it would wake a second thread.
-    tokio::spawn(run_host(arguments)).await?
-}
-
-async fn run_host(arguments: Arguments) -> Result<()> {
     let shutdown = listen_for_shutdown()?;
     for address in arguments.join.iter().chain(&arguments.advertise) {
         check_address(address)?;
@@ -144,7 +139,6 @@ async fn run_host(arguments: Arguments) -> Result<()> {
         ledger_service: view.connect_service(Service::Ledger, &arguments.ledger)?,
         store_service: view.connect_service(Service::Store, &arguments.store)?,
         is_drained: member.is_drained.subscribe(),
-        membership_summaries: member.summaries.clone(),
         state_directory,
         use_cgroups: !arguments.workers.no_cgroups,
         spare_slot_count: arguments.workers.spare_slots,

@@ -22,8 +22,6 @@ pub struct Arguments {
 enum LanguageOption {
     Rust,
     Python,
-    Java,
-    Node,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
@@ -33,9 +31,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         name,
     } = arguments;
     let language = match language {
-        LanguageOption::Node => Language::Node,
         LanguageOption::Rust => Language::Rust,
-        LanguageOption::Java => Language::Java,
         LanguageOption::Python => Language::Python,
     };
     let name = name

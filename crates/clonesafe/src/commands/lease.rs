@@ -26,7 +26,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         root_keys: node.root_keys,
         database_url: node.database_url,
         listener,
-        membership: node.member.snapshot.clone(),
         lease_ttl: DEFAULT_LEASE_TTL,
     };
     let role = clonesafe_lease::run_service(config, listen_for_shutdown()?);

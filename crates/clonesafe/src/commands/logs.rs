@@ -18,12 +18,6 @@ pub struct Arguments {
     /// The number of earlier lines to print, at most 10000
     #[arg(long, short = 'n', value_name = "N", default_value_t = 100)]
     lines: u32,
-    /// Print only the lines of this version
-    #[arg(long, value_name = "NUMBER")]
-    version: Option<u32>,
-    /// Print only the lines of this request
-    #[arg(long, value_name = "ID")]
-    request_id: Option<String>,
     #[command(flatten)]
     options: OutputOptions,
 }
@@ -33,25 +27,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         function,
         follow,
         lines,
-        version,
-        request_id,
         options,
     } = arguments;
     let client = options.cluster.connect_client().await?;
     let path = format!("/v1/functions/{function}/logs?lines={lines}&follow={follow}");
-    let request = (client.build_request(Method::GET, &path))
-        .query(&[("version", version)])
-        .query(&[("request_id", &request_id)]);
-    let has_filter = version.is_some() || request_id.is_some();
-    let response = client.send_request(request);
+    let response = client.send_request(client.build_request(Method::GET, &path));
     let mut stream = JsonLines::new(response.await?);
     let mut is_empty = true;
     let advice = "the gateway stopped sending logs; run the command again";
     while let Some(line) = stream.read_document::<LogLine>().await.context(advice)? {
-        ensure!(
-            !has_filter || line.version.is_some(),
-            "the gateway ignores --version and --request-id; upgrade it"
-        );
         is_empty = false;
         let text = if options.json {
             serde_json::to_string(&line)?
@@ -63,9 +47,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
     }
     ensure!(!follow, advice);
-    if is_empty && has_filter {
-        eprintln!("No recent output of {function} matches the filter");
-    } else if is_empty {
+    if is_empty {
         eprintln!("No host has recent output of {function}; `clonesafe functions` lists the names");
     }
     Ok(())
@@ -75,12 +57,5 @@ fn format_line(line: &LogLine) -> String {
     let time = format_precise_time(line.unix_time_us / 1000);
     let worker_id = line.worker_id.as_deref().unwrap_or("-");
     let separator = if line.is_from_host { '!' } else { '|' };
-    let version = line
-        .version
-        .map_or("-".to_owned(), |number| format!("v{number}"));
-    let request_id = line.request_id.as_deref().unwrap_or("-");
-    format!(
-        "{time} {} {worker_id} {version} {request_id} {separator} {}",
-        line.host, line.text
-    )
+    format!("{time} {} {worker_id} {separator} {}", line.host, line.text)
 }

@@ -30,6 +30,7 @@ mod versions;
 use anyhow::Result;
 
 pub use self::host::{IDENTITY_FILE_NAME, WorkerOptions};
+use crate::client::OutputOptions;
 use crate::output::write_output;
 
 #[derive(clap::Subcommand)]
@@ -53,7 +54,7 @@ pub enum Command {
     /// Show what happened to one request: its attempts, its commit and its ledger entries
     Request(request::Arguments),
     /// Check every stored response and ledger entry
-    Audit(audit::Arguments),
+    Audit(OutputOptions),
     /// Show or set how long request IDs are remembered
     Retention(retention::Arguments),
     /// Describe images

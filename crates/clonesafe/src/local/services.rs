@@ -9,7 +9,6 @@ use clonesafe_transport::Role;
 use rustix::process::Signal;
 
 use super::data_directory::DataDirectory;
-use super::host_share::HostShare;
 use super::ports::PortTable;
 use super::supervisor::{NodeSpec, Tier};
 use crate::commands::WorkerOptions;
@@ -32,7 +31,6 @@ pub struct ServiceNode {
 
 pub struct Services {
     nodes: Vec<ServiceNode>,
-    host_share: Option<HostShare>,
     worker_options: WorkerOptions,
     certificate_options: CertificateOptions,
     s3_options: S3Options,
@@ -46,7 +44,7 @@ impl Services {
         node_ip: IpAddr,
         host_count: u16,
         replica_count: u16,
-        mut worker_options: WorkerOptions,
+        worker_options: WorkerOptions,
         certificate_options: CertificateOptions,
         s3_options: S3Options,
     ) -> Result<Self> {
@@ -72,14 +70,8 @@ impl Services {
                 });
             }
         }
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let host_share = HostShare::divide_machine(core_count, host_count.into());
-        if let Some(share) = &host_share {
-            (worker_options.spare_slots).get_or_insert(share.spare_slot_count);
-        }
         Ok(Self {
             nodes,
-            host_share,
             worker_options,
             certificate_options,
             s3_options,
@@ -119,10 +111,6 @@ impl Services {
                 Role::Host => JOIN_TOKEN_VARIABLE,
                 _ => DATABASE_URL_VARIABLE,
             };
-            let mut variables = vec![(variable_name, secret.to_owned())];
-            if role == Role::Host {
-                variables.extend(self.host_share.iter().flat_map(HostShare::list_variables));
-            }
             specs.push(NodeSpec {
                 name: node.name.clone(),
                 role: role.as_str(),
@@ -133,7 +121,10 @@ impl Services {
                     Role::Lease | Role::Ledger => Tier::Services,
                 },
                 stop_signal: Signal::TERM,
-                create_command: prepare_subcommand(arguments, variables)?,
+                create_command: prepare_subcommand(
+                    arguments,
+                    Some((variable_name, secret.to_owned())),
+                )?,
             });
         }
         Ok(specs)
@@ -199,11 +190,11 @@ impl Services {
     }
 }
 
-/// Returns a factory of commands that run this binary with `arguments`, and with `variables` in
-/// their environment.
+/// Returns a factory of commands that run this binary with `arguments`, and with `secret` as a
+/// variable's name and value.
 pub fn prepare_subcommand(
     arguments: Vec<OsString>,
-    variables: Vec<(&'static str, String)>,
+    secret: Option<(&'static str, String)>,
 ) -> Result<Box<dyn Fn() -> Result<Command> + Send + Sync>> {
     // Resolved once: after an upgrade replaces the file, /proc/self/exe names a deleted one.
     let program = std::env::current_exe().context("cannot find the clonesafe binary")?;
@@ -212,7 +203,7 @@ pub fn prepare_subcommand(
         command.args(&arguments).current_dir("/");
         command
             .env_remove(DATABASE_URL_VARIABLE)
-            .envs(variables.clone());
+            .envs(secret.clone());
         Ok(command)
     }))
 }

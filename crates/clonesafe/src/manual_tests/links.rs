@@ -64,9 +64,6 @@ fn readme_links_to_every_page() {
     let readme = find_repository_path("README.md");
     let links = list_relative_links(&readme);
     let mut pages = list_pages();
-    for nested_page in ["docs/reference/cli.md", "contributing/architecture.md"] {
-        assert!(pages.contains(&find_repository_path(nested_page)));
-    }
     pages.retain(|page| *page != readme && !links.iter().any(|link| page.ends_with(link)));
     assert!(pages.is_empty(), "README.md has no link to {pages:?}");
 }
@@ -74,15 +71,8 @@ fn readme_links_to_every_page() {
 #[test]
 fn missing_files_and_anchors_are_detected() {
     let readme = find_repository_path("README.md");
-    assert!(is_resolvable(
-        &readme,
-        "docs/reference/cli.md#selecting-a-cluster"
-    ));
-    for link in [
-        "docs/missing.md",
-        "docs/reference/cli.md#missing",
-        "#missing",
-    ] {
+    assert!(is_resolvable(&readme, "docs/cli.md#selecting-a-cluster"));
+    for link in ["docs/missing.md", "docs/cli.md#missing", "#missing"] {
         assert!(!is_resolvable(&readme, link), "{link}");
     }
 }

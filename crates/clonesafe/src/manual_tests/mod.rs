@@ -13,22 +13,12 @@ fn find_repository_path(path: &str) -> PathBuf {
     manifest_directory.ancestors().nth(2).unwrap().join(path)
 }
 
-/// Returns the Markdown files in the repository's root and under `docs/` and `contributing/`.
+/// Returns the Markdown files in the repository's root and in `docs/`.
 fn list_pages() -> Vec<PathBuf> {
-    let mut paths = list_directory(&find_repository_path(""));
-    let mut directories = Vec::from(["docs", "contributing"].map(find_repository_path));
-    while let Some(directory) = directories.pop() {
-        let children = list_directory(&directory);
-        directories.extend(children.iter().filter(|path| path.is_dir()).cloned());
-        paths.extend(children);
-    }
-    paths.retain(|path| is_page(path));
-    paths
-}
-
-fn list_directory(directory: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(directory).unwrap();
-    entries.map(|entry| entry.unwrap().path()).collect()
+    let directories = ["", "docs"].map(|path| fs::read_dir(find_repository_path(path)).unwrap());
+    let entries = directories.into_iter().flatten();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| is_page(path)).collect()
 }
 
 fn is_page(path: &Path) -> bool {

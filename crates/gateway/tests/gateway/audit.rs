@@ -24,7 +24,6 @@ fn create_requests(version_ids: [u64; 2]) -> Vec<CommittedRequest> {
                 version_id: version_ids[usize::from(index >= 1000)],
                 is_cold_start: index.is_multiple_of(2),
                 body: format!(r#"{{"id": 4111{index:030}, "constant": 1}}"#).into(),
-                ..StoredResponse::default()
             }),
             entry_count: 2,
             entries: (0..2).map(create_entry).collect(),

@@ -120,30 +120,27 @@ impl Gateway {
     ) -> TestResult<Self> {
         let store_directory = TempDir::new()?;
         let identity = authority.issue_identity(Role::Gateway, "gateway")?;
-        let store_listener = TcpListener::bind("127.0.0.1:0").await?;
-        let gateways = ReplicaSet::new(
-            &identity,
-            Role::Gateway,
-            [&store_listener.local_addr()?.to_string()],
-        )?;
         let config = GatewayConfig {
             identity: identity.clone(),
             http_listener: TcpListener::bind("127.0.0.1:0").await?,
             tls_certificate: None,
-            store_listener,
+            store_listener: TcpListener::bind("127.0.0.1:0").await?,
             join_address: JOIN_ADDRESS.to_owned(),
             drain_delay: Duration::ZERO,
             api_token: API_TOKEN.to_owned(),
             database_url: postgres.get_url().to_owned(),
             root_keys: clonesafe_protocol::keys::RootKeys::parse(&"7".repeat(64))?,
             ledger: ReplicaSet::new(&identity, Role::Ledger, [&ledger_node.address])?,
-            relays_commits: true,
             leases: ReplicaSet::follow(
                 &identity,
                 Role::Lease,
                 tokio::sync::watch::channel(Vec::new()).1,
             ),
-            gateways,
+            gateways: ReplicaSet::follow(
+                &identity,
+                Role::Gateway,
+                tokio::sync::watch::channel(Vec::new()).1,
+            ),
             store_location: clonesafe_gateway::StoreLocation::Directory(
                 store_directory.path().to_owned(),
             ),

@@ -8,7 +8,5 @@ mod http;
 mod isolation;
 mod management;
 mod peers;
-mod qualifiers;
 mod stalls;
-mod status;
 mod versions;

@@ -87,7 +87,7 @@ impl TestLedger {
         let (stored_key, stored) = committed
             .entry((key.function_name.clone(), key.request_id.clone()))
             .or_insert((key.clone(), response.clone()));
-        if stored_key.payload_digest != key.payload_digest {
+        if *stored_key != key {
             return Outcome::Conflict(true);
         }
         Outcome::Acknowledgement(Acknowledgement {
@@ -117,8 +117,7 @@ impl ledger_server::Ledger for TestLedger {
         let committed = self.committed.lock();
         let look_up = |key: RequestKey| {
             let stored = committed.get(&(key.function_name.clone(), key.request_id.clone()));
-            let matching =
-                stored.filter(|(stored_key, _)| stored_key.payload_digest == key.payload_digest);
+            let matching = stored.filter(|(stored_key, _)| *stored_key == key);
             let is_deferred = matching.is_some() && self.defers_once.swap(false, SeqCst);
             LookupResult {
                 is_deferred,
@@ -143,8 +142,7 @@ impl ledger_server::Ledger for TestLedger {
     }
 }
 
-/// Echoes each payload, except `error`, `crash`, `unknown`, `refuse` and `overload`, which select
-/// those outcomes.
+/// Echoes each payload, except `error`, `crash`, `refuse` and `overload`, which select those outcomes.
 #[derive(Clone)]
 pub struct TestHost {
     pub id: String,
@@ -162,8 +160,6 @@ pub struct HostState {
     pub are_loads_blocked: watch::Sender<bool>,
     pub is_ledger_unreachable: AtomicBool,
     pub refuses_images: AtomicBool,
-    /// Replaces the payload of every request.
-    pub forced_payload: Mutex<Option<&'static str>>,
 }
 
 impl TestHost {
@@ -177,12 +173,12 @@ impl TestHost {
 #[tonic::async_trait]
 impl host_server::Host for TestHost {
     type BuildImageStream = BoxStream<'static, Result<BuildImageEvent, Status>>;
-    type DispatchStream = BoxStream<'static, Result<InvokeResult, Status>>;
+    type InvokeManyStream = BoxStream<'static, Result<InvokeResult, Status>>;
 
-    async fn dispatch(
+    async fn invoke_many(
         &self,
         request: Request<Streaming<InvokeCall>>,
-    ) -> RpcResult<Self::DispatchStream> {
+    ) -> RpcResult<Self::InvokeManyStream> {
         let calls = request
             .into_inner()
             .scan((), |(), call| std::future::ready(call.ok()));
@@ -196,30 +192,14 @@ impl host_server::Host for TestHost {
                     .map(Response::into_inner)
             }
         };
-        let mut held_requests = HashMap::new();
-        let mut route_message = move |call: InvokeCall| match call.message {
-            Some(invoke_call::Message::Request(request)) if request.awaits_lookup => {
-                held_requests.insert(call.call_id, request);
-                None
-            }
-            Some(invoke_call::Message::Request(request)) => Some((call.call_id, Some(request))),
-            message => Some((
-                call.call_id,
-                message.and(held_requests.remove(&call.call_id)),
-            )),
-        };
-        let calls = calls.filter_map(move |call| std::future::ready(route_message(call)));
-        let results = serve_calls(calls, start_call);
+        let results = serve_calls(calls.map(|call| (call.call_id, call.request)), start_call);
         let results = results.map(|(call_id, response)| Ok(InvokeResult { call_id, response }));
         Ok(Response::new(results.boxed()))
     }
 
     async fn invoke(&self, request: Request<InvokeRequest>) -> RpcResult<InvokeResponse> {
         static NEXT_GENERATION: AtomicU64 = AtomicU64::new(1);
-        let mut request = request.into_inner();
-        if let Some(payload) = *self.state.forced_payload.lock() {
-            request.payload = payload.into();
-        }
+        let request = request.into_inner();
         self.state.dispatch_count.fetch_add(1, SeqCst);
         if self.state.are_idle_workers_paused.load(SeqCst) && !request.requires_new_worker {
             std::future::pending::<()>().await;
@@ -232,7 +212,6 @@ impl host_server::Host for TestHost {
         let outcome = match &request.payload[..] {
             b"error" => Outcome::FunctionError("{}".into()),
             b"crash" => Outcome::Aborted("the worker exited".to_owned()),
-            b"unknown" => Outcome::Unknown("the commit has no result".to_owned()),
             b"refuse" | b"overload" => Outcome::Refused("the queue is full".to_owned()),
             _ => {
                 let response = StoredResponse {
@@ -240,7 +219,6 @@ impl host_server::Host for TestHost {
                     version_id: request.version_id,
                     is_cold_start: true,
                     body: request.payload,
-                    ..StoredResponse::default()
                 };
                 (self.ledger).commit_response(request.key.unwrap_or_default(), response)
             }

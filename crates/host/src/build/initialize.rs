@@ -1,13 +1,12 @@
 //! Runs a function's initialization under a generation of its own, and checkpoints it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_engine::{
-    CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, Limits, PendingCall,
+    CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, PendingCall,
 };
-use clonesafe_sql_endpoint::{ImageSessions, SqlEndpoint};
-use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::{Build, BuildError, compute_grant_deadline};
@@ -18,6 +17,13 @@ use crate::version::{
     GuestState, PendingRoute, VersionError, create_engine_limits, list_extra_addresses,
 };
 use crate::worker::start_sql_endpoint;
+
+/// The user's variables replace these.
+const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
+    ("PATH", "/usr/local/bin:/usr/bin:/bin"),
+    ("HOME", "/tmp"),
+    ("LANG", "C.UTF-8"),
+];
 
 #[derive(Debug, thiserror::Error)]
 enum InitializationError {
@@ -49,33 +55,19 @@ impl Build {
         let spec = InitializerSpec {
             command: self.settings.command.clone(),
             environment: self.create_environment(),
-            // A worker's fraction of a CPU would only slow initialization toward its timeout.
-            limits: Limits {
-                cpu_millicores: self.get_cpu_count().saturating_mul(1000),
-                ..create_engine_limits(&self.config, self.settings.init_memory_mib)
-            },
+            limits: create_engine_limits(&self.config, self.settings.init_memory_mib),
             extra_addresses: list_extra_addresses(&self.config, &routes),
             identity: grant.create_identity(),
         };
         let (mut initializer, mut endpoints) = engine.start_initializer(directory, spec).await?;
         let mut outbound = Outbound::new(&routes, &mut endpoints, &grant.epoch);
         outbound.open_gate();
-        let sql = start_sql_endpoint(
-            &mut endpoints,
-            ImageSessions::default(),
-            &self.pool.sql,
-            &self.function_name,
-        );
-        sql.iter().for_each(SqlEndpoint::allow_warm_up);
-        let log = Arc::new(FunctionLog::new(
-            &self.function_name,
-            self.version_number,
-            secrets.clone(),
-        ));
+        let _sql = start_sql_endpoint(&mut endpoints, &self.pool.sql, &self.function_name);
+        let log = Arc::new(FunctionLog::new(&self.function_name, secrets.clone()));
         let mut session = Session::new(endpoints, grant, log);
 
         let init_timeout = Duration::from_millis(self.settings.init_timeout_ms.into());
-        let (mut guest, pending_call) = timeout(
+        let (guest, pending_call) = timeout(
             init_timeout,
             wait_for_pending_call(&mut initializer, &mut session, &mut outbound, |name| {
                 self.describe_init_secret(&secrets, name)
@@ -85,17 +77,7 @@ impl Build {
         .unwrap_or(Err(InitializationError::Timeout(init_timeout)))
         .map_err(|error| BuildError::describe_failure(error, &session.server.output.take_tail()))?;
         // The session keeps all connections open during the checkpoint.
-        let collector = sql.as_ref().map(SqlEndpoint::create_session_collector);
-        let save_connection = Box::new({
-            let (collector, runtime) = (collector.clone(), Handle::current());
-            move |guest_end| runtime.block_on(collector.as_ref()?.save_session(guest_end))
-        });
-        let (directory, report) = initializer
-            .write_checkpoint(pending_call, save_connection)
-            .await?;
-        if let Some(collector) = collector {
-            guest.sql_sessions = collector.take_sessions();
-        }
+        let (directory, report) = initializer.write_checkpoint(pending_call).await?;
         grants
             .revoke_grant(&session.credentials.grant, compute_grant_deadline())
             .await?;
@@ -129,6 +111,36 @@ impl Build {
         let message = "initialization would put the secret into the image; read it in a handler \
                        or a restore hook, or list it in `init_secrets` in function.toml";
         Response::create_error("403 Forbidden", "SecretNotForInitialization", message)
+    }
+
+    fn create_environment(&self) -> Vec<(String, String)> {
+        let (version, memory_size) = (
+            self.version_number.to_string(),
+            self.config.memory_mib.to_string(),
+        );
+        let protocol_variables = [
+            ("AWS_LAMBDA_RUNTIME_API", "127.0.0.1:9001"),
+            ("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start"),
+            ("AWS_LAMBDA_FUNCTION_NAME", &self.function_name),
+            ("AWS_LAMBDA_FUNCTION_VERSION", &version),
+            ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &memory_size),
+            (
+                "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+                "http://127.0.0.1:9001/2021-04-23/credentials",
+            ),
+            ("LAMBDA_TASK_ROOT", "/var/task"),
+        ];
+        let mut environment = BTreeMap::from(DEFAULT_ENVIRONMENT);
+        if self.config.has_sql_endpoint {
+            environment.extend(clonesafe_sql_endpoint::ENVIRONMENT);
+        }
+        let user_variables = self.settings.environment.iter();
+        environment.extend(user_variables.map(|(name, value)| (name.as_str(), value.as_str())));
+        environment.extend(protocol_variables);
+        let variables = environment.into_iter();
+        variables
+            .map(|(name, value)| (name.to_owned(), value.to_owned()))
+            .collect()
     }
 }
 
@@ -172,7 +184,6 @@ async fn wait_for_pending_call(
                     pending_route: route,
                     is_closing: session.server.is_closing(connection),
                     reports_reseeding: reseed_thread_id.is_some(),
-                    sql_sessions: ImageSessions::default(),
                 },
                 PendingCall {
                     client_port,

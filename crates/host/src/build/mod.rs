@@ -1,10 +1,7 @@
 //! Builds, checks and stores the image of a new version.
 
-mod environment;
 mod initialize;
 mod probe;
-mod probed_clone;
-mod resume_cost;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -73,7 +70,6 @@ impl From<BuildError> for Status {
         message.truncate(message.floor_char_boundary(MAX_STATUS_BYTES));
         match is_function_fault {
             true => Self::failed_precondition(message),
-            false if matches!(error, BuildError::OutOfMemory) => Self::resource_exhausted(message),
             false => Self::unavailable(message),
         }
     }
@@ -168,7 +164,6 @@ impl Build {
                 &self.pool.grants.service,
                 directory,
                 self.version_id,
-                self.version_number,
                 name,
                 &self.config,
             )

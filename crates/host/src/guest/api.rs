@@ -1,10 +1,10 @@
 //! The routes of the Runtime API. Calls that do not depend on the guest's state are answered here.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use clonesafe_engine::GuestEndpoints;
-use clonesafe_protocol::commit::encode_error_document;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::time::convert_from_unix_ms;
 use serde_json::json;
@@ -16,10 +16,6 @@ use super::parser::Request;
 use super::response::Response;
 use super::server::{ConnectionId, GuestServer, Message, ServerError};
 use crate::lease::Grant;
-
-/// The one request without a response, so that a hook starts without waiting for the host.
-const HOOK_REPORT_PATH: &str = "/clonesafe/v1/hook";
-const MAX_HOOK_NAME_BYTES: usize = 1024;
 
 pub enum HandlerResult {
     Response(Bytes),
@@ -53,7 +49,6 @@ pub enum Call {
 pub struct Session {
     pub server: GuestServer,
     pub credentials: Credentials,
-    last_hook_name: Option<Vec<u8>>,
 }
 
 impl Session {
@@ -62,14 +57,7 @@ impl Session {
         Self {
             server: GuestServer::new(endpoints.listener, output),
             credentials: Credentials::new(grant),
-            last_hook_name: None,
         }
-    }
-
-    /// Returns the sanitized name of the last after-restore hook that the guest has started.
-    pub fn describe_last_hook(&self) -> Option<String> {
-        let name = self.last_hook_name.as_ref()?;
-        Some(self.server.output.log.sanitize_text(name))
     }
 
     /// Cancel-safe.
@@ -79,12 +67,6 @@ impl Session {
             let Message::Request(request) = message else {
                 return Ok((id, Call::Closed));
             };
-            if request.method == "POST" && request.path == HOOK_REPORT_PATH {
-                let name = &request.body;
-                self.last_hook_name = (name.len() <= MAX_HOOK_NAME_BYTES).then(|| name.to_vec());
-                self.server.skip_response(id);
-                continue;
-            }
             match self.route_request(request) {
                 Ok(call) => {
                     if matches!(call, Call::Failed(_)) {
@@ -192,6 +174,12 @@ impl Session {
         });
         Response::new("200 OK", document.to_string())
     }
+}
+
+/// Returns an error in the format of the Lambda APIs.
+pub fn encode_error_document(error_type: &str, message: impl Display) -> Bytes {
+    let document = json!({"errorType": error_type, "errorMessage": message.to_string()});
+    document.to_string().into()
 }
 
 /// Returns a guest's error as text that is safe for a log or an error message.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::rate_limit::RateLimit;
 use super::recent_logs::RECENT_LOGS;
-use super::redaction::{redact_card_numbers, replace_card_numbers};
+use super::redaction::redact_card_numbers;
 use crate::secrets::FunctionSecrets;
 
 pub(super) const MAX_LINE_BYTES: usize = 2048;
@@ -23,18 +23,16 @@ const RECORD_OVERHEAD_BYTES: usize = 128;
 /// The log budget that the workers of one version share.
 pub struct FunctionLog {
     function_name: String,
-    version_number: u32,
     secrets: Arc<FunctionSecrets>,
     /// The limit, and the number of lines dropped since the last logged one.
     budget: Mutex<(RateLimit, u64)>,
 }
 
 impl FunctionLog {
-    pub fn new(function_name: &str, version_number: u32, secrets: Arc<FunctionSecrets>) -> Self {
+    pub fn new(function_name: &str, secrets: Arc<FunctionSecrets>) -> Self {
         let limit = RateLimit::new(LOG_BYTES_PER_SECOND, Duration::from_secs(1));
         Self {
             function_name: function_name.to_owned(),
-            version_number,
             secrets,
             budget: Mutex::new((limit, 0)),
         }
@@ -52,7 +50,7 @@ impl FunctionLog {
         redact_card_numbers(redacted.as_deref().unwrap_or(bytes), is_truncated)
     }
 
-    pub(super) fn write_line(&self, generation: u64, request_id: Option<&str>, line: &[u8]) {
+    pub(super) fn write_line(&self, generation: u64, line: &[u8]) {
         let dropped_line_count = {
             let (limit, dropped_line_count) = &mut *self.budget.lock();
             if !limit.try_spend(line.len() + RECORD_OVERHEAD_BYTES, Instant::now()) {
@@ -66,40 +64,24 @@ impl FunctionLog {
             tracing::warn!(%function, dropped_line_count, "guest output exceeded its rate limit");
             self.report_failure(
                 None,
-                None,
-                &format!("{dropped_line_count} lines exceeded the rate limit"),
+                format!("{dropped_line_count} lines exceeded the rate limit"),
             );
         }
         let (worker, text) = (format_worker_id(generation), self.sanitize_text(line));
-        tracing::info!(
-            target: "guest",
-            %function,
-            %worker,
-            version = self.version_number,
-            request = request_id.map(replace_card_numbers),
-            "{text}"
-        );
-        self.store_record(Some(generation), request_id, false, text);
+        tracing::info!(target: "guest", %function, %worker, "{text}");
+        self.store_record(Some(generation), false, text);
     }
 
     /// Adds a failure of a worker to what `clonesafe logs` shows. `text` has no raw guest output.
-    pub fn report_failure(&self, generation: Option<u64>, request_id: Option<&str>, text: &str) {
-        self.store_record(generation, request_id, true, replace_card_numbers(text));
+    pub fn report_failure(&self, generation: Option<u64>, text: String) {
+        self.store_record(generation, true, text);
     }
 
-    fn store_record(
-        &self,
-        generation: Option<u64>,
-        request_id: Option<&str>,
-        is_from_host: bool,
-        text: String,
-    ) {
+    fn store_record(&self, generation: Option<u64>, is_from_host: bool, text: String) {
         let record = LogRecord {
             generation,
             is_from_host,
             text,
-            version_number: Some(self.version_number),
-            request_id: request_id.map(str::to_owned),
             ..LogRecord::default()
         };
         RECENT_LOGS
@@ -116,7 +98,7 @@ mod tests {
     use super::*;
 
     fn sanitize_text(bytes: &[u8]) -> String {
-        FunctionLog::new("function", 1, Arc::default()).sanitize_text(bytes)
+        FunctionLog::new("function", Arc::default()).sanitize_text(bytes)
     }
 
     proptest! {
@@ -127,9 +109,6 @@ mod tests {
             card in "[0-9]([ -]?[0-9]){12,18}",
             offset in prop_oneof![0..20usize, MAX_LINE_BYTES - 40..MAX_LINE_BYTES + 5],
         ) {
-            // A Unix time in s, ms, µs or ns, from 2017 to 2039.
-            let is_timestamp = |group: &str| group.len() % 3 == 1 && group.len() >= 10 && ("15".."22").contains(&group);
-            prop_assume!(!card.split([' ', '-']).any(is_timestamp));
             let text = sanitize_text(format!("{}{card} end", "x".repeat(offset)).as_bytes());
             assert!(!text.contains(|character: char| character.is_ascii_digit()), "{text}");
         }
@@ -148,8 +127,8 @@ mod tests {
 
     #[test]
     fn lines_over_the_rate_are_dropped() {
-        let log = FunctionLog::new("function", 1, Arc::default());
-        (0..10_000).for_each(|_| log.write_line(1, None, b"line"));
+        let log = FunctionLog::new("function", Arc::default());
+        (0..10_000).for_each(|_| log.write_line(1, b"line"));
         assert!(log.budget.lock().1 > 0);
     }
 }

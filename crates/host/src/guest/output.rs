@@ -23,8 +23,6 @@ pub struct GuestOutput {
     pipe: Option<pipe::Receiver>,
     pub(super) log: Arc<FunctionLog>,
     generation: u64,
-    /// Of the last request that the guest has received.
-    request_id: Option<String>,
     /// Holds at most one byte more than `MAX_LINE_BYTES`, which marks it as truncated.
     line: Vec<u8>,
     /// The last lines with their line feeds, for deploy errors.
@@ -45,7 +43,6 @@ impl GuestOutput {
             pipe: Some(pipe),
             log,
             generation,
-            request_id: None,
             line: Vec::new(),
             tail: VecDeque::new(),
             capture: None,
@@ -72,12 +69,6 @@ impl GuestOutput {
         let lines = self.tail.make_contiguous().split(|byte| *byte == b'\n');
         let lines: Vec<_> = lines.map(|line| self.log.sanitize_text(line)).collect();
         lines.join("\n").trim_end().to_owned()
-    }
-
-    /// Attributes the lines that the guest ends from now on to `request_id`.
-    pub fn start_request(&mut self, request_id: &str) {
-        self.drain_pipe();
-        request_id.clone_into(self.request_id.get_or_insert_default());
     }
 
     pub fn start_capture(&mut self) {
@@ -137,8 +128,7 @@ impl GuestOutput {
             text.drain(..text.ceil_char_boundary(text.len().saturating_sub(MAX_CAPTURE_BYTES)));
         }
         if !line.is_empty() {
-            self.log
-                .write_line(self.generation, self.request_id.as_deref(), line);
+            self.log.write_line(self.generation, line);
             // Whole lines are removed, so that no part of a card number escapes redaction.
             while !self.tail.is_empty() && self.tail.len() + line.len() > MAX_TAIL_BYTES {
                 while self.tail.pop_front().is_some_and(|byte| byte != b'\n') {}
@@ -164,7 +154,7 @@ mod tests {
     #[tokio::test]
     async fn capture_has_no_output_of_an_earlier_invocation() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1);
         sender.write_all(b"earlier\nunterminated").await.unwrap();
         output.start_capture();
@@ -175,7 +165,7 @@ mod tests {
     #[tokio::test]
     async fn card_number_that_is_cut_at_a_space_leaves_no_digit() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1);
         let padding = "x".repeat(MAX_LINE_BYTES - "4111 1111 1111".len());
         let text = format!("{padding}4111 1111 1111 1111\n");
@@ -186,7 +176,7 @@ mod tests {
     #[tokio::test]
     async fn tail_holds_the_last_lines() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1);
         // A full pipe takes several reads. Its capacity is 8 KiB once the user's quota is exhausted.
         let capacity = rustix::pipe::fcntl_getpipe_size(&sender).unwrap();

@@ -7,8 +7,6 @@ use std::time::UNIX_EPOCH;
 use clonesafe_protocol::rpc::{LogRecord, ReadLogsRequest};
 use parking_lot::Mutex;
 
-use super::redaction::replace_card_numbers;
-
 /// Four seconds at the rate limit of one version.
 const MAX_BYTES_PER_FUNCTION: usize = 1024 * 1024;
 const MAX_FUNCTION_COUNT: usize = 64;
@@ -29,7 +27,7 @@ struct Buffer {
 }
 
 fn measure_record(record: &LogRecord) -> usize {
-    size_of::<LogRecord>() + record.text.len() + record.request_id.as_ref().map_or(0, String::len)
+    size_of::<LogRecord>() + record.text.len()
 }
 
 impl RecentLogs {
@@ -56,25 +54,13 @@ impl RecentLogs {
         }
     }
 
-    /// A request ID is redacted only here, so that the filter tells apart IDs that contain card numbers.
     pub fn read_records(&self, request: &ReadLogsRequest) -> Vec<LogRecord> {
         let Some(Buffer { records, .. }) = self.buffers.get(&request.function_name) else {
             return Vec::new();
         };
         let start = records.partition_point(|record| record.unix_time_us <= request.after_unix_us);
-        let is_selected = |record: &&LogRecord| {
-            (request.version_number.is_none() || request.version_number == record.version_number)
-                && (request.request_id.is_none() || request.request_id == record.request_id)
-        };
-        let redact_record = |record: &LogRecord| LogRecord {
-            request_id: record.request_id.as_deref().map(replace_card_numbers),
-            ..record.clone()
-        };
-        let latest = records.range(start..).rev().filter(is_selected);
-        let mut selected =
-            Vec::from_iter(latest.take(request.max_count as usize).map(redact_record));
-        selected.reverse();
-        selected
+        let start = start.max(records.len().saturating_sub(request.max_count as usize));
+        records.range(start..).cloned().collect()
     }
 }
 
@@ -96,8 +82,8 @@ mod tests {
         assert_eq!(logs.buffers.len(), MAX_FUNCTION_COUNT);
         let mut request = ReadLogsRequest {
             function_name: "busy".to_owned(),
+            after_unix_us: 0,
             max_count: u32::MAX,
-            ..ReadLogsRequest::default()
         };
         let records = logs.read_records(&request);
         assert!((900..1050).contains(&records.len()));

@@ -44,7 +44,7 @@ pub enum ServerError {
 }
 
 pub enum Message {
-    /// The connection delivers no further request until `send_response` or `skip_response`.
+    /// The connection delivers no further request until `send_response` has answered this one.
     Request(Request),
     Closed,
 }
@@ -97,13 +97,6 @@ impl GuestServer {
     pub fn send_response(&mut self, id: ConnectionId, response: Response) {
         if let Some(connection) = self.connections.iter_mut().find(|other| other.id == id) {
             connection.send_response(response);
-        }
-    }
-
-    /// Accepts the connection's next request without answering the current one.
-    pub fn skip_response(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.iter_mut().find(|other| other.id == id) {
-            connection.is_response_due = false;
         }
     }
 
@@ -277,11 +270,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (_, pipe) = tokio::net::unix::pipe::pipe().unwrap();
-        let output = GuestOutput::new(
-            pipe,
-            Arc::new(FunctionLog::new("echo", 1, Arc::default())),
-            1,
-        );
+        let output = GuestOutput::new(pipe, Arc::new(FunctionLog::new("echo", Arc::default())), 1);
         let mut server = GuestServer::new(listener, output);
         let mut client = std::pin::pin!(client(address));
         loop {

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_engine::{EngineError, MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, check_manifest};
-use clonesafe_image::{FormatError, LocalTree, ObjectId, ParseObjectIdError, TreeError, TreeIndex};
+use clonesafe_engine::EngineError;
+use clonesafe_image::{FormatError, LocalTree, ObjectId, ParseObjectIdError, TreeError};
 use clonesafe_protocol::rpc::FunctionVersion;
 use clonesafe_transport::Backoff;
 use tokio::sync::watch;
@@ -93,24 +93,6 @@ impl ImageCache {
         Ok(())
     }
 
-    /// Fetches only the manifest of `version`, and fails unless this host can run what it describes.
-    pub(super) async fn check_compatibility(
-        &self,
-        version: &FunctionVersion,
-    ) -> Result<(), LoadFailure> {
-        let check = async {
-            let store = self.distributor.get_store();
-            let index = TreeIndex::fetch_metadata(store, version.image_id.parse()?).await?;
-            let manifest = index
-                .read_file(store, MANIFEST_FILE_NAME.as_ref(), MAX_MANIFEST_BYTES)
-                .await?;
-            let result = tokio::task::spawn_blocking(move || check_manifest(&manifest)).await;
-            let result = result.map_err(|_| EngineError::Stopped)?;
-            result.map_err(|error| LoadError::Version(VersionError::Engine(error.into())))
-        };
-        check.await.map_err(|error| error.describe_failure())
-    }
-
     /// Retries until the image is loaded or refused for good. A lack of memory is reported only
     /// after `memory_timeout`.
     pub(super) async fn run_loader(
@@ -181,7 +163,6 @@ impl ImageCache {
             &self.pool.grants.service,
             directory,
             version_id,
-            version.number,
             function,
             &config,
         )

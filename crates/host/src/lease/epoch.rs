@@ -2,7 +2,6 @@
 
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::CredentialKey;
-use clonesafe_protocol::time::{convert_from_unix_ms, convert_to_unix_ms};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
@@ -46,20 +45,6 @@ impl Epoch {
         (
             renewal.credential_key.clone(),
             renewal.credential_expires_at,
-        )
-    }
-
-    /// Returns `time` on the database's clock, late by at most the delay of the last renewal's call.
-    pub fn convert_to_database_ms(&self, time: Instant) -> u64 {
-        if is_injected("use_host_clock") {
-            return crate::convert_to_unix_ms(time);
-        }
-        let renewal = self.renewal.read();
-        let expiry = convert_from_unix_ms(renewal.credential_key.expires_at_unix_ms);
-        // One of the two differences is zero.
-        convert_to_unix_ms(
-            expiry + (time - renewal.credential_expires_at)
-                - (renewal.credential_expires_at - time),
         )
     }
 

@@ -6,12 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use clonesafe_engine::WorkerIdentity;
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::credential::{Claims, FIRST_DEFERRED_SLOT_INDEX};
+use clonesafe_protocol::credential::Claims;
 use clonesafe_protocol::identifiers::format_worker_id;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
-use clonesafe_protocol::rpc::{
-    self, GrantSlotsRequest, RevokeSlotRequest, SlotRequest, TakeOverSlotRequest,
-};
+use clonesafe_protocol::rpc::{self, GrantSlotsRequest, RevokeSlotRequest, SlotRequest};
 use clonesafe_transport::{Backoff, BatchLimits, Batcher, ExtraBatches, ReplicaSet};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -27,7 +25,7 @@ const BATCH_LIMITS: BatchLimits = BatchLimits {
     queue_capacity: 65_536,
 };
 
-/// The assignment of a generation to a slot.
+/// A committed assignment of a generation to a slot.
 #[derive(Clone)]
 pub struct Grant {
     pub claims: Claims,
@@ -36,11 +34,6 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// Until the takeover of a deferred grant is durable, no output of its worker may be observable.
-    pub fn is_deferred(&self) -> bool {
-        self.claims.slot_index >= FIRST_DEFERRED_SLOT_INDEX
-    }
-
     pub fn create_identity(&self) -> WorkerIdentity {
         WorkerIdentity {
             generation: self.claims.generation,
@@ -55,17 +48,14 @@ pub enum GrantError {
     Timeout,
     #[error("the version is revoked")]
     VersionRevoked,
-    #[error("{}", .0.message())]
-    Takeover(#[from] tonic::Status),
 }
 
 pub struct GrantClient {
     host_id: String,
     pub service: ReplicaSet,
     current_epoch: watch::Receiver<Option<Arc<Epoch>>>,
-    /// For durable and for deferred grants. Items carry their epoch number. `None` means that the
-    /// item can be submitted again.
-    batchers: [Batcher<(u64, SlotRequest), Option<rpc::Grant>>; 2],
+    /// Items carry their epoch number. `None` means that the item can be submitted again.
+    batcher: Batcher<(u64, SlotRequest), Option<rpc::Grant>>,
     /// One counter for all slots, which increases for each of them.
     next_sequence: AtomicU64,
     /// Set only under the fault `serve_without_grant`.
@@ -78,20 +68,17 @@ impl GrantClient {
         service: ReplicaSet,
         current_epoch: watch::Receiver<Option<Arc<Epoch>>>,
     ) -> Self {
-        let batchers = std::array::from_fn(|_| {
-            let sender = Arc::new(BatchSender {
-                service: service.clone(),
-                highest_generation: AtomicU64::new(0),
-                is_failing: AtomicBool::new(false),
-                backoff: tokio::sync::Mutex::new(create_backoff()),
-            });
-            Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
+        let sender = Arc::new(BatchSender {
+            service: service.clone(),
+            highest_generation: AtomicU64::new(0),
+            is_failing: AtomicBool::new(false),
+            backoff: tokio::sync::Mutex::new(create_backoff()),
         });
         Self {
             host_id: host_id.to_owned(),
             service,
             current_epoch,
-            batchers,
+            batcher: Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items)),
             next_sequence: AtomicU64::new(1),
             reusable_grant: Mutex::new(None),
         }
@@ -111,7 +98,8 @@ impl GrantClient {
                 sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed),
                 version_id,
             };
-            let answer = self.batchers[usize::from(slot_index >= FIRST_DEFERRED_SLOT_INDEX)]
+            let answer = self
+                .batcher
                 .submit_item((epoch.number, request), 0, deadline);
             if let Some(granted) = answer.await.or(Err(GrantError::Timeout))? {
                 if granted.is_version_revoked {
@@ -138,18 +126,6 @@ impl GrantClient {
                 return Ok(grant);
             }
         }
-    }
-
-    /// Makes the takeover of a deferred grant durable without a commit.
-    pub async fn take_over_slot(&self, request: TakeOverSlotRequest) -> Result<(), GrantError> {
-        let request = &request;
-        let send = |channel| async move {
-            LeaseClient::new(channel)
-                .take_over_slot(request.clone())
-                .await
-        };
-        self.service.call_any_replica(CALL_TIMEOUT, send).await?;
-        Ok(())
     }
 
     pub async fn revoke_grant(&self, grant: &Grant, deadline: Instant) -> Result<(), GrantError> {

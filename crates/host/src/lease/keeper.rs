@@ -8,12 +8,12 @@ use clonesafe_protocol::credential::MAX_CREDENTIAL_LIFETIME_MS;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
 use clonesafe_protocol::rpc::{
-    CatalogUpdate, HostLease, MembershipSummary, ReadyVersions, RegisterHostRequest,
-    ReleaseHostRequest, RenewHostRequest,
+    CatalogUpdate, HostLease, ReadyVersions, RegisterHostRequest, ReleaseHostRequest,
+    RenewHostRequest,
 };
 use clonesafe_transport::ReplicaSet;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
@@ -33,7 +33,6 @@ pub struct LeaseKeeper {
     pub service: ReplicaSet,
     pub advertised_address: String,
     pub current_epoch: watch::Sender<Option<Arc<Epoch>>>,
-    pub membership_summaries: watch::Sender<MembershipSummary>,
     /// While it is set, the host reports no ready version, and so gets no traffic.
     pub is_draining: watch::Receiver<bool>,
     pub pool: Arc<Pool>,
@@ -145,16 +144,15 @@ impl LeaseKeeper {
             let send = |mut client: LeaseClient<_>| async move {
                 client.renew_host(request.clone()).await
             };
-            let interval = RENEWAL_INTERVAL.mul_f64(0.9 + fastrand::f64() / 5.0);
-            let next_renewal_time = Instant::now() + interval;
             match self.request_lease(catalog, send).await {
                 Ok((_, renewal)) => {
                     stored_sequence = report.sequence;
                     epoch.record_renewal(renewal);
                     self.pool.allow_starts(true);
                     backoff.reset_delay();
+                    let interval = RENEWAL_INTERVAL.mul_f64(0.9 + fastrand::f64() / 5.0);
                     tokio::select! {
-                        _ = timeout_at(next_renewal_time, self.images.wait_for_change()) => {}
+                        _ = timeout(interval, self.images.wait_for_change()) => {}
                         Ok(()) = is_draining.changed() => {}
                     }
                 }
@@ -184,9 +182,6 @@ impl LeaseKeeper {
             send(LeaseClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES))
         });
         let lease = call.await?.into_inner();
-        if let Some(summary) = lease.membership {
-            self.membership_summaries.send_replace(summary);
-        }
         if let Some(update) = lease.catalog_update {
             *known_catalog = update;
         }

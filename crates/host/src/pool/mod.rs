@@ -4,7 +4,6 @@ mod invocation;
 mod scheduler;
 #[cfg(test)]
 mod scheduler_tests;
-mod slot_hold;
 mod slots;
 mod sql_conclusion;
 mod worker_task;

@@ -19,11 +19,8 @@ const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimits {
     pub max_workers: usize,
-    /// Concurrent cold starts that use a CPU.
+    /// Concurrent cold starts.
     pub max_starts: usize,
-    /// Further ones that are restored and wait for their grant. While the lease service stalls, more
-    /// of them would only evict idle workers.
-    pub max_waiting_starts: usize,
     /// For each version that reuses workers. Its queue also drains without starts, and a short stall
     /// of its commits must not occupy every core with resumes.
     pub max_warm_version_starts: usize,
@@ -88,22 +85,12 @@ struct VersionState<Request, Worker> {
     reuses_workers: bool,
     backlog_start: Instant,
     served_since_backlog_start: u32,
-    /// The queue's greatest length while it is being served. `None` once it has refused a request.
-    peak_queue_length: Option<usize>,
 }
 
 impl<Request, Worker> VersionState<Request, Worker> {
     fn restart_measurement(&mut self, now: Instant) {
         self.backlog_start = now;
         self.served_since_backlog_start = 0;
-        self.peak_queue_length = Some(0);
-    }
-
-    /// A queue that shrinks without refusals is the backlog of a stall, and not an overload.
-    fn is_draining(&self) -> bool {
-        self.peak_queue_length
-            .is_some_and(|length| self.queue.len() < length - length / 16)
-            && !clonesafe_faults::is_injected("refuse_draining_backlog")
     }
 
     /// A queue that is not served at all has no estimate: a stall can end at any moment.
@@ -116,7 +103,6 @@ impl<Request, Worker> VersionState<Request, Worker> {
 
     fn get_max_wait(&self, now: Instant) -> Duration {
         match now.saturating_duration_since(self.backlog_start) < MIN_OVERLOAD_DURATION {
-            _ if self.is_draining() => Duration::MAX,
             true => MAX_STANDING_WAIT,
             false => MAX_OVERLOAD_WAIT,
         }
@@ -131,7 +117,6 @@ pub struct Scheduler<Request, Worker> {
     /// until it has terminated, but no longer counts.
     counted_slots: HashMap<u32, u64>,
     start_count: usize,
-    waiting_start_count: usize,
     queued_count: usize,
     queued_bytes: usize,
     last_ticket: u64,
@@ -147,7 +132,6 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             slots: SlotAllocator::default(),
             counted_slots: HashMap::new(),
             start_count: 0,
-            waiting_start_count: 0,
             queued_count: 0,
             queued_bytes: 0,
             last_ticket: 0,
@@ -181,7 +165,6 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             reuses_workers: false,
             backlog_start: now,
             served_since_backlog_start: 0,
-            peak_queue_length: Some(0),
         });
         if !demand.skips_idle_workers
             && let Some((_, (worker, _))) = version.idle.pop_last()
@@ -199,15 +182,9 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             return Admission::Refused(Refusal::QueueFull);
         }
         if version.estimate_wait(now) > Some(demand.max_wait.min(version.get_max_wait(now))) {
-            version.peak_queue_length = None;
             return Admission::Refused(Refusal::WaitTooLong);
         }
         version.queue.insert(ticket, (request, demand.byte_count));
-        if let Some(length) = &mut version.peak_queue_length
-            && version.served_since_backlog_start > 0
-        {
-            *length = version.queue.len().max(*length);
-        }
         version.queued_bytes += demand.byte_count;
         self.queued_bytes += demand.byte_count;
         self.queued_count += 1;
@@ -265,26 +242,6 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     /// Returns `None` if another worker has taken the request.
     pub fn reclaim_request(&mut self, version_id: u64, ticket: Ticket) -> Option<Request> {
         self.versions.get_mut(&version_id)?.parked.remove(&ticket)
-    }
-
-    /// Stops counting a start that only waits for its grant. If this returns true, the caller calls
-    /// `continue_start` before `finish_start`.
-    pub fn suspend_start(&mut self, version_id: u64) -> bool {
-        let is_allowed = self.waiting_start_count < self.limits.max_waiting_starts;
-        if is_allowed {
-            self.waiting_start_count += 1;
-            self.finish_start(version_id);
-        }
-        is_allowed
-    }
-
-    /// Goes before every queued request, so the count can exceed `max_starts`.
-    pub fn continue_start(&mut self, version_id: u64) {
-        self.waiting_start_count -= 1;
-        self.start_count += 1;
-        if let Some(version) = self.versions.get_mut(&version_id) {
-            version.start_count += 1;
-        }
     }
 
     pub fn finish_start(&mut self, version_id: u64) {
@@ -404,8 +361,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         Some(request)
     }
 
-    /// Stops counting a slot toward `max_workers`, without freeing its index.
-    pub fn uncount_slot(&mut self, slot_index: u32) {
+    fn uncount_slot(&mut self, slot_index: u32) {
         if let Some(version_id) = self.counted_slots.remove(&slot_index)
             && let Some(version) = self.versions.get_mut(&version_id)
         {

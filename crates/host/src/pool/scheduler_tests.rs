@@ -14,7 +14,6 @@ type TestScheduler = Scheduler<(u64, usize), u32>;
 const LIMITS: PoolLimits = PoolLimits {
     max_workers: 4,
     max_starts: 2,
-    max_waiting_starts: 1,
     max_warm_version_starts: 2,
     max_queued_requests: 100,
     max_queued_bytes: 1000,
@@ -298,65 +297,4 @@ proptest! {
             assert!(waiting.is_empty() || is_at_limit, "a request waits without a reason");
         }
     }
-}
-
-#[test]
-fn start_that_waits_for_its_grant_leaves_its_permit_to_another() {
-    let mut scheduler = create_scheduler(LIMITS);
-    submit_requests(&mut scheduler, 1, 4);
-    let count_starts =
-        |scheduler: &mut TestScheduler| std::iter::from_fn(|| scheduler.take_start()).count();
-    assert_eq!(count_starts(&mut scheduler), 2);
-    assert_eq!(
-        [scheduler.suspend_start(1), scheduler.suspend_start(1)],
-        [true, false]
-    );
-    assert_eq!(count_starts(&mut scheduler), 1);
-    scheduler.continue_start(1);
-    for expected_count in [0, 1] {
-        scheduler.finish_start(1);
-        assert_eq!(count_starts(&mut scheduler), expected_count);
-    }
-}
-
-/// Serves 1,000 requests a second for 10 s, and returns the number of refusals.
-fn count_refusals(backlog_count: usize, arrivals_per_10_ms: usize) -> usize {
-    let mut scheduler = create_scheduler(PoolLimits {
-        max_queued_requests: 10_000,
-        max_queued_bytes: 100_000,
-        ..LIMITS
-    });
-    let (start_time, mut refusal_count) = (Instant::now(), 0);
-    for _ in 0..backlog_count {
-        scheduler.submit_request((1, 0), &create_demand(1), start_time);
-    }
-    for step_number in 1..=1000 {
-        for _ in 0..10 {
-            if let Some((_, slot_index)) = scheduler.take_start() {
-                scheduler.finish_start(1);
-                scheduler.release_slot(slot_index);
-            }
-        }
-        let now = start_time + Duration::from_millis(10) * step_number;
-        for _ in 0..arrivals_per_10_ms {
-            let admission = scheduler.submit_request((1, 0), &create_demand(1), now);
-            refusal_count += usize::from(matches!(admission, Admission::Refused(_)));
-        }
-    }
-    refusal_count
-}
-
-#[test]
-fn draining_backlog_causes_no_refusal_and_an_overload_does() {
-    assert_eq!(count_refusals(3000, 6), 0, "refused with spare capacity");
-    assert!(count_refusals(3000, 12) > 4000);
-}
-
-#[test]
-fn draining_backlog_causes_refusals_if_it_counts_as_an_overload() {
-    clonesafe_test_support::assert_test_fails(
-        "pool::scheduler_tests::draining_backlog_causes_no_refusal_and_an_overload_does",
-        "refuse_draining_backlog",
-        "refused with spare capacity",
-    );
 }

@@ -1,6 +1,6 @@
 //! Ends the transaction of an invocation that has used the SQL endpoint.
 
-use clonesafe_protocol::rpc::{CommitItem, CommitResult, RequestKey};
+use clonesafe_protocol::rpc::{CommitItem, RequestKey};
 use clonesafe_sql_endpoint::{Conclusion, UsedTransaction};
 
 use crate::commit::CommitOutcome;
@@ -9,8 +9,7 @@ pub(super) async fn commit_transaction(
     transaction: UsedTransaction,
     item: CommitItem,
 ) -> CommitOutcome {
-    convert_conclusion(transaction.commit_item(item).await)
-        .unwrap_or_else(|| CommitOutcome::Sent(CommitResult::default()))
+    convert_conclusion(transaction.commit_item(item).await).unwrap_or(CommitOutcome::Unknown)
 }
 
 /// Returns the outcome that replaces the handler's error: the response of another execution, or a
@@ -24,7 +23,7 @@ pub(super) async fn roll_back_transaction(
 
 fn convert_conclusion(conclusion: Conclusion) -> Option<CommitOutcome> {
     match conclusion {
-        Conclusion::Decided(result) => Some(CommitOutcome::Sent(result)),
+        Conclusion::Decided(result) => Some(result.into()),
         Conclusion::RolledBack => None,
         Conclusion::Failed {
             failure,

@@ -1,35 +1,31 @@
-//! The task of a pooled worker: resume, then serve one request at a time.
+//! The task of a pooled worker: resume, then serve and commit one request at a time.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::credential::FIRST_DEFERRED_SLOT_INDEX;
-use clonesafe_protocol::limits::MAX_SMALL_COMMIT_BYTES;
-use clonesafe_protocol::phase::Phase;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
-use clonesafe_protocol::rpc::{
-    CommitItem, CommitStatus, Execution, PhaseTiming, StoredResponse, TakeOverSlotRequest,
-};
+use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
 use clonesafe_sql_endpoint::UsedTransaction;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::invocation::{Invocation, Request};
-use super::slot_hold::SlotHold;
+use super::scheduler::Ticket;
 use super::sql_conclusion::{commit_transaction, roll_back_transaction};
 use super::{Pool, Slot};
-use crate::commit::CommitOutcome;
+use crate::commit::{CommitOutcome, Rejection};
+use crate::convert_to_unix_ms;
 use crate::guest::{HandlerResult, encode_error_document};
 use crate::version::{DISABLED_TIMEOUT, Version};
 use crate::worker::{SQL_ERROR_TYPE, StartTimings, Worker, WorkerError};
 
 /// Hooks that run for this long are presumably blocked, and stop counting toward `max_starts`. A
-/// start that waits for its restore counts, so a stall causes no further restores.
+/// start that waits for its restore or its grant counts, so a stall causes no further restores.
 const START_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long an outcome waits for the guest's next `invocation/next`. A worker that is idle before
@@ -41,14 +37,9 @@ const CRASH_REQUEST_ID_PREFIX: &str = "crash-";
 
 pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u32) {
     let version = invocation.request.version.clone();
+    let slot = Slot { pool, index };
     let mut task = WorkerTask {
-        hold: Arc::new(SlotHold {
-            slot: Slot { pool, index },
-            version: Arc::clone(&version),
-            needs_takeover: false.into(),
-            rejection: Default::default(),
-            availability: Default::default(),
-        }),
+        slot,
         version,
         worker: None,
         timings: Vec::new(),
@@ -59,14 +50,12 @@ pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u
             tracing::warn!(function = %task.version.function_name, %error, "a resume failed");
             task.version
                 .log
-                .report_failure(None, None, &format!("a resume failed: {error}"));
+                .report_failure(None, format!("a resume failed: {error}"));
             invocation.map(|invocation| (invocation, Outcome::Refused(error.to_string())))
         }
     };
     // The slot is free before the client can send its next request.
-    drop(task.worker);
-    (task.hold.slot.pool).update_scheduler(|scheduler| scheduler.uncount_slot(index));
-    drop(task.hold);
+    drop(task);
     if let Some((invocation, outcome)) = last_reply {
         invocation.send_outcome(outcome);
     }
@@ -75,14 +64,18 @@ pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u
 struct WorkerTask {
     /// `None` once the worker is terminated.
     worker: Option<Worker>,
-    hold: Arc<SlotHold>,
+    /// Outlives the worker until its last commit is resolved.
+    slot: Slot,
     version: Arc<Version>,
     /// The phases of the current request.
     timings: Vec<PhaseTiming>,
 }
 
 /// The worker's entry in the pool.
-type Offer = oneshot::Receiver<Invocation>;
+struct Offer {
+    receiver: oneshot::Receiver<Invocation>,
+    ticket: Option<Ticket>,
+}
 
 impl WorkerTask {
     /// Returns once the hooks have finished, with the invocation unless another worker took it.
@@ -92,35 +85,13 @@ impl WorkerTask {
     ) -> (Result<(), WorkerError>, Option<Invocation>) {
         let received_at = invocation.request.received_at;
         let deadline = invocation.request.get_resume_deadline();
-        self.record_phase(Phase::Queue, received_at.elapsed());
-        let (pool, version_id) = (&self.hold.slot.pool, self.version.id);
+        self.record_phase("queue", received_at.elapsed());
+        let (pool, version_id) = (&self.slot.pool, self.version.id);
         let ticket = pool.scheduler.lock().park_request(version_id, invocation);
-        let first_index = if self.version.defers_takeovers {
-            FIRST_DEFERRED_SLOT_INDEX
-        } else {
-            0
-        };
-        let slot_index = first_index + self.hold.slot.index;
-        let [is_granted, is_suspended] = [false; 2].map(AtomicBool::new);
-        let grant = async {
-            let grant = pool
-                .grants
-                .acquire_grant(slot_index, version_id, deadline)
-                .await;
-            is_granted.store(true, Ordering::Relaxed);
-            grant
-        };
-        let suspend_start = || {
-            if !is_granted.load(Ordering::Relaxed) {
-                let is_allowed =
-                    pool.update_scheduler(|scheduler| scheduler.suspend_start(version_id));
-                is_suspended.store(is_allowed, Ordering::Relaxed);
-            }
-        };
-        let resumed = Worker::resume(&self.version, &pool.sql, grant, suspend_start).await;
-        if is_suspended.into_inner() {
-            pool.scheduler.lock().continue_start(version_id);
-        }
+        let grant = pool
+            .grants
+            .acquire_grant(self.slot.index, version_id, deadline);
+        let resumed = Worker::resume(&self.version, &pool.sql, grant).await;
         let invocation = pool.scheduler.lock().reclaim_request(version_id, ticket);
         let result = match resumed {
             Ok((worker, start)) => self.wait_for_hooks(worker, start, deadline).await,
@@ -130,7 +101,7 @@ impl WorkerTask {
             }
         };
         let duration = received_at.elapsed();
-        self.record_phase(Phase::Resume, duration);
+        self.record_phase("resume", duration);
         crate::metrics::record_resume(result.is_ok(), duration);
         (result, invocation)
     }
@@ -149,16 +120,15 @@ impl WorkerTask {
                 .await
                 .or(Err(WorkerError::ResumeDeadline))??,
         }
-        (self.hold.needs_takeover).store(worker.get_grant().is_deferred(), Ordering::Relaxed);
         self.worker = Some(worker);
-        self.record_phase(Phase::Restore, start.restore);
-        self.record_phase(Phase::Lease, start.lease);
-        self.record_phase(Phase::Hooks, start.started_at.elapsed());
+        self.record_phase("restore", start.restore);
+        self.record_phase("lease", start.lease);
+        self.record_phase("hooks", start.started_at.elapsed());
         Ok(())
     }
 
     fn release_start_permit(&self) {
-        let pool = &self.hold.slot.pool;
+        let pool = &self.slot.pool;
         pool.update_scheduler(|scheduler| scheduler.finish_start(self.version.id));
     }
 
@@ -176,16 +146,13 @@ impl WorkerTask {
             }
         };
         loop {
-            let is_new = self.wait_for_lookup(&mut invocation.request).await;
-            let outcome = if !is_new || invocation.reply.is_closed() {
-                let outcome = Outcome::Refused("the call was cancelled".to_owned());
+            let outcome = if invocation.reply.is_closed() {
                 if self.version.limits.max_invocations == 1 {
-                    return Some((invocation, outcome));
+                    return None;
                 }
-                outcome
-            } else if let Some(outcome) = self
-                .serve_request(&mut invocation.request, is_cold_start)
-                .await
+                Outcome::Refused("the call was cancelled".to_owned())
+            } else if let Some(outcome) =
+                self.serve_request(&invocation.request, is_cold_start).await
             {
                 outcome
             } else {
@@ -212,30 +179,9 @@ impl WorkerTask {
         }
     }
 
-    /// Returns whether the gateway has found that the request ID is not committed.
-    async fn wait_for_lookup(&mut self, request: &mut Request) -> bool {
-        match request
-            .link
-            .as_mut()
-            .and_then(|link| link.lookup_miss.take())
-        {
-            Some(miss) if !is_injected("run_before_lookup") => {
-                let miss = timeout_at(request.get_resume_deadline(), miss);
-                matches!(self.serve_during(miss).await, Ok(Ok(())))
-            }
-            _ => true,
-        }
-    }
-
     /// Returns `None` if the worker terminated before it delivered the request.
-    async fn serve_request(
-        &mut self,
-        request: &mut Request,
-        is_cold_start: bool,
-    ) -> Option<Outcome> {
+    async fn serve_request(&mut self, request: &Request, is_cold_start: bool) -> Option<Outcome> {
         let worker = self.worker.as_mut()?;
-        worker.configure_deferral(request.is_first_dispatch);
-        (worker.session.server.output).start_request(&request.key.request_id);
         if request.log_tail.is_some() {
             worker.session.server.output.start_capture();
         }
@@ -252,11 +198,7 @@ impl WorkerTask {
                 );
                 tracing::warn!(%function, worker = %id.worker_id, %error, "a request was aborted");
                 let text = format!("request {} was aborted: {error}", request.key.request_id);
-                self.version.log.report_failure(
-                    Some(id.generation),
-                    Some(&request.key.request_id),
-                    &text,
-                );
+                self.version.log.report_failure(Some(id.generation), text);
                 self.worker = None;
                 return Some(Outcome::Aborted(error.to_string()));
             }
@@ -268,7 +210,6 @@ impl WorkerTask {
             generation: worker.get_grant().claims.generation,
             version_id: self.version.id,
             is_cold_start,
-            attempt_id: 0,
             body: match output.result {
                 HandlerResult::Response(body) => body,
                 HandlerResult::Error(document) => {
@@ -279,29 +220,14 @@ impl WorkerTask {
                 }
             },
         };
-        let is_worker_reusable = !worker.is_terminated();
-        let mut item = CommitItem {
+        let item = CommitItem {
+            key: Some(request.key.clone()),
             response: Some(response.clone()),
             credential: worker.session.credentials.issue_credential().text.clone(),
             entries: output.entries,
-            deadline_unix_ms: worker.get_grant().epoch.convert_to_database_ms(deadline),
-            takes_over_slot: self.hold.needs_takeover.load(Ordering::Relaxed),
-            ..CommitItem::default()
+            deadline_unix_ms: convert_to_unix_ms(deadline),
         };
-        self.record_phase(Phase::Handler, delivered_at.elapsed());
-        if output.transaction.is_none()
-            && item.count_content_bytes() <= MAX_SMALL_COMMIT_BYTES
-            && let Some(link) = request.link.take_if(|link| link.accepts_execution)
-        {
-            Arc::clone(&self.hold).await_gateway_commit(request, link, response.generation);
-            return Some(Outcome::Execution(Execution {
-                item: Some(item),
-                is_worker_reusable,
-                timings: std::mem::take(&mut self.timings),
-            }));
-        }
-        item.key = Some(request.key.clone());
-        item.unique_fields = self.version.unique_fields.clone();
+        self.record_phase("handler", delivered_at.elapsed());
         let submitted_at = Instant::now();
         let outcome = match output.transaction {
             Some(transaction) => {
@@ -309,12 +235,12 @@ impl WorkerTask {
                     .await
             }
             None => {
-                let pool = self.hold.slot.pool.clone();
+                let pool = self.slot.pool.clone();
                 self.serve_during(pool.commits.commit_item(item, deadline))
                     .await
             }
         };
-        self.record_phase(Phase::Commit, submitted_at.elapsed());
+        self.record_phase("commit", submitted_at.elapsed());
         Some(self.conclude_request(request, response, outcome))
     }
 
@@ -329,24 +255,6 @@ impl WorkerTask {
             && let Some(outcome) = self.serve_during(rollback).await
         {
             return self.conclude_request(request, StoredResponse::default(), outcome);
-        }
-        if self.hold.needs_takeover.load(Ordering::Relaxed) && !is_injected("skip_error_takeover") {
-            let worker = self.worker.as_mut();
-            let takeover = TakeOverSlotRequest {
-                credential: worker.map_or_else(String::new, |worker| {
-                    worker.session.credentials.issue_credential().text.clone()
-                }),
-                version_id: self.version.id,
-            };
-            let pool = Arc::clone(&self.hold.slot.pool);
-            if let Err(error) = self
-                .serve_during(Box::pin(pool.grants.take_over_slot(takeover)))
-                .await
-            {
-                self.worker = None;
-                return Outcome::Aborted(format!("cannot take over the worker's slot: {error}"));
-            }
-            self.hold.needs_takeover.store(false, Ordering::Relaxed);
         }
         Outcome::FunctionError(document)
     }
@@ -370,12 +278,20 @@ impl WorkerTask {
         outcome: CommitOutcome,
     ) -> Outcome {
         let request_id = &request.key.request_id;
-        let result = match outcome {
-            CommitOutcome::Sent(result) => result,
-            CommitOutcome::NotSent => {
-                return Outcome::Aborted(
-                    "the commit was not sent before the request's deadline".to_owned(),
-                );
+        if let CommitOutcome::Rejected(cause) = outcome {
+            let (function, generation) = (&self.version.function_name, response.generation);
+            tracing::warn!(%function, generation, %cause, "a commit was rejected");
+            if cause != Rejection::Deadline && !is_injected("skip_local_fence") {
+                self.worker = None;
+            }
+        }
+        let (response, is_replayed) = match outcome {
+            CommitOutcome::Committed => (response, false),
+            CommitOutcome::Replayed(stored) => (stored, true),
+            CommitOutcome::Conflict => return Outcome::Conflict(true),
+            CommitOutcome::InvalidEntry(message) => {
+                let document = encode_error_document("Function.InvalidLedgerEntry", message);
+                return Outcome::FunctionError(document);
             }
             CommitOutcome::SqlFailure { failure, .. } if failure.is_function_fault => {
                 return Outcome::FunctionError(encode_error_document(
@@ -392,45 +308,54 @@ impl WorkerTask {
                 self.worker.take_if(|_| is_worker_outdated);
                 return Outcome::Aborted(cause);
             }
+            CommitOutcome::Rejected(cause) => return Outcome::Aborted(cause.to_string()),
+            CommitOutcome::Unknown => return Outcome::Unknown(Rejection::Deadline.to_string()),
         };
         if is_injected("crash_before_response")
-            && result.status() == CommitStatus::Committed
+            && !is_replayed
             && request_id.starts_with(CRASH_REQUEST_ID_PREFIX)
         {
             std::process::exit(1);
         }
-        self.hold
-            .record_result(request_id, response.generation, &result);
-        result.into_outcome(response, std::mem::take(&mut self.timings))
+        Outcome::Acknowledgement(Acknowledgement {
+            response: Some(response),
+            is_replayed,
+            timings: std::mem::take(&mut self.timings),
+        })
     }
 
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
-        self.worker.take_if(|_| self.hold.rejection.is_cancelled());
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
             return None;
         }
         let (sender, receiver) = oneshot::channel();
-        self.hold.offer_worker(sender);
-        Some(receiver)
+        let ticket = self.slot.pool.offer_worker(sender, self.slot.index);
+        // The flag is read after the offer, so that either this task or the cache sees both.
+        if self.version.is_retired.load(Ordering::SeqCst) {
+            self.slot.pool.terminate_idle_workers(self.version.id);
+        }
+        Some(Offer { receiver, ticket })
     }
 
     async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {
-        let invocation = self.hold.rejection.run_until_cancelled(&mut offer);
-        match self.worker.as_mut()?.serve_until(invocation).await {
-            Ok(Some(invocation)) => {
+        let error = match self.worker.as_mut()?.serve_until(&mut offer.receiver).await {
+            Ok(invocation) => {
                 let invocation = invocation.ok()?;
                 self.timings.clear();
-                self.record_phase(Phase::Queue, invocation.request.received_at.elapsed());
+                self.record_phase("queue", invocation.request.received_at.elapsed());
                 return Some(invocation);
             }
-            Ok(None) => self.worker = None,
-            Err(error) => self.drop_worker(&error),
+            Err(error) => error,
+        };
+        self.drop_worker(&error);
+        if let Some(ticket) = offer.ticket {
+            let mut scheduler = self.slot.pool.scheduler.lock();
+            scheduler.withdraw_worker(self.version.id, ticket);
         }
-        self.hold.withdraw_worker();
-        offer.close();
-        offer.try_recv().ok()?.decline_request();
+        offer.receiver.close();
+        offer.receiver.try_recv().ok()?.decline_request();
         None
     }
 
@@ -440,15 +365,16 @@ impl WorkerTask {
         let function = &self.version.function_name;
         if matches!(error, WorkerError::Exited(ExitReason::ExceededLimit(_))) {
             tracing::warn!(%function, %error, "a worker exceeded a limit");
-            self.version
-                .log
-                .report_failure(None, None, &error.to_string());
+            self.version.log.report_failure(None, error.to_string());
         } else {
             tracing::debug!(%function, %error, "a worker ended");
         }
     }
 
-    fn record_phase(&mut self, phase: Phase, duration: Duration) {
-        self.timings.push(PhaseTiming::new(phase, duration));
+    fn record_phase(&mut self, name: &str, duration: Duration) {
+        self.timings.push(PhaseTiming {
+            name: name.to_owned(),
+            duration_us: u32::try_from(duration.as_micros()).unwrap_or(u32::MAX),
+        });
     }
 }

@@ -13,9 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::{EngineError, ExitReason, GuestEndpoints};
 use clonesafe_faults::is_injected;
-use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
+use clonesafe_sql_endpoint::{SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
-use futures::future::OptionFuture;
 pub use lifecycle::LifecycleLimits;
 use lifecycle::{Input, Lifecycle, State, Termination};
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
@@ -44,14 +43,10 @@ pub enum WorkerError {
     LeaseEnded,
     #[error("a restore hook failed: {0}")]
     HookFailed(String),
-    #[error("{0}; the running hook was {1}")]
-    HookTimeout(Termination, String),
     #[error("the worker's process {0}")]
     Exited(ExitReason),
     #[error("the guest closed the connection of its invocation/next call")]
     PollAbandoned,
-    #[error("a deferred INSERT did not succeed as predicted")]
-    Misprediction,
     #[error(transparent)]
     Server(#[from] ServerError),
     #[error(transparent)]
@@ -96,7 +91,6 @@ impl Worker {
         version: &Arc<Version>,
         sql_client: &Arc<SqlClient>,
         grant: impl Future<Output = Result<Grant, GrantError>>,
-        on_restored: impl FnOnce(),
     ) -> Result<(Self, StartTimings), WorkerError> {
         if is_injected("cancel_restore") {
             let mut context = std::task::Context::from_waker(std::task::Waker::noop());
@@ -108,19 +102,13 @@ impl Worker {
         let timed_restore = async {
             let restore = timeout_at(lifecycle.get_deadline(), version.image.restore_worker());
             let restored = restore.await.or(Err(WorkerError::RestoreTimeout))??;
-            on_restored();
             Ok((restored, begun_at.elapsed()))
         };
         let ((grant, lease), ((process, mut endpoints, stream), restore)) =
             tokio::try_join!(biased; timed_grant, timed_restore)?;
         let mut worker = Self {
             outbound: Outbound::new(&version.routes, &mut endpoints, &grant.epoch),
-            sql: start_sql_endpoint(
-                &mut endpoints,
-                version.guest.sql_sessions.clone(),
-                sql_client,
-                &version.function_name,
-            ),
+            sql: start_sql_endpoint(&mut endpoints, sql_client, &version.function_name),
             process,
             epoch_end: Box::pin(grant.epoch.wait_for_end()),
             session: Session::new(endpoints, grant, version.log.clone()),
@@ -155,14 +143,6 @@ impl Worker {
         Ok(())
     }
 
-    /// An invocation with deferred inserts may have to be repeated, which only the gateway can do.
-    pub fn configure_deferral(&self, is_first_dispatch: bool) {
-        if let Some(sql) = &self.sql {
-            let policy = self.version.deferral_policy.clone();
-            sql.set_deferral_policy(policy.filter(|_| is_first_dispatch));
-        }
-    }
-
     /// Hands a request to the guest. After an error, no handler has seen it.
     pub fn deliver_request(
         &mut self,
@@ -195,16 +175,8 @@ impl Worker {
     }
 
     pub async fn wait_for_output(&mut self) -> Result<HandlerOutput, WorkerError> {
-        let mut misprediction = pin!(OptionFuture::from(
-            self.sql.as_ref().map(SqlEndpoint::wait_for_misprediction)
-        ));
         loop {
-            let output = tokio::select! {
-                biased;
-                Some(()) = &mut misprediction => return Err(WorkerError::Misprediction),
-                result = self.handle_next_event() => result?,
-            };
-            if let Some(output) = output {
+            if let Some(output) = self.handle_next_event().await? {
                 return self.check_lease().map(|()| output);
             }
         }
@@ -225,11 +197,6 @@ impl Worker {
         }
     }
 
-    /// Only for a clone under test, whose results are never committed.
-    pub fn remove_invocation_limit(&mut self) {
-        self.lifecycle.remove_invocation_limit();
-    }
-
     pub fn is_terminated(&self) -> bool {
         matches!(self.lifecycle.get_state(), State::Terminated(_))
     }
@@ -248,8 +215,7 @@ impl Worker {
         }
         // The guest finds the response in its socket and does not block again.
         if self.version.guest.pending_route == PendingRoute::NextRestore {
-            let mut response =
-                Response::new("200 OK", "").add_header("Clonesafe-Report-Hooks", true);
+            let mut response = Response::new("200 OK", "");
             if self.are_threads_held || guards_outbound {
                 response = response.add_header("Clonesafe-Report-Reseed", true);
             }
@@ -348,13 +314,7 @@ impl Worker {
     }
 
     fn apply_input(&mut self, input: Input) -> Result<(), WorkerError> {
-        let result = self.lifecycle.apply_input(input, Instant::now());
-        if let Err(timeout @ Termination::HookTimeout(_)) = result
-            && let Some(hook_name) = self.session.describe_last_hook()
-        {
-            return Err(WorkerError::HookTimeout(timeout, hook_name));
-        }
-        Ok(result?)
+        Ok(self.lifecycle.apply_input(input, Instant::now())?)
     }
 
     fn check_lease(&self) -> Result<(), WorkerError> {
@@ -381,19 +341,11 @@ impl Worker {
 /// Call it after the outbound listeners are taken. The SQL endpoint's is the one that remains.
 pub fn start_sql_endpoint(
     endpoints: &mut GuestEndpoints,
-    image_sessions: ImageSessions,
     client: &Arc<SqlClient>,
     function_name: &str,
 ) -> Option<SqlEndpoint> {
     let listener = endpoints.extra_listeners.pop()?;
-    let connections = std::mem::take(&mut endpoints.replaced_connections);
-    Some(SqlEndpoint::start(
-        listener,
-        connections,
-        image_sessions,
-        client.clone(),
-        function_name,
-    ))
+    Some(SqlEndpoint::start(listener, client.clone(), function_name))
 }
 
 fn describe_staging_result(result: Result<(), StagingError>) -> Response {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_protocol::rpc::peer_client::PeerClient;
 use clonesafe_protocol::rpc::{ObjectIds, ReadObjectRequest, WatchObjectsRequest};
-use clonesafe_transport::{NodeIdentity, Role, connect_with_pings};
+use clonesafe_transport::{NodeIdentity, Role, connect_lazily};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -102,7 +102,7 @@ impl PeerSet {
         while self.peers[peer_index].is_none()
             && let Some(address) = self.candidate_addresses.pop()
         {
-            let Ok(channel) = connect_with_pings(&self.identity, Role::Host, &address) else {
+            let Ok(channel) = connect_lazily(&self.identity, Role::Host, &address) else {
                 continue;
             };
             let client = PeerClient::new(channel);

@@ -92,28 +92,6 @@ async fn replay_after_a_crash_waits_for_replication() {
 }
 
 #[tokio::test]
-async fn miss_does_not_wait_for_the_barrier_of_another_key() {
-    let (mut members, services, host, sql) = start_replicated("").await;
-    let worker = host.start_worker(0, 1).await;
-    let [stored, new] = ["stored", "new"].map(|request_id| [host.build_item(&worker, request_id)]);
-    assert_eq!(host.commit_item(&stored[0]).await, CommitStatus::Committed);
-    members.standby.shut_down_server();
-    let services = std::sync::Arc::new(services);
-    let waiting_lookups = "pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'lookup'";
-    wait_until("replays occupy both of their connections", async || {
-        let (services, stored) = (services.clone(), stored.clone());
-        tokio::spawn(async move { services.look_up(&stored).await });
-        sql.count_rows(waiting_lookups).await >= 2
-    })
-    .await;
-    let results = services.look_up(&new).await;
-    assert_eq!(
-        results.expect("miss waited for a barrier"),
-        [Default::default()]
-    );
-}
-
-#[tokio::test]
 async fn servers_statement_timeout_does_not_end_a_replication_wait() {
     let (mut members, _services, host, sql) = start_replicated("statement_timeout = 1s").await;
     let item = host.build_item(&host.start_worker(0, 1).await, "r");
@@ -226,7 +204,7 @@ async fn ledger_node_paused_between_protocol_messages_holds_no_lock() {
     proxy.set_mode(Mode::WithholdSync("paused-request"));
     let commit = host.spawn_commit(paused_ledger, &item);
     let paused_backends = "pg_stat_activity
-        WHERE state = 'active' AND wait_event = 'ClientRead' AND query ~ 'commit_batch'";
+        WHERE state = 'active' AND wait_event = 'ClientRead' AND query ~ 'commit_requests'";
     wait_until("the backend waits for Sync", async || {
         sql.count_rows(paused_backends).await == 1
     })

@@ -208,19 +208,3 @@ async fn deadline_that_passes_inside_the_database_rejects_the_write() {
         0
     );
 }
-
-/// Hosts therefore report this rejection as an unknown outcome.
-#[tokio::test]
-async fn copy_of_a_late_write_commits_after_the_clock_steps_back() {
-    let (_server, services, sql) = start_all().await;
-    let host = services.start_host("host").await;
-    let mut item = host.build_item(&host.start_worker(0, 1).await, "r");
-    item.deadline_unix_ms = 1000;
-    assert_eq!(
-        host.commit_item(&item).await,
-        CommitStatus::DeadlineExceeded
-    );
-    let script = "CREATE OR REPLACE FUNCTION clonesafe.get_unix_time_us() RETURNS bigint RETURN 0";
-    sql.execute_script(script).await;
-    assert_eq!(host.commit_item(&item).await, CommitStatus::Committed);
-}

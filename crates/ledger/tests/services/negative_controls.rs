@@ -19,12 +19,6 @@ define_controls! {
         fence::replaced_host_process_is_fenced,
         fence::expired_lease_is_fenced_before_the_lease_service_notices,
     ];
-    fence_first_item, "stale write accepted": [
-        sql_batches::only_valid_invocations_on_plain_tables_commit_together,
-    ];
-    batch_any_table, "batched an insert into viewed": [
-        sql_batches::only_valid_invocations_on_plain_tables_commit_together,
-    ];
     skip_row_lock, "stale write accepted": [
         fence::takeover_waits_for_a_write_that_passed_the_fence,
         fence::write_waits_for_an_uncommitted_takeover,
@@ -57,10 +51,6 @@ define_controls! {
     skip_deduplication, "entry count differs from one commit": [
         exactly_once::concurrent_duplicates_commit_once_with_one_body,
     ];
-    skip_unique_values, "repeated value accepted": [
-        unique_values::repeated_value_is_refused_and_its_item_stores_nothing,
-        unique_values::concurrent_batches_commit_each_value_once_without_a_deadlock,
-    ];
     acknowledge_before_commit, "acknowledged before the commit": [
         exactly_once::blocked_commit_is_not_acknowledged,
     ];
@@ -70,46 +60,11 @@ define_controls! {
     skip_sequence_check, "delayed grant applied": [
         leases::delayed_grant_does_not_fence_a_live_worker,
     ];
-    skip_range_reservation, "generation repeated": [
-        ranges::lease_nodes_and_their_successive_ranges_share_no_generation,
-    ];
-    ignore_generation_floor, "slot moved backward": [
-        ranges::two_lease_nodes_move_one_slot_only_forward,
-    ];
-    skip_restore_gap, "generation repeated": [
-        ranges::restore_fences_late_takeovers_and_repeats_no_range,
-    ];
-    skip_takeover_order, "late takeover applied": [takeovers::takeover_after_its_successors_fails];
-    skip_takeover_epoch, "late takeover applied": [takeovers::takeover_after_a_new_epoch_fails];
-    skip_takeover_lease, "late takeover applied": [
-        takeovers::takeover_after_the_lease_expired_fails,
-        takeovers::takeover_after_a_drain_fails,
-        takeovers::takeover_after_the_hosts_revocation_fails,
-        ranges::restore_fences_late_takeovers_and_repeats_no_range,
-    ];
-    skip_takeover_version, "late takeover applied": [
-        takeovers::takeover_after_the_versions_revocation_fails,
-    ];
-    skip_takeover_lock, "revocation missed a takeover": [
-        takeovers::revocations_wait_for_a_takeover_that_adds_the_slots_row,
-    ];
-    skip_takeover_sorting, "batch timed out": [
-        takeovers::takeovers_registrations_and_revocations_do_not_deadlock,
-    ];
-    trust_previous_release, "rejection is not final": [
-        takeovers::previous_release_reports_no_takeover_as_fenced,
-    ];
-    skip_lookup_probe, "miss waited for a barrier": [
-        failover::miss_does_not_wait_for_the_barrier_of_another_key,
-    ];
     ignore_warnings, "unreplicated commit acknowledged": [
         failover::cancelled_replication_wait_is_not_acknowledged,
     ];
     skip_replication_barrier, "unreplicated commit acknowledged": [
         failover::replay_after_a_crash_waits_for_replication,
-    ];
-    trust_standby_names, "unreplicated commit acknowledged": [
-        replication_wait::primary_is_unused_until_its_commits_wait_for_standbys,
     ];
     commit_after_sync_message, "paused node blocks a takeover": [
         failover::ledger_node_paused_between_protocol_messages_holds_no_lock,

@@ -29,7 +29,7 @@ async fn set_clock_offset(sql: &Sql, day_count: i32) {
 }
 
 /// Stands in for the passing of `seconds`.
-pub async fn add_ticks(sql: &Sql, seconds: i32) {
+async fn add_ticks(sql: &Sql, seconds: i32) {
     sql.execute_script(&format!(
         "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
         SELECT setval('clonesafe.retention_clock', clonesafe.get_retention_tick() + {seconds})"
@@ -136,13 +136,13 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
     commit_new_items("old", 2).await;
     let duplicate = host.build_item(&worker, "old-0");
     assert_eq!(host.commit_item(&duplicate).await, CommitStatus::Duplicate);
-    sql.execute_script("VACUUM clonesafe.ledger_commits").await;
+    sql.execute_script("VACUUM clonesafe.ledger_entries").await;
     let entries = "clonesafe.ledger_entries WHERE request_id = 'old-0'";
     sql.execute_script("SET enable_seqscan = off").await;
     assert_eq!(sql.count_rows(entries).await, 4);
 
     let mut client = services.connect_ledger(Role::Gateway, "gateway", 0);
-    let response = client.scan_requests(ScanRequestsRequest::default()).await;
+    let response = client.scan_requests(ScanRequestsRequest {}).await;
     let mut pages = response.unwrap().into_inner();
     let mut entry_counts = Vec::new();
     while let Some(page) = pages.message().await.unwrap() {
@@ -150,13 +150,7 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
     }
     assert_eq!(entry_counts, [2; 5]);
     let database = Database::connect(server.get_url()).await.unwrap();
-    let count_orphans = async || {
-        database
-            .find_orphan_entries(ScanRequestsRequest::default(), 1)
-            .await
-            .unwrap()
-            .request_count
-    };
+    let count_orphans = async || database.find_orphan_entries(1).await.unwrap().request_count;
     assert_eq!(count_orphans().await, 0);
     sql.execute_script("DELETE FROM clonesafe.requests WHERE request_id = 'recent-0'")
         .await;

@@ -2,7 +2,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod fixture;
-mod node;
 mod pinned_root;
 mod programs;
 mod python;

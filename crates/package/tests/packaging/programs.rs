@@ -92,14 +92,3 @@ fn unusable_input_is_refused_with_its_cause() {
         "check that it is installed",
     );
 }
-
-#[test]
-fn a_go_version_that_is_not_reseeded_is_named() {
-    for (version, expected_count) in [("1.21.9", 1), ("1.22.0", 0), ("1.99.0", 1)] {
-        let fixture = Fixture::new(&format!(
-            "printf '%33sgo{version}' '' > info && objcopy --add-section .go.buildinfo=info /bin/true program"
-        ));
-        fixture.build_root("command = ['./program']");
-        assert_eq!(fixture.count_messages("use crypto/rand"), expected_count);
-    }
-}

@@ -22,7 +22,7 @@ pub(crate) enum Action {
     Follow {
         primary_index: usize,
     },
-    /// Promote the server to the timeline `term`.
+    /// Permit one promotion, to the timeline `term`.
     Promote {
         term: u32,
     },

@@ -11,11 +11,9 @@
 //! - A member that starts may have an old disk. It is *trusted* only after it has caught up with a
 //!   primary, and it follows none before both peers have told it their terms.
 //!
-//! Safety does not depend on timing, or on how stale a peer's status is.
+//! Safety does not depend on timing, on how stale a peer's status is, or on etcd and Patroni.
 
 mod action;
-#[cfg(test)]
-mod detection_tests;
 mod elector;
 mod quorum;
 mod server_state;

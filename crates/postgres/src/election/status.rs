@@ -95,21 +95,6 @@ impl Status {
         matches!(self.role, Role::Elected | Role::Primary { .. })
     }
 
-    /// Returns whether the status differs from `previous` in a way that can advance an election.
-    pub(crate) fn has_changed_from(&self, previous: &Self) -> bool {
-        let select_fields = |status: &Self| {
-            let role = std::mem::discriminant(&status.role);
-            (
-                status.term,
-                role,
-                status.incarnation,
-                status.vote,
-                status.suspects_leader,
-            )
-        };
-        select_fields(self) != select_fields(previous)
-    }
-
     pub(crate) fn is_seed(&self) -> bool {
         matches!(self.role, Role::Detached { is_seed: true, .. })
     }

@@ -9,8 +9,11 @@ use tokio::time::{Instant, sleep};
 
 use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use super::disk::DiskMonitor;
+use super::etcd_client::EtcdClient;
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
+use super::leadership::publish_leadership;
+use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
 use super::{data, fence, timeline};
@@ -19,12 +22,9 @@ use crate::error::{IoContext, Result};
 use crate::files::remove_path;
 use crate::orphans::kill_server_processes;
 
-const STEP_INTERVAL: Duration = Duration::from_millis(25);
-const MIN_STEP_INTERVAL: Duration = Duration::from_millis(2);
+pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// The longest that a handover stops commits to spare its primary a rewind.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A rewind needs a clean shutdown, and the alternative is a full copy.
 const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
 /// How long the source of a copy may be unreachable before the copy is abandoned.
@@ -36,6 +36,7 @@ const MAX_START_FAILURES: u32 = 3;
 pub(super) struct Agent<'a> {
     context: &'a Context,
     heartbeat: &'a Heartbeat,
+    etcd_client: EtcdClient,
     elector: Elector,
     report: watch::Sender<Report>,
     postmaster: Option<Postmaster>,
@@ -50,7 +51,6 @@ pub(super) struct Agent<'a> {
     /// When the previous server was known to have stopped.
     incarnation_start: Instant,
     step_time: Instant,
-    status_change_time: Instant,
 }
 
 impl<'a> Agent<'a> {
@@ -73,10 +73,10 @@ impl<'a> Agent<'a> {
         Ok(Self {
             context,
             heartbeat,
+            etcd_client: EtcdClient::new(context)?,
             report: watch::Sender::new(Report {
                 status: elector.get_status().clone(),
                 system_id,
-                controls_server: true,
                 etcd_epoch: 0,
             }),
             elector,
@@ -89,7 +89,6 @@ impl<'a> Agent<'a> {
             foreign_index: None,
             incarnation_start: Instant::now(),
             step_time: Instant::now(),
-            status_change_time: Instant::now(),
         })
     }
 
@@ -109,54 +108,25 @@ impl<'a> Agent<'a> {
     }
 
     /// Stops the server after the future of [`Self::run_incarnations`] was dropped.
-    pub(super) async fn shut_down(&mut self, is_handover: bool) {
-        if let Some(postmaster) = &mut self.postmaster {
-            postmaster.send_signal(Signal::CONT);
-        }
-        if is_handover {
-            self.hand_over_wal().await;
-        }
+    pub(super) async fn shut_down(&mut self) {
         self.elector.start_incarnation();
         self.publish_report();
         if let Some(postmaster) = &mut self.postmaster {
+            postmaster.send_signal(Signal::CONT);
             postmaster.stop_server(SHUTDOWN_GRACE_PERIOD).await;
         }
     }
 
-    /// Keeps the standbys attached while the server shuts down and sends them its last WAL, so that
-    /// this member needs no rewind.
-    async fn hand_over_wal(&mut self) {
-        let start_time = Instant::now();
-        while let Some(postmaster) = &mut self.postmaster
-            && !postmaster.has_exited()
-            && start_time.elapsed() < HANDOVER_TIMEOUT
-        {
-            postmaster.send_signal(Signal::INT);
-            self.elector.renew_status();
-            self.publish_report();
-            sleep(STEP_INTERVAL).await;
-        }
-    }
-
-    /// Runs the server, if there is data, until an action needs it stopped.
+    /// Runs the server and Patroni, if there is data, until an action needs them stopped.
     async fn run_incarnation(&mut self) -> Result<Action> {
         self.incarnation_start = Instant::now();
         self.probe = Probe::default();
         self.system_id = data::read_system_id(self.context);
-        if self.system_id.is_none() {
-            let (state, timeout) = if data::is_empty(self.context)
-                || is_injected("treat_unreadable_data_as_empty")
-            {
-                (ServerState::Empty, Duration::MAX)
-            } else {
-                tracing::warn!(
-                    "cannot read data/global/pg_control; the data is kept until a primary can be \
-                     copied. If there is none, repair the file or empty the directory"
-                );
-                (ServerState::Broken, RETRY_DELAY)
-            };
-            return Ok(self.wait_for_action(state, timeout).await);
-        }
+        let Some(system_id) = self.system_id else {
+            return Ok(self
+                .wait_for_action(ServerState::Empty, Duration::MAX)
+                .await);
+        };
         if self.start_failure_count >= MAX_START_FAILURES {
             self.start_failure_count -= 1;
             let state = if self.has_new_data {
@@ -167,7 +137,17 @@ impl<'a> Agent<'a> {
             return Ok(self.wait_for_action(state, RETRY_DELAY).await);
         }
         self.postmaster = Some(Postmaster::start(self.context)?);
-        self.control_server().await
+        let (context, heartbeat, reports) = (self.context, self.heartbeat, self.report.subscribe());
+        let client = self.etcd_client.clone();
+        let scope = Scope {
+            client: &client,
+            system_id,
+        };
+        tokio::select! {
+            action = self.control_server() => action,
+            () = supervise_patroni(context, &scope, reports.clone()) => Ok(Action::Restart),
+            () = publish_leadership(context, heartbeat, &scope, reports) => Ok(Action::Restart),
+        }
     }
 
     /// Steps without a server until the elector needs one restarted or `timeout` has passed.
@@ -212,8 +192,7 @@ impl<'a> Agent<'a> {
                 None => {}
                 Some(Action::Detach) if is_injected("skip_promotion_fence") => {}
                 Some(Action::Detach) => {
-                    fence::allow_upstream(self.context, None)?;
-                    self.set_upstream(None)?;
+                    fence::close_fence(self.context)?;
                     self.probe.request_detachment();
                 }
                 Some(Action::Follow { primary_index }) => {
@@ -222,33 +201,20 @@ impl<'a> Agent<'a> {
                 }
                 Some(Action::Promote { term }) => {
                     remove_path(&self.context.get_path(SEED_MARKER))?;
-                    if let Some(postmaster) = &mut self.postmaster {
-                        postmaster.promote_server(self.context, term)?;
-                    }
+                    fence::permit_promotion(self.context, term)?;
                 }
                 Some(action) => return Ok(action),
             }
             if let Some(upstream) = &mut pending_upstream
                 && upstream.prepare_streaming(self.context).await
             {
-                fence::allow_upstream(self.context, Some(upstream.primary_index))?;
+                self.start_streaming(upstream.primary_index)?;
                 pending_upstream = None;
             }
-            // Also while the fence stays closed, so that the elector sees a standby that lags.
-            if let Some(Action::Follow { primary_index }) = action {
-                self.set_upstream(Some(primary_index))?;
-            }
             self.publish_report();
-            self.wait_for_next_step().await;
+            sleep(STEP_INTERVAL).await;
         }
         Ok(Action::Restart)
-    }
-
-    /// A change of status usually starts an operation of the server, so probes back off from there.
-    async fn wait_for_next_step(&self) {
-        let interval =
-            (self.status_change_time.elapsed() / 8).clamp(MIN_STEP_INTERVAL, STEP_INTERVAL);
-        let _ = tokio::time::timeout(interval, self.heartbeat.wait_for_peer_change()).await;
     }
 
     fn describe_upstream(&self, state: &ServerState, primary_index: usize) -> PendingUpstream {
@@ -262,10 +228,13 @@ impl<'a> Agent<'a> {
         PendingUpstream::new(primary_index, position.zip(status))
     }
 
-    fn set_upstream(&mut self, primary_index: Option<usize>) -> Result<()> {
+    fn start_streaming(&mut self, primary_index: usize) -> Result<()> {
+        fence::allow_upstream(self.context, Some(primary_index))?;
         match &mut self.postmaster {
-            Some(postmaster) => postmaster.set_upstream(self.context, primary_index),
-            None => Ok(()),
+            Some(postmaster) if !self.probe.has_connected() => {
+                postmaster.set_upstream(self.context, primary_index)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -344,14 +313,12 @@ impl<'a> Agent<'a> {
         if !is_injected("ignore_disk_state") {
             self.elector.set_disk_state(self.disk_monitor.get_state());
         }
-        self.elector
-            .set_responsive_members(self.heartbeat.list_responsive_members());
         let previous_time = std::mem::replace(&mut self.step_time, Instant::now());
         self.elector
             .run_step(state, &peers, self.step_time - previous_time)
     }
 
-    fn publish_report(&mut self) {
+    fn publish_report(&self) {
         let mut status = self.elector.get_status().clone();
         if let Some(index) = self.foreign_index {
             status.waiting_reason = Some(format!(
@@ -361,12 +328,7 @@ impl<'a> Agent<'a> {
         if status.to_string() != self.report.borrow().status.to_string() {
             tracing::info!(member_index = self.context.member_index, "{status}");
         }
-        let has_changed = status.has_changed_from(&self.report.borrow().status);
         self.report
             .send_modify(|report| (report.status, report.system_id) = (status, self.system_id));
-        if has_changed {
-            self.status_change_time = Instant::now();
-            self.heartbeat.announce_change();
-        }
     }
 }

@@ -4,8 +4,6 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tokio_postgres::{Client, NoTls};
-
 use super::config::{MemberAddress, ReplicationConfig};
 use super::process_group::ProcessGroup;
 use crate::account::Account;
@@ -13,7 +11,7 @@ use crate::election::MEMBER_COUNT;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{LockedDirectory, create_private_directory, remove_path, stage_file};
 pub(super) use crate::initdb::DATA_DIRECTORY;
-use crate::installation::find_postgres_directory;
+use crate::installation::{find_postgres_directory, find_tools_directory};
 use crate::settings::USER_NAME;
 
 /// Exists while the operator accepts this member's data as the database's.
@@ -33,6 +31,7 @@ pub(super) struct Context {
     pub(super) member_index: usize,
     pub(super) account: Account,
     pub(super) program_directory: PathBuf,
+    pub(super) tools_directory: PathBuf,
     directory: LockedDirectory,
 }
 
@@ -47,23 +46,26 @@ impl Context {
             let reason = format!("member index {member_index} is not below {MEMBER_COUNT}");
             return Err(PostgresError::InvalidConfig { reason });
         };
+        let tools_directory = find_tools_directory()?;
         let directory = LockedDirectory::open(directory)?;
         let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
-        let account = Account::select(&program_directory, [directory.path.clone()])?;
+        let account = Account::select(
+            &program_directory,
+            [directory.path.clone(), tools_directory.clone()],
+        )?;
         let context = Self {
             config,
             member_index,
             account,
             program_directory,
+            tools_directory,
             directory,
         };
         remove_path(&context.get_path(RUN_DIRECTORY))?;
         create_private_directory(&context.get_path(RUN_DIRECTORY), &context.account)?;
         context.write_file(CERTIFICATE_FILE, &member.certificate)?;
         context.write_file(KEY_FILE, &member.private_key)?;
-        let members = context.config.members.iter();
-        let certificates: String = members.map(|member| member.certificate.as_str()).collect();
-        context.write_file(MEMBERS_FILE, &certificates)?;
+        context.write_file(MEMBERS_FILE, &context.join_certificates(0..MEMBER_COUNT))?;
         context.write_file(PASSWORD_FILE, &context.config.password)?;
         context.write_file(PASSFILE, &format!("*:*:*:*:{}\n", context.config.password))?;
         Ok(context)
@@ -98,14 +100,10 @@ impl Context {
         [1, 2].map(|offset| (self.member_index + offset) % MEMBER_COUNT)
     }
 
-    pub(super) async fn connect_member(
-        &self,
-        member_index: usize,
-    ) -> std::result::Result<Client, tokio_postgres::Error> {
-        let url = self.config.format_member_url(member_index);
-        let (client, connection) = tokio_postgres::connect(&url, NoTls).await?;
-        tokio::spawn(connection);
-        Ok(client)
+    pub(super) fn join_certificates(&self, member_indexes: impl Iterator<Item = usize>) -> String {
+        member_indexes
+            .map(|index| self.config.members[index].certificate.as_str())
+            .collect()
     }
 
     /// Returns a command for a [`ProcessGroup`].
@@ -125,8 +123,7 @@ impl Context {
             ("PGDATABASE", "postgres".to_owned()),
             ("PGSSLMODE", "verify-ca".to_owned()),
             ("PGSSLROOTCERT", self.format_path(MEMBERS_FILE)),
-            // An overloaded server can take long, and callers notice an unreachable one sooner.
-            ("PGCONNECT_TIMEOUT", "30".to_owned()),
+            ("PGCONNECT_TIMEOUT", "5".to_owned()),
         ]);
         command
     }

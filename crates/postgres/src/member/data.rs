@@ -4,23 +4,33 @@ use std::fs;
 use std::process::Command;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE};
-use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
 use crate::settings::ServerSize;
 
-/// Returns the identifier that `initdb` gave the database, or `None` if it cannot be read.
+/// Returns the identifier that `initdb` gave the database, or `None` if the member has no data.
 pub(super) fn read_system_id(context: &Context) -> Option<u64> {
     let control_file = fs::read(context.get_path(DATA_DIRECTORY).join("global/pg_control")).ok()?;
     control_file.first_chunk().copied().map(u64::from_ne_bytes)
 }
 
-/// Returns whether the member is known to have no data. Three empty members start a new database.
-pub(super) fn is_empty(context: &Context) -> bool {
-    let database_directory = context.get_path(DATA_DIRECTORY).join("base");
-    matches!(database_directory.try_exists(), Ok(false))
+/// Returns whether the data was rewound or copied, and its recovery has not reached consistency.
+pub(super) async fn is_incomplete(context: &Context) -> bool {
+    read_control_data(context).await.is_ok_and(|control_data| {
+        find_field(&control_data, "Backup start location:").is_some_and(|lsn| lsn != "0/0")
+    })
+}
+
+/// Returns the size of the data's WAL segments. A restored backup can have any.
+pub(super) async fn read_wal_segment_bytes(context: &Context) -> Result<u64> {
+    let control_data = read_control_data(context).await?;
+    let field = find_field(&control_data, "Bytes per WAL segment:");
+    (field.and_then(|text| text.parse().ok())).ok_or_else(|| PostgresError::ProgramFailed {
+        program: "pg_controldata".to_owned(),
+        output: "the output has no WAL segment size".to_owned(),
+    })
 }
 
 /// Makes the member empty, by moving its data to the staging directory.
@@ -33,11 +43,10 @@ pub(super) fn discard_data(context: &Context) -> Result<()> {
 /// Stages the data of a new database.
 pub(super) async fn initialize_data(context: &Context) -> Result<()> {
     let password_path = context.get_path(PASSWORD_FILE);
-    // While commits wait in a failover, the new primary copies its last segment, and a standby
-    // receives it twice. See journal/peak-faults.md.
+    // A member's new segments are sparse, so creating one costs the same at any size.
     let wal_segment_mib = match context.config.size {
         ServerSize::Small => SMALL_WAL_SEGMENT_MIB,
-        ServerSize::Machine => 4,
+        ServerSize::Machine => 16,
     };
     let command = create_initdb_command(
         &context.account,
@@ -75,13 +84,18 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
     // Before version 16, `pg_rewind` takes each side's timeline from its last checkpoint, and
     // silently does too little if that checkpoint precedes a timeline switch.
     let control_data = read_control_data(context).await?;
-    if control_data.checkpoint_timeline != timeline || !control_data.is_shut_down_in_recovery {
+    let get_field = |name| find_field(&control_data, name);
+    if get_field("Latest checkpoint's TimeLineID:") != Some(&timeline.to_string())
+        || get_field("Database cluster state:") != Some("shut down in recovery")
+    {
         return Err(PostgresError::ProgramFailed {
             program: "pg_rewind".to_owned(),
             output: format!("the data has no shutdown checkpoint on timeline {timeline}"),
         });
     }
-    request_checkpoint(context, source_index).await?;
+    let mut command = context.create_client_command("psql", source_index);
+    command.args(["--no-psqlrc", "--command=CHECKPOINT"]);
+    ProcessGroup::run_command("psql", command).await?;
 
     discard_data(context)?;
     let mut command = context.create_client_command("pg_rewind", source_index);
@@ -96,12 +110,6 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
         .map(drop)
 }
 
-pub(super) async fn request_checkpoint(context: &Context, member_index: usize) -> Result<()> {
-    let mut command = context.create_client_command("psql", member_index);
-    command.args(["--no-psqlrc", "--command=CHECKPOINT"]);
-    ProcessGroup::run_command("psql", command).await.map(drop)
-}
-
 /// Replaces the data directory with the staged one.
 pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
     let [source, target] = [STAGING_DIRECTORY, DATA_DIRECTORY].map(|name| context.get_path(name));
@@ -109,6 +117,17 @@ pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
     tokio::task::spawn_blocking(move || replace_directory(&source, &target))
         .await
         .with_path("replace", context.get_path(DATA_DIRECTORY))?
+}
+
+async fn read_control_data(context: &Context) -> Result<String> {
+    let mut command = context.create_command(context.program_directory.join("pg_controldata"));
+    command.arg(context.get_path(DATA_DIRECTORY));
+    ProcessGroup::run_command("pg_controldata", command).await
+}
+
+fn find_field<'a>(control_data: &'a str, name: &str) -> Option<&'a str> {
+    let mut lines = control_data.lines();
+    lines.find_map(|line| Some(line.strip_prefix(name)?.trim()))
 }
 
 async fn fill_staging_directory(

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use clonesafe_faults::is_injected;
 
 use super::context::{Context, DATA_DIRECTORY};
-use super::control_data::read_control_data;
+use super::data::read_wal_segment_bytes;
 use super::process_group::ProcessGroup;
 use crate::election::{Position, Role, Status};
 use crate::error::{IoContext, Result};
@@ -68,7 +68,7 @@ async fn fetch_missing_segment(
     position: Position,
     primary: &Status,
 ) -> Result<()> {
-    let segment_bytes = read_control_data(context).await?.wal_segment_bytes;
+    let segment_bytes = read_wal_segment_bytes(context).await?;
     if let Some(name) = find_missing_segment(position, primary, segment_bytes) {
         copy_segment(context, primary.incarnation.member_index, &name).await?;
         tracing::info!(name, "copied the segment in which the timeline forks");

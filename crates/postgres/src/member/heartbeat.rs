@@ -2,8 +2,7 @@
 //!
 //! A member requests each peer's status at a fixed rate, and a response repeats its request. So a
 //! status has a known maximum age, a replayed datagram is useless, and no retransmission timer
-//! delays the first exchange after a partition. A member whose status has changed asks its peers
-//! for an early request, so the steps of an election do not wait for the interval.
+//! delays the first exchange after a partition.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -11,29 +10,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::config::ReplicationConfig;
 use crate::election::{MEMBER_COUNT, Status, Statuses};
 use crate::error::{IoContext, Result};
 
-const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
-/// A peer whose last response arrived within this time has missed no request.
-const RESPONSIVE_AGE: Duration = Duration::from_millis(30);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The age at which a member counts as unreachable.
 const MAX_STATUS_AGE: Duration = Duration::from_millis(1500);
 const MAX_DATAGRAM_BYTES: usize = 4096;
 
-/// A member's status, and the identity of its database.
+/// A member's status, and the identities of its database and of its etcd cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Report {
     pub(super) status: Status,
     pub(super) system_id: Option<u64>,
-    /// False for version 0.1.0, whose agent neither promotes nor reconfigures its server.
-    #[serde(default)]
-    pub(super) controls_server: bool,
-    /// Only version 0.1.0 acts on this. See [`super::legacy_peers`].
+    /// Zero until the member has started an etcd.
     pub(super) etcd_epoch: u64,
 }
 
@@ -44,16 +38,6 @@ struct Message {
     /// When the request was sent, from the start of its session.
     request_time: Duration,
     report: Option<Report>,
-    /// Whether the sender's status has just changed.
-    #[serde(default)]
-    has_changed: bool,
-}
-
-#[derive(Clone)]
-struct Response {
-    request_time: Instant,
-    arrival_time: Instant,
-    report: Report,
 }
 
 pub(super) struct Heartbeat {
@@ -62,9 +46,8 @@ pub(super) struct Heartbeat {
     peer_addresses: Vec<SocketAddr>,
     session_id: u64,
     session_start: Instant,
-    /// Each member's latest response.
-    responses: Mutex<[Option<Response>; MEMBER_COUNT]>,
-    peer_change: Notify,
+    /// Each member's latest report, and when it was requested.
+    reports: Mutex<[Option<(Instant, Report)>; MEMBER_COUNT]>,
 }
 
 impl Heartbeat {
@@ -80,40 +63,17 @@ impl Heartbeat {
                 .collect(),
             session_id: fastrand::u64(..),
             session_start: Instant::now(),
-            responses: Mutex::default(),
-            peer_change: Notify::new(),
+            reports: Mutex::default(),
         })
     }
 
     /// Returns the recent reports that were requested after `start_time`.
     pub(super) fn get_reports(&self, start_time: Instant) -> [Option<Report>; MEMBER_COUNT] {
-        self.responses.lock().clone().map(|entry| {
-            let Response {
-                request_time,
-                report,
-                ..
-            } = entry?;
+        self.reports.lock().clone().map(|entry| {
+            let (request_time, report) = entry?;
             (request_time >= start_time && request_time.elapsed() < MAX_STATUS_AGE)
                 .then_some(report)
         })
-    }
-
-    pub(super) fn list_responsive_members(&self) -> [bool; MEMBER_COUNT] {
-        let is_recent = |response: &Response| response.arrival_time.elapsed() < RESPONSIVE_AGE;
-        self.responses
-            .lock()
-            .each_ref()
-            .map(|entry| entry.as_ref().is_some_and(is_recent))
-    }
-
-    /// Makes the peers request this member's report at once.
-    pub(super) fn announce_change(&self) {
-        self.send_requests(true);
-    }
-
-    /// Returns once a peer's status has changed since the previous call.
-    pub(super) async fn wait_for_peer_change(&self) {
-        self.peer_change.notified().await;
     }
 
     /// Sends requests, and answers the peers' with `own_report`. Never returns.
@@ -123,13 +83,14 @@ impl Heartbeat {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
             tokio::select! {
-                _ = interval.tick() => self.send_requests(false),
+                _ = interval.tick() => {
+                    let request_time = self.session_start.elapsed();
+                    let request = Message { session_id: self.session_id, request_time, report: None };
+                    self.peer_addresses.iter().for_each(|address| self.send_message(&request, *address));
+                }
                 Ok((length, address)) = self.socket.recv_from(&mut buffer) => {
                     match (decode_message(&self.key, &buffer[..length]), &own_report) {
                         (Some(request @ Message { report: None, .. }), Some(own_report)) => {
-                            if request.has_changed {
-                                self.send_requests(false);
-                            }
                             let report = Some(own_report.borrow().clone());
                             self.send_message(&Message { report, ..request }, address);
                         }
@@ -138,18 +99,6 @@ impl Heartbeat {
                     }
                 }
             }
-        }
-    }
-
-    fn send_requests(&self, has_changed: bool) {
-        let request = Message {
-            session_id: self.session_id,
-            request_time: self.session_start.elapsed(),
-            report: None,
-            has_changed,
-        };
-        for address in &self.peer_addresses {
-            self.send_message(&request, *address);
         }
     }
 
@@ -169,24 +118,14 @@ impl Heartbeat {
         };
         let request_time = self.session_start + response.request_time;
         if let Some(entry) = self
-            .responses
+            .reports
             .lock()
             .get_mut(report.status.incarnation.member_index)
             && entry
                 .as_ref()
-                .is_none_or(|latest| latest.request_time < request_time)
+                .is_none_or(|(latest_time, _)| *latest_time < request_time)
         {
-            if entry
-                .as_ref()
-                .is_none_or(|latest| report.status.has_changed_from(&latest.report.status))
-            {
-                self.peer_change.notify_one();
-            }
-            *entry = Some(Response {
-                request_time,
-                arrival_time: Instant::now(),
-                report,
-            });
+            *entry = Some((request_time, report));
         }
     }
 }
@@ -233,7 +172,6 @@ mod tests {
             session_id: 7,
             request_time: Duration::ZERO,
             report: None,
-            has_changed: false,
         };
         let datagram = encode_message(&[1; 32], &message);
         assert_eq!(decode_message(&[1; 32], &datagram).unwrap().session_id, 7);

@@ -1,24 +1,24 @@
-//! One member of a replicated database: PostgreSQL and the agent that runs it.
+//! One member of a replicated database: PostgreSQL, Patroni, etcd and the agent that runs them.
 
 mod agent;
 mod config;
 mod context;
-mod control_data;
 mod data;
 mod disk;
+mod etcd;
+mod etcd_client;
 mod fence;
 mod fork_segment;
 mod heartbeat;
-mod legacy_peers;
+mod leadership;
+mod patroni;
 mod postmaster;
 mod probe;
 mod process_group;
 mod timeline;
-mod wal_end;
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
 
@@ -29,8 +29,6 @@ use self::heartbeat::Heartbeat;
 pub use self::heartbeat::fetch_statuses;
 pub use self::postmaster::read_postmaster_pid;
 use crate::error::{IoContext, Result};
-
-const HANDOVER_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs the member `member_index` with its state in `directory`, until `shutdown` is cancelled.
 ///
@@ -52,24 +50,12 @@ pub async fn run_member(
     let (responder, reports) = (heartbeat.clone(), report_sender.subscribe());
     tasks.spawn(async move { responder.exchange_reports(Some(reports)).await });
 
-    let own_report = report_sender.subscribe();
-    let mut is_handover = false;
-    let prepare_shutdown = async {
-        shutdown.cancelled().await;
-        let is_leader = own_report.borrow().status.is_leader();
-        // Commits continue during this checkpoint, and stop during the one of the shutdown.
-        let checkpoint = data::request_checkpoint(&context, member_index);
-        is_handover = is_leader
-            && tokio::time::timeout(HANDOVER_CHECKPOINT_TIMEOUT, checkpoint)
-                .await
-                .is_ok();
-    };
     tokio::select! {
-        () = prepare_shutdown => {}
+        () = shutdown.cancelled() => {}
         () = agent.run_incarnations() => {}
-        () = legacy_peers::control_legacy_peers(&context, &heartbeat, report_sender) => {}
+        () = etcd::supervise_etcd(&context, &heartbeat, report_sender) => {}
     }
-    agent.shut_down(is_handover).await;
+    agent.shut_down().await;
     Ok(())
 }
 

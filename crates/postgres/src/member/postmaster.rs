@@ -1,4 +1,4 @@
-//! Starts, promotes and stops a member's server. It always starts as a standby.
+//! Starts and stops a member's server. It always starts as a standby.
 
 use std::fs;
 use std::path::Path;
@@ -10,20 +10,18 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::config::format_member_name;
-use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE};
-use super::fence;
-use super::timeline::{reserve_timelines_before, trim_history_files};
+use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE, PASSFILE};
+use super::fence::{self, UPSTREAM_FILE};
+use super::patroni::SCOPE_NAME;
+use super::timeline::trim_history_files;
 use crate::error::{IoContext, Result};
-use crate::files::write_private_file;
-use crate::settings::{ServerSize, build_member_settings};
+use crate::settings::{ServerSize, USER_NAME, build_settings};
 use crate::writeback::TableWriteback;
 
 const HBA_FILE: &str = "data/pg_hba.conf";
-pub(super) const SETTINGS_FILE: &str = "data/postgresql.conf";
-/// `ALTER SYSTEM` writes this file, which overrides [`SETTINGS_FILE`].
-const OVERRIDES_FILE: &str = "data/postgresql.auto.conf";
-/// A starting postmaster removes this file, so it promotes only the run for which it was written.
-const PROMOTION_FILE: &str = "data/promote";
+const SETTINGS_FILE: &str = "data/postgresql.conf";
+/// Patroni includes this file from the one that it writes.
+const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
@@ -37,7 +35,7 @@ const REPLICATION_SETTINGS: [(&str, &str); 9] = [
     // After a crash the server must return as a standby, like after any other restart.
     ("restart_after_crash", "off"),
     // A standby connects to a new primary within this time.
-    ("wal_retrieve_retry_interval", "100ms"),
+    ("wal_retrieve_retry_interval", "200ms"),
     ("wal_receiver_timeout", "10s"),
     ("wal_sender_timeout", "10s"),
     // An election waits for replay, so a query on a standby must not delay that.
@@ -51,20 +49,19 @@ pub(super) struct Postmaster {
 }
 
 impl Postmaster {
-    /// Starts a standby that cannot stream. No earlier server may be running.
+    /// Starts a standby that can neither stream nor be promoted. No earlier server may be running.
     pub(super) fn start(context: &Context) -> Result<Self> {
-        fence::allow_upstream(context, None)?;
+        fence::close_fence(context)?;
         trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
         // Copied data has the source's `primary_conninfo`, which names the source's fence.
-        for path in [SETTINGS_FILE, "data/standby.signal"] {
+        for path in [SETTINGS_FILE, BASE_SETTINGS_FILE, "data/standby.signal"] {
             context.write_file(path, "")?;
         }
-        remove_recovery_overrides(context)?;
         let program = context.program_directory.join("postgres");
         let mut command = context.account.create_command(program, "QUIT");
         command.arg("-D").arg(context.get_path(DATA_DIRECTORY));
-        // `ALTER SYSTEM` does not override the command line.
+        // Neither Patroni's configuration file nor `ALTER SYSTEM` overrides the command line.
         command.args(list_settings(context).map(|(name, value)| format!("--{name}={value}")));
         let child = Command::from(command)
             .stdout(Stdio::null())
@@ -80,26 +77,32 @@ impl Postmaster {
         })
     }
 
-    /// Points the server at the member `primary_index`, or at none.
-    pub(super) fn set_upstream(
-        &mut self,
-        context: &Context,
-        primary_index: Option<usize>,
-    ) -> Result<()> {
-        let directory = context.get_path("");
-        let setting = primary_index.map(|index| {
-            fence::format_upstream_setting(context, context.member_index, &directory, index)
-        });
-        context.write_file(SETTINGS_FILE, &setting.unwrap_or_default())?;
+    /// Points the server at a primary. Patroni does so only once the server accepts connections,
+    /// which rewound data does only after it has received more WAL.
+    pub(super) fn set_upstream(&mut self, context: &Context, primary_index: usize) -> Result<()> {
+        let address = context.get_address(primary_index).postgres;
+        let quote = |text: &str| format!("'{}'", text.replace('\\', r"\\").replace('\'', r"\'"));
+        let parameters = [
+            format!(
+                "host={} port={} user={USER_NAME}",
+                address.ip(),
+                address.port()
+            ),
+            format!(
+                "application_name={}",
+                format_member_name(context.member_index)
+            ),
+            format!("passfile={}", quote(&context.format_path(PASSFILE))),
+            format!(
+                "sslmode=verify-ca sslrootcert={}",
+                quote(&context.format_path(UPSTREAM_FILE))
+            ),
+        ];
+        context.write_file(
+            SETTINGS_FILE,
+            &format!("primary_conninfo = {}\n", quote(&parameters.join(" "))),
+        )?;
         self.send_signal(Signal::HUP);
-        Ok(())
-    }
-
-    /// Starts the promotion to the timeline `term`, as `pg_ctl promote` does.
-    pub(super) fn promote_server(&mut self, context: &Context, term: u32) -> Result<()> {
-        reserve_timelines_before(context, term)?;
-        context.write_file(PROMOTION_FILE, "")?;
-        self.send_signal(Signal::USR1);
         Ok(())
     }
 
@@ -148,22 +151,6 @@ pub fn read_postmaster_pid(directory: &Path) -> Option<u32> {
     text.split_once('\n')?.0.parse().ok()
 }
 
-/// A restored backup can have settings that would name another upstream, or end the recovery.
-fn remove_recovery_overrides(context: &Context) -> Result<()> {
-    let path = context.get_path(OVERRIDES_FILE);
-    let text = fs::read_to_string(&path).unwrap_or_default();
-    let is_kept = |line: &&str| {
-        !["primary_", "recovery_target", "restore_command"]
-            .iter()
-            .any(|prefix| line.starts_with(prefix))
-    };
-    let kept_text: String = text.split_inclusive('\n').filter(is_kept).collect();
-    if kept_text == text {
-        return Ok(());
-    }
-    write_private_file(&path, kept_text, &context.account)
-}
-
 fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, String)> {
     let address = context.get_address(context.member_index).postgres;
     let name = format_member_name(context.member_index);
@@ -181,13 +168,13 @@ fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, Strin
         ServerSize::Small => "64MB",
         ServerSize::Machine => "4GB",
     };
-    let mut settings = build_member_settings(context.config.size);
+    let mut settings = build_settings(context.config.size);
     settings.extend(REPLICATION_SETTINGS.map(|(name, value)| (name, value.to_owned())));
     settings.extend([
         ("listen_addresses", address.ip().to_string()),
         ("port", address.port().to_string()),
         ("log_line_prefix", format!("%m {name} [%p] ")),
-        ("cluster_name", "clonesafe".to_owned()),
+        ("cluster_name", SCOPE_NAME.to_owned()),
         ("ssl_cert_file", context.format_path(CERTIFICATE_FILE)),
         ("ssl_key_file", context.format_path(KEY_FILE)),
         ("synchronous_standby_names", standby_names),

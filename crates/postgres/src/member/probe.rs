@@ -4,15 +4,13 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use tokio_postgres::types::PgLsn;
-use tokio_postgres::{Client, Row, Statement};
+use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
-use super::control_data::read_control_data;
-use super::fence::find_upstream;
-use super::timeline::read_history;
-use super::wal_end::WalEndReader;
-use crate::election::{Position, ServerState, StandbyState};
+use super::data;
+use super::process_group::ProcessGroup;
+use super::timeline::{parse_lsn, read_history};
+use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
 use crate::orphans::{is_server_process, list_pids};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,14 +20,14 @@ const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Columns are evaluated in order, so the LSNs are read after the processes' states.
 const PROBE_QUERY: &str = "
     SELECT
-        (SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_type = 'walreceiver') AS receiver_pid,
+        (SELECT pid FROM pg_stat_activity WHERE backend_type = 'walreceiver') AS receiver_pid,
         (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming') AS streaming_timeline,
-        EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup'
+        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')) AS is_replay_idle,
-        pg_last_wal_receive_lsn() AS received_lsn,
-        pg_last_wal_replay_lsn() AS replayed_lsn,
+        pg_last_wal_receive_lsn()::text AS received_lsn,
+        pg_last_wal_replay_lsn()::text AS replayed_lsn,
         current_setting('primary_conninfo') AS connection_string,
-        CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END AS flushed_lsn,
+        CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn()::text END AS flushed_lsn,
         CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline";
 
 /// The progress of ending a WAL receiver that connected before the fence closed.
@@ -51,7 +49,6 @@ pub(super) struct Probe {
     detachment: Detachment,
     /// The last position, and the received LSN at which it was determined.
     position: Option<(Position, u64)>,
-    wal_end_reader: WalEndReader,
     /// The highest WAL segment that was seen in recovery before the first connection.
     recovery_segment: Option<u64>,
     is_incomplete: bool,
@@ -90,9 +87,7 @@ impl Probe {
         if probe_time.elapsed() > RECOVERY_PROBE_INTERVAL {
             *probe_time = Instant::now();
             self.recovery_segment = self.recovery_segment.max(read_recovery_segment(context));
-            // Incomplete data can be discarded, so an error must not count as evidence.
-            let control_data = read_control_data(context).await;
-            self.is_incomplete = control_data.is_ok_and(|data| data.is_incomplete);
+            self.is_incomplete = data::is_incomplete(context).await;
         }
         self.recovery_segment
             .map_or(ServerState::Unavailable, |segment| {
@@ -105,7 +100,9 @@ impl Probe {
 
     async fn query_state(&mut self, context: &Context) -> Option<ServerState> {
         if self.connection.is_none() {
-            let client = context.connect_member(context.member_index).await.ok()?;
+            let url = context.config.format_member_url(context.member_index);
+            let (client, connection) = tokio_postgres::connect(&url, NoTls).await.ok()?;
+            tokio::spawn(connection);
             let statement = client.prepare(PROBE_QUERY).await.ok()?;
             self.connection = Some((client, statement));
             self.has_connected = true;
@@ -114,9 +111,7 @@ impl Probe {
         let row = client.query_one(statement, &[]).await.ok()?;
         if let Some(timeline) = row.get("timeline") {
             let timeline = u32::from_str_radix(timeline, 16).ok()?;
-            let history = read_history(context, timeline)
-                .inspect_err(|error| tracing::error!(%error, "the primary has no valid history"))
-                .ok()?;
+            let history = read_history(context, timeline).ok()?;
             let flushed_lsn = get_lsn(&row, "flushed_lsn");
             return Some(ServerState::Primary {
                 timeline,
@@ -134,9 +129,6 @@ impl Probe {
             position: None,
             is_seed: context.get_path(SEED_MARKER).exists(),
         };
-        if let Some(timeline) = standby.streaming_timeline {
-            self.wal_end_reader.confirm_timeline(context, timeline);
-        }
         if self.detachment != Detachment::Complete {
             self.terminate_receiver(row.get("receiver_pid"));
         } else if streaming_timeline.is_none()
@@ -179,7 +171,20 @@ impl Probe {
         if !is_replay_idle {
             return None;
         }
-        let position = self.wal_end_reader.read_position(context, standby).await?;
+        // Only the replication protocol reports the timeline that a standby is replaying.
+        let mut command = context.create_client_command("psql", context.member_index);
+        command.args(["-XAt", "--command=IDENTIFY_SYSTEM", "replication=true"]);
+        let output = ProcessGroup::run_command("psql", command).await.ok()?;
+        let mut fields = output.split('|').skip(1);
+        let position = Position {
+            timeline: fields.next()?.parse().ok()?,
+            flushed_lsn: parse_lsn(fields.next()?)?,
+            replayed_lsn: standby.replayed_lsn,
+        };
+        // Otherwise WAL of a newer timeline has been received but not yet replayed.
+        if position.flushed_lsn < standby.received_lsn {
+            return None;
+        }
         self.position = Some((position, standby.received_lsn));
         Some(position)
     }
@@ -204,6 +209,14 @@ fn read_recovery_segment(context: &Context) -> Option<u64> {
 }
 
 fn get_lsn(row: &Row, column_name: &str) -> u64 {
-    row.get::<_, Option<PgLsn>>(column_name)
-        .map_or(0, u64::from)
+    row.get::<_, Option<&str>>(column_name)
+        .and_then(parse_lsn)
+        .unwrap_or(0)
+}
+
+fn find_upstream(context: &Context, connection_string: &str) -> Option<usize> {
+    (0..MEMBER_COUNT).find(|index| {
+        let address = context.get_address(*index).postgres;
+        connection_string.contains(&format!("host={} port={} ", address.ip(), address.port()))
+    })
 }

@@ -21,14 +21,14 @@ pub(super) struct ProcessGroup {
 }
 
 impl ProcessGroup {
-    /// Returns a command for [`Self::run_command`].
+    /// Returns a command for [`Self::spawn`] or [`Self::run_command`].
     pub(super) fn create_command(account: &Account, program: impl AsRef<OsStr>) -> Command {
         let mut command = account.create_command("sh", "TERM");
         command.args(["-c", LEADER_SCRIPT, "sh"]).arg(program);
         command
     }
 
-    fn spawn(program: &str, command: Command) -> Result<Self> {
+    pub(super) fn spawn(program: &str, command: Command) -> Result<Self> {
         let leader = tokio::process::Command::from(command)
             .spawn()
             .with_path("run", program)?;
@@ -39,9 +39,11 @@ impl ProcessGroup {
     pub(super) async fn run_command(program: &str, mut command: Command) -> Result<String> {
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut group = Self::spawn(program, command)?;
-        let (stdout, stderr) = (group.leader.stdout.take(), group.leader.stderr.take());
-        let (stdout, stderr, status) =
-            tokio::join!(read_pipe(stdout), read_pipe(stderr), group.wait_for_exit());
+        let (stdout, stderr) = tokio::join!(
+            read_pipe(group.leader.stdout.take()),
+            read_pipe(group.leader.stderr.take())
+        );
+        let status = group.wait_for_exit().await;
         check_output(
             program,
             status.map(|status| std::process::Output {
@@ -52,7 +54,7 @@ impl ProcessGroup {
         )
     }
 
-    async fn wait_for_exit(&mut self) -> std::io::Result<ExitStatus> {
+    pub(super) async fn wait_for_exit(&mut self) -> std::io::Result<ExitStatus> {
         let group_id = self.get_group_id();
         let status = self.leader.wait().await;
         // A leader that got SIGKILL has left its program running. The kernel does not reuse the ID
@@ -85,23 +87,4 @@ async fn read_pipe(pipe: Option<impl AsyncReadExt + Unpin>) -> Vec<u8> {
         let _ = pipe.read_to_end(&mut bytes).await;
     }
     bytes
-}
-
-#[cfg(test)]
-mod tests {
-    use std::path::Path;
-    use std::time::Duration;
-
-    use super::*;
-
-    /// The program holds the output pipes, so the call returns only once it has ended.
-    #[tokio::test]
-    async fn program_ends_with_the_leader_of_its_process_group() {
-        let account = Account::select(Path::new("/usr/bin"), []).unwrap();
-        let mut command = ProcessGroup::create_command(&account, "sh");
-        command.args(["-c", "kill -KILL $PPID; exec sleep 600"]);
-        let run = ProcessGroup::run_command("sh", command);
-        let result = tokio::time::timeout(Duration::from_secs(120), run).await;
-        assert!(result.unwrap().is_err());
-    }
 }

@@ -18,13 +18,6 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::processes::{list_process_tree, release_shared_memory, send_signal, watch_processes};
 
-/// `scripts/build-released-version.sh` provides it.
-const RELEASED_PROGRAM: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../../target/released/clonesafe"
-);
-/// The addresses that only the released version has in its configuration.
-const RELEASED_ADDRESS_NAMES: [&str; 3] = ["patroni", "etcd_client", "etcd_peer"];
 const TIMEOUT: Duration = Duration::from_secs(120);
 pub const POLLER: Poller = Poller::new(TIMEOUT, Duration::from_millis(50));
 
@@ -33,39 +26,17 @@ pub type Statuses = [Option<Status>; MEMBER_COUNT];
 pub struct Cluster {
     pub config: ReplicationConfig,
     pub addresses: [MemberAddress; MEMBER_COUNT],
-    /// Whether each member's next start runs the released version.
-    pub is_released: [bool; MEMBER_COUNT],
     agents: [Option<Child>; MEMBER_COUNT],
     fault_names: &'static str,
     directory: TempDir,
-    ports: Vec<ReservedPort>,
+    _ports: [[ReservedPort; MemberAddress::PORT_COUNT]; MEMBER_COUNT],
 }
 
 impl Cluster {
     /// Starts a new database whose members have the faults `fault_names`.
     pub async fn start(fault_names: &'static str) -> Self {
-        Self::new(fault_names).start_members().await
-    }
-
-    /// Starts a new database whose members run the released version.
-    pub async fn start_released() -> Self {
-        let mut cluster = Self::new("");
-        cluster.is_released = [true; MEMBER_COUNT];
-        let mut config = serde_json::to_value(&cluster.config).expect("encode");
-        for index in 0..MEMBER_COUNT {
-            for name in RELEASED_ADDRESS_NAMES {
-                let port = ReservedPort::pick().expect("port");
-                config["members"][index]["address"][name] = port.get_address().to_string().into();
-                cluster.ports.push(port);
-            }
-        }
-        fs::write(cluster.get_config_path(), config.to_string()).expect("save");
-        cluster.start_members().await
-    }
-
-    fn new(fault_names: &'static str) -> Self {
-        let ports = [[(); MemberAddress::PORT_COUNT]; MEMBER_COUNT]
-            .map(|ports| ports.map(|()| ReservedPort::pick().expect("port")));
+        let ports = [(); MEMBER_COUNT]
+            .map(|()| std::array::from_fn(|_| ReservedPort::pick().expect("port")));
         let addresses = ports.each_ref().map(|ports| {
             MemberAddress::new(
                 Ipv4Addr::LOCALHOST.into(),
@@ -74,26 +45,21 @@ impl Cluster {
         });
         let config = ReplicationConfig::generate(addresses, ServerSize::Small).expect("generate");
         let directory = TempDir::new().expect("directory");
-        let cluster = Self {
+        config
+            .save_file(&directory.path().join("config.json"))
+            .expect("save");
+        let agents = Default::default();
+        let mut cluster = Self {
             config,
             addresses,
-            is_released: [false; MEMBER_COUNT],
-            agents: Default::default(),
+            agents,
             fault_names,
             directory,
-            ports: ports.into_iter().flatten().collect(),
+            _ports: ports,
         };
+        (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+        cluster.wait_until_healthy().await;
         cluster
-            .config
-            .save_file(&cluster.get_config_path())
-            .expect("save");
-        cluster
-    }
-
-    async fn start_members(mut self) -> Self {
-        (0..MEMBER_COUNT).for_each(|index| self.start_member(index));
-        self.wait_until_healthy().await;
-        self
     }
 
     pub fn start_member(&mut self, index: usize) {
@@ -101,17 +67,9 @@ impl Cluster {
             .create(true)
             .append(true)
             .open(self.get_log_path(index));
-        let mut command = Command::new(env!("CARGO_BIN_EXE_test-member"));
-        if self.is_released[index] {
-            command = Command::new("setpriv");
-            command.args(["--pdeathsig=KILL", RELEASED_PROGRAM, "database", "run"]);
-        }
-        let agent = command
-            .arg("--config")
-            .arg(self.get_config_path())
-            .arg("--member-index")
+        let agent = Command::new(env!("CARGO_BIN_EXE_test-member"))
+            .arg(self.directory.path().join("config.json"))
             .arg(index.to_string())
-            .arg("--data-dir")
             .arg(self.get_directory(index))
             .env("CLONESAFE_FAULTS", self.fault_names)
             .stderr(log.expect("log"))
@@ -149,23 +107,6 @@ impl Cluster {
         }
     }
 
-    /// Lets a member run for 15% of each `cycle`, until another member is the primary.
-    pub async fn throttle_until_replaced(&self, index: usize, cycle: Duration) {
-        let pids = self.list_processes(index);
-        let throttle = async {
-            for (signal, percent) in [(Signal::STOP, 85), (Signal::CONT, 15)].into_iter().cycle() {
-                pids.iter().for_each(|pid| send_signal(*pid, signal));
-                tokio::time::sleep(cycle * percent / 100).await;
-            }
-        };
-        let find_successor = |statuses: &Statuses| find_primary(statuses).filter(|i| *i != index);
-        tokio::select! {
-            () = throttle => {}
-            _ = self.wait_for_statuses("another primary", find_successor) => {}
-        }
-        self.signal_member(index, Signal::CONT);
-    }
-
     pub fn signal_agent(&self, index: usize, signal: Signal) {
         send_signal(self.agents[index].as_ref().expect("agent").id(), signal);
     }
@@ -175,6 +116,16 @@ impl Cluster {
             read_postmaster_pid(&self.get_directory(index)).expect("PID"),
             signal,
         );
+    }
+
+    /// Signals the agent's child whose command line contains `argument`.
+    pub fn signal_child(&self, index: usize, argument: &str, signal: Signal) {
+        // The last match, because a process group's leader has its program's arguments too.
+        let pid = self.list_processes(index).into_iter().rfind(|pid| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|text| text.contains(argument))
+        });
+        send_signal(pid.expect("a matching process"), signal);
     }
 
     /// Returns a member's agent and its descendants, parents first.
@@ -270,10 +221,6 @@ impl Cluster {
 
     pub fn read_log(&self, index: usize) -> String {
         fs::read_to_string(self.get_log_path(index)).expect("log")
-    }
-
-    fn get_config_path(&self) -> PathBuf {
-        self.directory.path().join("config.json")
     }
 
     fn get_log_path(&self, index: usize) -> PathBuf {

@@ -1,11 +1,10 @@
-//! A replicated database under faults, with real agent and PostgreSQL processes.
+//! A replicated database under faults, with real PostgreSQL, Patroni and etcd processes.
 
 #![allow(clippy::unwrap_used)]
 
 mod authentication;
 mod cluster;
 mod fork_segment;
-mod mixed_versions;
 mod processes;
 mod rebuild;
 mod recovery;

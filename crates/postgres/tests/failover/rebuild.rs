@@ -1,8 +1,7 @@
 //! Members with an old, empty or corrupt disk.
 
-use clonesafe_postgres::{MEMBER_COUNT, PrivateServer, ServerSize, accept_data_loss};
+use clonesafe_postgres::{PrivateServer, ServerSize, accept_data_loss};
 
-use crate::cluster::{Cluster, POLLER};
 use crate::writer::start_writing;
 
 #[tokio::test]
@@ -105,33 +104,4 @@ async fn standby_whose_replay_fails_after_it_accepts_connections_is_rebuilt() {
     let log = cluster.read_log(standby);
     let (_, log_after_failure) = log.split_once("could not create file").unwrap();
     assert!(log_after_failure.contains("copying the data"), "{log}");
-}
-
-/// Returns whether member 0 keeps its data while no member can read its control file.
-async fn start_without_control_files(fault_names: &'static str) -> bool {
-    let mut cluster = Cluster::start(fault_names).await;
-    for index in 0..MEMBER_COUNT {
-        cluster.kill_member(index);
-        let path = cluster.get_directory(index).join("data/global/pg_control");
-        std::fs::rename(&path, path.with_extension("old")).unwrap();
-    }
-    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
-    let renamed_path = cluster.get_directory(0).join("data/global/pg_control.old");
-    // A member tries once a second.
-    let has_retried = |index| cluster.read_log(index).matches("the data is kept").count() >= 4;
-    let is_decided = async || !renamed_path.exists() || (0..MEMBER_COUNT).all(has_retried);
-    POLLER
-        .wait_until("initdb or three retries", is_decided)
-        .await;
-    renamed_path.exists()
-}
-
-#[tokio::test]
-async fn unreadable_data_is_not_replaced_by_a_new_database() {
-    assert!(start_without_control_files("").await);
-}
-
-#[tokio::test]
-async fn unreadable_data_is_lost_when_it_counts_as_empty() {
-    assert!(!start_without_control_files("treat_unreadable_data_as_empty").await);
 }

@@ -65,24 +65,6 @@ async fn diverged_primary_is_rewound() {
     assert!(log.contains("rewinding the data") && !log.contains("cannot rewind"));
 }
 
-/// A stall of the machine turns a handover into an ordinary failover, so it has several attempts.
-#[tokio::test]
-async fn primary_that_hands_over_needs_no_rewind() {
-    let (mut cluster, writer, _) = start_writing("").await;
-    for _ in 0..8 {
-        let [primary, ..] = cluster.wait_until_healthy().await;
-        let log_offset = cluster.read_log(primary).len();
-        cluster.signal_agent(primary, Signal::TERM);
-        assert!(cluster.wait_for_exit(primary));
-        cluster.start_member(primary);
-        writer.assert_recovery(&cluster).await;
-        if !cluster.read_log(primary)[log_offset..].contains("ing the data") {
-            return;
-        }
-    }
-    panic!("every former primary was rewound or copied");
-}
-
 /// The checkpoint before the rewind removes that WAL: a small database keeps 32 segments.
 #[tokio::test]
 async fn rewound_member_is_rebuilt_if_the_wal_that_it_needs_is_gone() {

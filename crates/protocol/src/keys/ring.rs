@@ -162,36 +162,23 @@ impl KeyRing {
         Ok(self.get_key(purpose, version)?.hash_fields(fields))
     }
 
-    /// Returns the values that are stored in place of the payload: one for its bytes, and one for its
-    /// canonical JSON, which is empty if it has none. They are keyed because payloads hold card
-    /// numbers, which a search would recover from a plain hash.
-    pub fn compute_fingerprints(&self, request: &RequestKey) -> [Vec<u8>; 2] {
+    /// Returns the value that is stored in place of the payload. It is keyed because payloads
+    /// hold card numbers, which a search would recover from a plain hash.
+    pub fn compute_fingerprint(&self, request: &RequestKey) -> Vec<u8> {
         let (version, key) = self.get_current_key(KeyPurpose::Fingerprint);
-        list_digests(request).map(|digest| {
-            let mac = digest.map(|digest| compute_payload_mac(key, request, digest));
-            mac.map_or_else(Vec::new, |mac| {
-                [&version.to_be_bytes(), &mac[..FINGERPRINT_BYTES]].concat()
-            })
-        })
+        let mac = compute_payload_mac(key, request);
+        [&version.to_be_bytes(), &mac[..FINGERPRINT_BYTES]].concat()
     }
 
-    /// Returns whether `fingerprints` were computed from the same payload as `request`.
-    pub fn matches_fingerprints(
+    /// Returns whether `fingerprint` was computed from the same payload as `request`.
+    pub fn matches_fingerprint(
         &self,
         request: &RequestKey,
-        fingerprints: &[impl AsRef<[u8]>; 2],
+        fingerprint: &[u8],
     ) -> Result<bool, KeyError> {
-        for (digest, fingerprint) in list_digests(request).into_iter().zip(fingerprints) {
-            let (Some(digest), fingerprint @ [_, ..]) = (digest, fingerprint.as_ref()) else {
-                continue;
-            };
-            let (key, stored_mac) = self.split_key(KeyPurpose::Fingerprint, fingerprint)?;
-            let mac = compute_payload_mac(key, request, digest);
-            if mac[..FINGERPRINT_BYTES].ct_eq(stored_mac).into() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let (key, stored_mac) = self.split_key(KeyPurpose::Fingerprint, fingerprint)?;
+        let mac = compute_payload_mac(key, request);
+        Ok(mac[..FINGERPRINT_BYTES].ct_eq(stored_mac).into())
     }
 
     /// Encrypts a response body so that it decrypts only for the same function and request ID.
@@ -211,16 +198,11 @@ impl KeyRing {
     }
 }
 
-fn list_digests(request: &RequestKey) -> [Option<&[u8]>; 2] {
-    let canonical_digest = Some(&*request.canonical_digest).filter(|digest| !digest.is_empty());
-    [Some(&request.payload_digest), canonical_digest]
-}
-
-fn compute_payload_mac(key: &Key, request: &RequestKey, digest: &[u8]) -> [u8; 32] {
+fn compute_payload_mac(key: &Key, request: &RequestKey) -> [u8; 32] {
     key.compute_mac(&[
         request.function_name.as_bytes(),
         request.request_id.as_bytes(),
-        digest,
+        &request.payload_digest,
     ])
 }
 
@@ -233,7 +215,6 @@ mod tests {
             function_name: "tokenize".into(),
             request_id: request_id.into(),
             payload_digest: payload.as_bytes().to_vec().into(),
-            ..RequestKey::default()
         }
     }
 
@@ -241,7 +222,7 @@ mod tests {
     fn stored_values_survive_rotation() {
         let original = KeyRing::generate();
         let request = build_request("r1", "payload");
-        let fingerprint = original.compute_fingerprints(&request);
+        let fingerprint = original.compute_fingerprint(&request);
         let encrypted_body = original.encrypt_response("tokenize", "r1", b"body");
 
         let mut rotated = original.clone();
@@ -253,19 +234,14 @@ mod tests {
             assert_eq!(rotated.get_current_version(purpose), 2);
         }
 
-        assert!(
-            rotated
-                .matches_fingerprints(&request, &fingerprint)
-                .unwrap()
-        );
+        assert!(rotated.matches_fingerprint(&request, &fingerprint).unwrap());
         let other = build_request("r1", "other payload");
-        assert!(!rotated.matches_fingerprints(&other, &fingerprint).unwrap());
+        assert!(!rotated.matches_fingerprint(&other, &fingerprint).unwrap());
         let body = rotated.decrypt_response("tokenize", "r1", &encrypted_body);
         assert_eq!(body.unwrap(), b"body");
 
         // An unknown version is an error, never a mismatch that a client would see as a conflict.
-        let result =
-            original.matches_fingerprints(&request, &rotated.compute_fingerprints(&request));
+        let result = original.matches_fingerprint(&request, &rotated.compute_fingerprint(&request));
         let message = result.unwrap_err().to_string();
         assert!(message.contains("version 2 of the fingerprint key"));
     }

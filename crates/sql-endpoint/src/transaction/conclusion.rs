@@ -44,33 +44,18 @@ impl UsedTransaction {
 
     async fn conclude_transaction(self, end: End) -> Conclusion {
         let mut transaction = self.0.lock().await;
-        let conclusion = transaction.conclude_invocation(end).await;
-        // A connection whose block is open keeps the transaction.
-        transaction.policy = None;
-        conclusion
-    }
-}
-
-impl Transaction {
-    async fn conclude_invocation(&mut self, end: End) -> Conclusion {
-        if let End::Commit(item) = &end
-            && let Some(result) = self.commit_in_batch(item).await
-        {
-            return Conclusion::Decided(result);
-        }
-        // Also before a rollback: with an insert's true result, the handler might not have failed.
-        let _ = self.run_deferred_inserts().await;
-        self.close_blocks().await;
-        let mut failure = self.failure.clone();
+        transaction.close_blocks().await;
+        let mut failure = transaction.failure.clone();
         if failure.is_none() {
             let statements = match end {
-                End::Commit(_) => self.take_commands(),
+                End::Commit(_) => transaction.take_commands(),
                 End::Rollback(_) => Vec::new(),
             };
             // The other party can be an execution of the same request, which commits only after
             // this rollback. So the request is retried, instead of answered with the handler's error.
-            let is_retried = self.is_deadlock_victim && matches!(end, End::Rollback(_));
-            let Some(response) = self.remote.send_request(statements, Some(end)).await else {
+            let is_retried = transaction.is_deadlock_victim && matches!(end, End::Rollback(_));
+            let Some(response) = transaction.remote.send_request(statements, Some(end)).await
+            else {
                 return Conclusion::Decided(CommitResult::default());
             };
             if let Some(result) = response.commit_result {
@@ -81,13 +66,15 @@ impl Transaction {
                 is_function_fault: false,
             }));
         }
-        self.remote.roll_back_in_background();
+        transaction.remote.roll_back_in_background();
         failure.map_or(Conclusion::RolledBack, |failure| Conclusion::Failed {
             failure,
-            is_worker_outdated: self.is_worker_outdated,
+            is_worker_outdated: transaction.is_worker_outdated,
         })
     }
+}
 
+impl Transaction {
     /// Rolls back the blocks that are still open, as a server does when their connections close.
     async fn close_blocks(&mut self) {
         let has_open_block = self.frames.get_top_owner().is_some();

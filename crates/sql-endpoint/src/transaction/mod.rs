@@ -1,31 +1,24 @@
 //! The host's half of an invocation's transaction, which all of the worker's connections share.
 
 pub(crate) mod conclusion;
-mod deferral;
-mod descriptions;
-mod plain_insert;
-pub(crate) mod policy;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clonesafe_protocol::postgres::create_command;
+use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{SqlFailure, SqlResponse, SqlRollback, SqlStatement};
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use self::deferral::DeferredInserts;
-use self::descriptions::DescriptionKey;
-use self::policy::PolicyHandle;
 use crate::endpoint::WorkerState;
-use crate::error::{GuestError, has_error_code};
+use crate::error::GuestError;
 use crate::frames::{ConnectionId, Frames};
 use crate::remote::RemoteTransaction;
 use crate::settings::Settings;
 
-/// Bounds a transaction outside an invocation.
+/// Bounds a statement outside an invocation.
 const STANDALONE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Changes if a statement has taken a lock that the rollback of its savepoint would release. A first
@@ -55,14 +48,6 @@ pub(crate) struct Transaction {
     remote: RemoteTransaction,
     frames: Frames<Settings>,
     applied_settings: Settings,
-    /// Set while the invocation runs, if it may defer inserts.
-    policy: Option<PolicyHandle>,
-    deferral_deadline: Instant,
-    deferred: DeferredInserts,
-    misprediction: Arc<Notify>,
-    shared: Weak<Mutex<Self>>,
-    /// The ParameterStatus messages that came with the deferred inserts' results.
-    unsent_statuses: Bytes,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
     is_worker_outdated: bool,
@@ -78,22 +63,11 @@ impl Transaction {
             remote: RemoteTransaction::new(worker, deadline, handler_deadline),
             frames: Frames::new(),
             applied_settings: Settings::default(),
-            policy: None,
-            deferral_deadline: deadline,
-            deferred: DeferredInserts::default(),
-            misprediction: worker.misprediction.clone(),
-            shared: Weak::new(),
-            unsent_statuses: Bytes::new(),
             failure: None,
             is_worker_outdated: false,
             is_deadlock_victim: false,
             has_discarded_writes: None,
         }
-    }
-
-    pub(crate) fn create_standalone(worker: &WorkerState) -> Self {
-        let deadline = Instant::now() + STANDALONE_TIMEOUT;
-        Self::new(worker, deadline, deadline)
     }
 
     /// Runs `statement` outside an invocation, in a transaction that the same request rolls back.
@@ -103,7 +77,8 @@ impl Transaction {
         settings: &Settings,
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
-        let mut transaction = Self::create_standalone(worker);
+        let deadline = Instant::now() + STANDALONE_TIMEOUT;
+        let mut transaction = Self::new(worker, deadline, deadline);
         let mut statements = match clonesafe_faults::is_injected("skip_sql_read_only") {
             true => Vec::new(),
             false => vec![create_command("SET TRANSACTION READ ONLY")],
@@ -123,26 +98,16 @@ impl Transaction {
         caller: &Caller<'_>,
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
-        let key = (self.get_initial_policy())
-            .and_then(|_| DescriptionKey::new(&statement, caller.settings));
-        if let Some(output) = key.as_ref().and_then(|key| self.find_description(key)) {
-            return Ok(output);
-        }
-        let (id, frames) = (caller.id, &self.frames);
+        let (id, frames) = (caller.id, &mut self.frames);
         let is_write_recorded = frames.is_shared(id) && statement.is_executed;
         // An error must be undone before another connection continues. Where the caller's own frame
         // cannot do that, the statement gets one, whose end also lifts a read-only mode.
         let has_own_frame = frames.is_shared(id)
             || caller.is_read_only
             || !frames.can_roll_back(id, caller.depth - 1);
-        let insert = self.parse_leading_insert(&statement);
-        let is_deferred = insert.is_some() && !has_own_frame && self.can_defer(caller.settings);
-        if !is_deferred {
-            self.run_deferred_inserts().await?;
-        }
         let depth = caller.depth + usize::from(has_own_frame);
-        for _ in self.frames.count_frames(id)..depth {
-            self.frames.push_frame(id, self.applied_settings.clone());
+        for _ in frames.count_frames(id)..depth {
+            frames.push_frame(id, self.applied_settings.clone());
         }
         let mut statements = self.take_commands();
         let command_count = statements.len();
@@ -159,27 +124,14 @@ impl Transaction {
         let index = statements.len();
         statements.extend([statement].into_iter().chain(lock_count));
 
-        let is_leading_insert = insert.is_some();
-        if let Some(insert) = insert.filter(|_| is_deferred) {
-            return Ok(self.defer_insert(statements, insert));
-        }
-        let mut response = self.send_statements(statements, None).await?;
-        if is_leading_insert {
-            self.record_insert(!response.has_error);
-        }
-        let statuses = [
-            std::mem::take(&mut self.unsent_statuses),
-            response.parameter_statuses,
-        ];
-        response.parameter_statuses = statuses.concat().into();
-        let last_output = response.outputs.last().map_or(&[][..], |output| output);
+        let response = self.send_statements(statements, None).await?;
         if response.has_error && response.outputs.len() <= command_count {
-            let is_cancelled = has_error_code(last_output, "57014");
+            let is_cancelled = has_error_code(&response, "57014");
             let message = "a savepoint of the invocation's transaction was lost";
             return Err(self.fail_invocation(message, !is_cancelled));
         }
         if response.has_error {
-            self.is_deadlock_victim |= has_error_code(last_output, "40P01");
+            self.is_deadlock_victim |= has_error_code(&response, "40P01");
             self.roll_back_frames(id, depth - 1)?;
         } else {
             if is_write_recorded
@@ -189,13 +141,7 @@ impl Transaction {
             }
             self.frames.release_frames(id, caller.depth);
         }
-        let output = extract_output(response, index)?;
-        if let Some((key, policy)) = key.zip(self.policy.as_ref()) {
-            policy
-                .lock_descriptions()
-                .add_description(key, &output.messages);
-        }
-        Ok(output)
+        extract_output(response, index)
     }
 
     pub(crate) fn release_frames(
@@ -214,10 +160,7 @@ impl Transaction {
     ) -> Result<(), GuestError> {
         match self.frames.roll_back_frames(owner, kept_count) {
             Ok(None) => {}
-            Ok(Some(settings)) => {
-                self.applied_settings.clone_from(settings);
-                self.deferred.has_rollback = true;
-            }
+            Ok(Some(settings)) => self.applied_settings.clone_from(settings),
             Err(_) => {
                 let message = "a connection rolled back after another one had written or taken a \
                     lock during its transaction block; all connections of an invocation share one transaction, so \
@@ -275,6 +218,17 @@ impl Transaction {
         }
         self.check_failure().map(|()| response.unwrap_or_default())
     }
+}
+
+fn has_error_code(response: &SqlResponse, expected_code: &str) -> bool {
+    let error = response
+        .outputs
+        .last()
+        .and_then(|output| split_messages(output).last());
+    let mut fields = error
+        .map_or(&[][..], |error| &error[HEADER_BYTES..])
+        .split(|byte| *byte == 0);
+    fields.any(|field| field.strip_prefix(b"C") == Some(expected_code.as_bytes()))
 }
 
 fn describe_failure(failure: &SqlFailure) -> GuestError {

@@ -15,7 +15,7 @@ from ._errors import NotWorkerProcessError
 
 _T = TypeVar("_T")
 
-# The layout is specified in docs/reference/guest-protocol.md.
+# The layout is specified in docs/guest-protocol.md.
 _PAGE_SIZE = 4096
 _LAYOUT_VERSION = 1
 _VERSION_FIELD = struct.Struct("<4xI")
@@ -62,11 +62,6 @@ def _forget_page() -> None:
 def read_generation() -> int:
     """Return the generation, or 0 if this process has none."""
     return 0 if _page is None else int(_GENERATION_FIELD.unpack_from(_page)[0])
-
-
-def read_epoch() -> tuple[int, int]:
-    """Return a value that a restore and a fork both change, even if the page is not mapped."""
-    return read_generation(), os.getpid()
 
 
 def read_key() -> bytes | None:

@@ -14,12 +14,12 @@ import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
-from . import _hooks, _multiprocessing, _reseeding
-from ._connection import Connection, Response, acquire_connection, call_host, release_connection
+from . import _hooks, _reseeding
+from ._connection import Connection, acquire_connection, call_host, release_connection
 from ._context import Context
 from ._credential import accept_credential
 from ._errors import HostRefusedError
-from ._generation_page import map_page, read_epoch
+from ._generation_page import map_page, read_generation
 from ._json import encode_json
 
 Handler = Callable[[Any, Context], object]
@@ -37,12 +37,11 @@ def run_function(handler_name: str) -> NoReturn:
         handler = _import_handler(handler_name)
     with _exit_on_failure("init", "Runtime.BeforeSnapshotError"):
         _hooks.run_before_checkpoint_hooks()
-        _multiprocessing.stop_servers()
         connection = acquire_connection()
         reseeders = _prepare_checkpoint(connection)
     with _exit_on_failure("restore", "Runtime.AfterRestoreError"):
-        headers = _wait_for_restore(connection, reseeders).headers
-        _hooks.run_after_restore_hooks(reports_hooks="clonesafe-report-hooks" in headers)
+        _wait_for_restore(connection, reseeders)
+        _hooks.run_after_restore_hooks()
     while True:
         _serve_invocation(handler)
 
@@ -75,21 +74,20 @@ def _prepare_checkpoint(connection: Connection) -> list[_reseeding.Reseeder]:
     return reseeders
 
 
-def _wait_for_restore(connection: Connection, reseeders: list[_reseeding.Reseeder]) -> Response:
+def _wait_for_restore(connection: Connection, reseeders: list[_reseeding.Reseeder]) -> None:
     """Block until the checkpoint. Return in each worker, once its generators are reseeded."""
     headers = f"Clonesafe-Reseed-Thread: {threading.get_native_id()}\r\n"
     response = connection.send_request(
         f"{_RUNTIME_PATH}/restore/next", None, headers
     ).check_status()
     # The host replaced this one connection with a new one.
-    connection.epoch = read_epoch()
+    connection.generation = read_generation()
     for reseed in reseeders:
         reseed()
     accept_credential(response)
     release_connection(connection)
     if "clonesafe-report-reseed" in response.headers:
         call_host("/clonesafe/v1/reseeded", b"")
-    return response
 
 
 def _serve_invocation(handler: Handler) -> None:

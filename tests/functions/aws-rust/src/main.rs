@@ -1,35 +1,18 @@
-//! A function for the unmodified AWS runtime on multi-threaded Tokio.
+//! A function for the unmodified AWS runtime on multi-threaded Tokio. It does not use the SDK.
 //!
 //! Its generators are frozen into the image unless `RESEED` is set. With `SKIP_RESTORE_CALL` the
-//! runtime never calls `restore/next`, and the function uses no generator from the image. It calls
-//! the SDK only with `USE_SDK`.
-
-mod sdk_calls;
+//! runtime never calls `restore/next`, and the function uses no generator from the image.
 
 use std::env;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use lambda_runtime::{BoxFuture, Error, LambdaEvent, Runtime, SnapStartResource, service_fn};
-use rand::rngs::{StdRng, SysRng};
-use rand::{RngExt, TryRng};
-use sdk_calls::SdkCalls;
+use rand::RngExt;
+use rand::rngs::StdRng;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-
-unsafe extern "C" {
-    safe fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> i32;
-}
-
-type ForkHandler = Option<extern "C" fn()>;
-
-static FORK_SEED: AtomicU64 = AtomicU64::new(0);
-
-extern "C" fn replace_fork_seed() {
-    FORK_SEED.store(SysRng.try_next_u64().unwrap(), Ordering::Relaxed);
-}
 
 struct Function(Mutex<State>);
 
@@ -37,7 +20,6 @@ struct State {
     stored_generator: StdRng,
     events: Vec<&'static str>,
     request_count: u64,
-    sdk_calls: Option<SdkCalls>,
 }
 
 impl SnapStartResource for Function {
@@ -59,7 +41,7 @@ impl SnapStartResource for Function {
 }
 
 impl Function {
-    async fn handle_request(&self, payload: Value) -> Result<Value, Error> {
+    async fn handle_request(&self) -> Result<Value, Error> {
         let start_time = Instant::now();
         let credentials = tokio::spawn(fetch_credentials()).await??;
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
@@ -80,13 +62,6 @@ impl Function {
             response["thread_generator"] = rand::random::<u64>().into();
             response["pool_generator"] = rayon::scope(|_| rand::random::<u64>()).into();
             response["die"] = rand::random_range(1..=6).into();
-        }
-        if let Some(sdk_calls) = &state.sdk_calls {
-            response["sdk"] = sdk_calls.call_host()?;
-        }
-        if payload["report_fork_state"] == true {
-            response["fork_seed"] = FORK_SEED.load(Ordering::Relaxed).into();
-            response["pid"] = std::process::id().into();
         }
         Ok(response)
     }
@@ -119,7 +94,6 @@ fn main() -> Result<(), Error> {
         // SAFETY: No other thread exists yet.
         unsafe { env::remove_var("AWS_LAMBDA_INITIALIZATION_TYPE") };
     }
-    pthread_atfork(None, None, Some(replace_fork_seed));
     // This seeds the thread generator of this thread and of each thread in the pool.
     let stored_generator = rand::make_rng();
     rand::random::<u64>();
@@ -128,13 +102,9 @@ fn main() -> Result<(), Error> {
         stored_generator,
         events: Vec::new(),
         request_count: 0,
-        sdk_calls: is_set("USE_SDK")
-            .then(SdkCalls::start_polling)
-            .transpose()?,
     })));
     tokio::runtime::Runtime::new()?.block_on(async {
-        let service =
-            service_fn(|event: LambdaEvent<Value>| function.handle_request(event.payload));
+        let service = service_fn(|_: LambdaEvent<Value>| function.handle_request());
         let runtime = Runtime::new(service).register_snapstart_resource(function.clone());
         runtime.run().await
     })

@@ -1,8 +1,6 @@
 //! Writes rows 0 and 1 of each execution on two connections, with a delay between them so that
 //! faults land inside the transaction. A deferred trigger adds row 2, and row 3 is rolled back.
 //! A third of the executions also increment one of four counters.
-//!
-//! Instead, `INSERT_PERCENT` of the executions only insert the three rows, and so commit in batches.
 
 use std::time::Duration;
 
@@ -13,7 +11,6 @@ use tokio::time::sleep;
 use tokio_postgres::NoTls;
 
 const INSERT_SQL: &str = "INSERT INTO executions VALUES ($1, $2)";
-const PLAIN_INSERT_SQL: &str = "INSERT INTO plain_executions VALUES ($1, $2)";
 const INCREMENT_SQL: &str =
     "UPDATE counters SET value = value + 1 WHERE counter_index = $1 RETURNING value";
 const MAX_DELAY_MS: u64 = 250;
@@ -41,19 +38,6 @@ async fn write_rows(pool: &Pool, report: &mut Report) -> Result<(), Error> {
     Ok(())
 }
 
-async fn insert_rows(pool: &Pool, report: &Report) -> Result<(), Error> {
-    let client = pool.get().await?;
-    let insert = client.prepare_cached(PLAIN_INSERT_SQL).await?;
-    // The table refuses this row. If a prediction of its success commits, the others are missing.
-    if fastrand::u8(..50) == 0 && client.execute(&insert, &[&report.id, &-1]).await.is_ok() {
-        return Ok(());
-    }
-    for row_index in 0..3 {
-        client.execute(&insert, &[&report.id, &row_index]).await?;
-    }
-    Ok(())
-}
-
 fn main() -> Result<(), Error> {
     history::run_function(|| {
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -69,12 +53,6 @@ fn main() -> Result<(), Error> {
             pool.get().await?.prepare_cached(INSERT_SQL).await?;
             Ok::<_, Error>(())
         })?;
-        let insert_percent = std::env::var("INSERT_PERCENT").map_or(Ok(0), |text| text.parse())?;
-        Ok(
-            move |report: &mut Report| match fastrand::u8(..100) < insert_percent {
-                true => runtime.block_on(insert_rows(&pool, report)),
-                false => runtime.block_on(write_rows(&pool, report)),
-            },
-        )
+        Ok(move |report: &mut Report| runtime.block_on(write_rows(&pool, report)))
     })
 }

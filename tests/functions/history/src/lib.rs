@@ -43,8 +43,6 @@ pub struct Report {
     /// The index of a counter in the function's own table, and its new value.
     pub increment: Option<(i32, i64)>,
     pub id: String,
-    /// Repeats only if both the request ID and `id` do.
-    execution_key: String,
     nonce: String,
     random: String,
     library_random: String,
@@ -132,14 +130,12 @@ fn handle_request(state: &mut State, request: Request, context: &Context) -> Res
     let identity = get_identity()?;
     let mut random = [0; 16];
     fill_random(&mut random);
-    let id = generate_id()?.to_string();
     let mut report = Report {
         request_id: context.request_id.to_string(),
         variant: request.variant,
         release: state.release,
         increment: None,
-        execution_key: format!("{}/{id}", context.request_id),
-        id,
+        id: generate_id()?.to_string(),
         nonce: format_hex(&generate_nonce()?),
         random: format_hex(&random),
         library_random: format!("{:032x}", fastrand::u128(..)),

@@ -62,14 +62,6 @@ fn run_handler(connection: &mut Connection, invocation: &Response, image: &mut I
     let mut result = String::new();
     match invocation.body.trim_matches('"') {
         "wait" => wait_at_barrier(),
-        "fail" => {
-            let error_path = format!("{RUNTIME}/invocation/{execution_id}/error");
-            return drop(connection.post(&error_path, "", "{}"));
-        }
-        "connect" => {
-            let mut stream = std::net::TcpStream::connect("api.example.test:80").unwrap();
-            stream.write_all(nonce.as_bytes()).unwrap();
-        }
         "use-image-connection" => {
             let request = format_post(&entries_path, credential, r#"["stale"]"#);
             let stream = image.pooled_connection.0.get_mut();

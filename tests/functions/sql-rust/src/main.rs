@@ -3,22 +3,16 @@
 use std::process::Command;
 
 use clonesafe_sdk::{Context, Error, Function};
-use deadpool_postgres::Object;
 use serde_json::{Value, json};
 use sqlx::postgres::PgPoolOptions;
 use sqlx::{Acquire, PgPool};
 use tokio_postgres::{Client, NoTls, Statement};
 
 const INSERT_SQL: &str = "INSERT INTO items VALUES ($1) RETURNING *";
-/// Tells a session of the image from a new one.
-const SET_SQL: &str = "SET lock_timeout = '42s'";
-const SHOW_SQL: &str = "SHOW lock_timeout";
 
 struct Drivers {
     pool: PgPool,
-    default_sqlx_pool: PgPool,
-    default_deadpool: deadpool_postgres::Pool,
-    /// A connection and its prepared statement, the image's unless that one was reset.
+    /// A connection and its prepared statement, first the image's and then the worker's own.
     prepared: (Client, Statement),
 }
 
@@ -38,49 +32,7 @@ async fn open_drivers() -> Result<Drivers, Error> {
         .await?;
     sqlx::query("SELECT * FROM items").execute(&pool).await?;
     let prepared = prepare_insert().await?;
-    Ok(Drivers {
-        pool,
-        default_sqlx_pool: open_sqlx_pool(&url).await?,
-        default_deadpool: open_deadpool(&url).await?,
-        prepared,
-    })
-}
-
-async fn open_sqlx_pool(url: &str) -> Result<PgPool, Error> {
-    let pool = PgPool::connect(url).await?;
-    let mut connection = pool.acquire().await?;
-    for text in [SET_SQL, SHOW_SQL] {
-        sqlx::query(text).execute(&mut *connection).await?;
-    }
-    connection.return_to_pool().await;
-    Ok(pool)
-}
-
-async fn open_deadpool(url: &str) -> Result<deadpool_postgres::Pool, Error> {
-    let manager = deadpool_postgres::Manager::new(url.parse()?, NoTls);
-    let pool = deadpool_postgres::Pool::builder(manager).build()?;
-    let client = pool.get().await?;
-    client.prepare_cached(SHOW_SQL).await?;
-    // The driver closes this statement only after the checkpoint.
-    client.execute(SET_SQL, &[]).await?;
-    Ok(pool)
-}
-
-/// Runs `SHOW_SQL` on each default pool's connection from the image, and on a further one.
-async fn show_settings(drivers: &Drivers) -> Result<Value, Error> {
-    let (sqlx_pool, deadpool) = (&drivers.default_sqlx_pool, &drivers.default_deadpool);
-    let mut values = Vec::<String>::new();
-    let mut pooled = sqlx_pool.acquire().await?;
-    for connection in [&mut *pooled, &mut sqlx_pool.acquire().await?.detach()] {
-        values.push(sqlx::query_scalar(SHOW_SQL).fetch_one(connection).await?);
-    }
-    pooled.return_to_pool().await;
-    let pooled = deadpool.get().await?;
-    for client in [&*pooled, &Object::take(deadpool.get().await?)] {
-        let statement = client.prepare_cached(SHOW_SQL).await?;
-        values.push(client.query_one(&statement, &[]).await?.try_get(0)?);
-    }
-    Ok(json!(values))
+    Ok(Drivers { pool, prepared })
 }
 
 async fn prepare_insert() -> Result<(Client, Statement), Error> {
@@ -99,7 +51,6 @@ async fn run_action(
     let name = context.request_id.as_str();
     match payload["action"].as_str() {
         Some("sqlx") => use_sqlx(&drivers.pool, name).await,
-        Some("show_settings") => show_settings(drivers).await,
         Some("portal") => read_in_parts().await,
         Some("psql") => {
             let mut command = Command::new(payload["program"].as_str().ok_or("no program")?);

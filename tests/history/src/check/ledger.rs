@@ -16,7 +16,7 @@ pub struct Entry {
     pub entry_index: i32,
     pub generation: u64,
     /// Orders commits without a clock. A transaction has its ID before it commits, and a successor
-    /// gets the slot only after that commit's result or deadline.
+    /// starts writing only after its grant, which waits for that commit.
     pub transaction_id: u32,
     /// The highest transaction ID that is known to precede the fence check.
     pub commit_position: u32,
@@ -58,30 +58,10 @@ pub async fn connect_to_database(database_url: &str) -> Result<Client> {
     Ok(client)
 }
 
-/// A view has no `xmin`. The join repeats an entry for each transaction in which its generation wrote
-/// its request ID, so entries that are split over two transactions violate `WrongEntries`.
-const TRANSACTION_ID_JOIN: &str = "
-    JOIN (
-        SELECT DISTINCT function_name, request_id, generation, id::text::oid AS transaction_id FROM (
-            SELECT function_name, request_id, generation, xmin AS id FROM clonesafe.ledger_commits
-            UNION ALL
-            SELECT function_name, request_id, generation, xmin FROM clonesafe.unpartitioned_entries
-        ) AS stored
-    ) AS commits USING (function_name, request_id, generation)";
-
 pub async fn visit_entries(client: &Client, mut visit: impl FnMut(Entry)) -> Result<()> {
-    let is_view = "SELECT to_regclass('clonesafe.ledger_commits') IS NOT NULL";
-    let is_view: bool = client.query_one(is_view, &[]).await?.try_get(0)?;
-    let (column, join) = if is_view {
-        ("transaction_id", TRANSACTION_ID_JOIN)
-    } else {
-        ("xmin::text::oid", "")
-    };
-    let query = &format!(
-        "SELECT function_name, request_id, entry_index, generation, {column}, \
-         coalesce(entry->>'id', ''), entry->>'response' \
-         FROM clonesafe.ledger_entries {join} WHERE function_name IN ($1, $2, $3)"
-    );
+    let query = "SELECT function_name, request_id, entry_index, generation, xmin::text::oid, \
+                 coalesce(entry->>'id', ''), entry->>'response' \
+                 FROM clonesafe.ledger_entries WHERE function_name IN ($1, $2, $3)";
     let rows = client.query_raw(query, Function::ALL.map(Function::get_name));
     let mut rows = pin!(rows.await.context("querying the ledger")?);
     while let Some(row) = rows.try_next().await.context("reading the ledger")? {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::cluster::{Cluster, split_name};
 use super::machine::{CLIENT_ADDRESS, DropRule, Machine, add_drop_rules, remove_drop_rules};
@@ -87,17 +87,6 @@ impl Injector<'_> {
                 _ = tokio::join!(sleep(fault.duration), report);
                 send_signal(&pids, Signal::CONT);
                 is_silent_to_clients = true;
-            }
-            FaultKind::Throttle => {
-                let start_time = Instant::now();
-                let pids = list_process_tree(machine.get_pid()?);
-                while start_time.elapsed() < fault.duration {
-                    let stop_duration = Duration::from_millis(generator.u64(50..1000));
-                    send_signal(&pids, Signal::STOP);
-                    sleep(stop_duration).await;
-                    send_signal(&pids, Signal::CONT);
-                    sleep(stop_duration / 19).await;
-                }
             }
             FaultKind::LoseMachine
             | FaultKind::Isolate

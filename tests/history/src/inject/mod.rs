@@ -53,9 +53,6 @@ pub struct RunOptions {
     /// workers alive until a lease outage has expired their lease.
     #[arg(long, default_value_t = 10)]
     sql_invocation_limit: u32,
-    /// Of the executions of `history-sql`, the percentage that only insert, and so commit in batches.
-    #[arg(long, default_value_t = 0)]
-    sql_insert_percent: u8,
     /// SQL that seeds a defect in the database. It runs after the functions are deployed.
     #[arg(long, default_value = "")]
     database_script: String,
@@ -65,24 +62,18 @@ pub struct RunOptions {
     /// First restarts every node onto this binary, one at a time, and rotates every key.
     #[arg(long)]
     next_program: Option<PathBuf>,
-    /// The source tree whose functions and SDK are deployed. It should be that of --program.
-    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))]
-    source_directory: PathBuf,
     #[command(flatten)]
     load: LoadOptions,
 }
 
 /// Fails on a violation, on an outage that outlasts its faults, and on a panic of a node.
 pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
-    options.source_directory = std::path::absolute(&options.source_directory)?;
     if !namespaces::is_in_private_namespaces()? {
         // The build may need the network, which the namespaces lack.
         for function in options.load.list_functions() {
             let mut build = Command::new("cargo");
             build.args(["build", "--release", "--locked", "--target-dir", "target"]);
-            let directory = options.source_directory.join(function.get_directory());
-            ensure!(directory.is_dir(), "{} is missing", directory.display());
-            run_command(build.current_dir(directory)).await?;
+            run_command(build.current_dir(function.get_directory())).await?;
         }
         return namespaces::execute_in_private_namespaces();
     }
@@ -139,7 +130,9 @@ async fn supervise_nodes(cluster: &Cluster) -> Result<Infallible> {
 async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Path) -> Result<()> {
     let primary_index = wait_until(async || cluster.check_health().await).await?;
     verify_database_clock(cluster, primary_index).await?;
-    let operator = Operator::deploy_functions(cluster, options).await?;
+    let functions = options.load.list_functions();
+    let operator =
+        Operator::deploy_functions(cluster, &functions, options.sql_invocation_limit).await?;
     (connect_to_database(&cluster.database_url).await?)
         .batch_execute(&options.database_script)
         .await
@@ -251,11 +244,8 @@ async fn wait_for_recovery(injector: &Injector<'_>) -> Result<usize> {
 fn check_logs(log_directory: &Path) -> Result<()> {
     for name in MACHINE_NAMES {
         let path = log_directory.join(format!("{name}.log"));
-        let log = String::from_utf8_lossy(&std::fs::read(&path)?).into_owned();
-        // The functions of an earlier release declare their generated fields as unique.
-        for text in ["panicked at", "a commit repeated a unique value"] {
-            ensure!(!log.contains(text), "{} contains {text:?}", path.display());
-        }
+        let has_panic = String::from_utf8_lossy(&std::fs::read(&path)?).contains("panicked at");
+        ensure!(!has_panic, "{} records a panic", path.display());
     }
     Ok(())
 }

@@ -51,7 +51,7 @@ pub enum FaultKind {
     LeaseOutage,
     /// SIGKILL for every machine. The target is ignored.
     RestartCluster,
-    /// Syncs do not return. Only for `--round`, like the next five kinds.
+    /// Syncs do not return. Only for `--round`, like the next four kinds.
     HungDisk,
     /// Drops the packets between the machine and both ledger nodes.
     LedgerPartition,
@@ -59,9 +59,6 @@ pub enum FaultKind {
     DatabasePartition,
     /// SIGSTOP for a host's workers alone.
     PauseWorkers,
-    /// The machine runs for a twentieth of the time, with stops of up to 1 s, as under CPU steal. A
-    /// gateway must still answer within 8 s.
-    Throttle,
     /// SIGTERM, and a start of `--next-program` once the node has exited.
     Upgrade,
     /// This kind and the later ones are an operator's commands. The target is a key's purpose.

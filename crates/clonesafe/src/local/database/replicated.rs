@@ -92,7 +92,7 @@ impl ReplicatedDatabase {
                 address: None,
                 tier: Tier::Database,
                 stop_signal: Signal::TERM,
-                create_command: prepare_subcommand(arguments, Vec::new())?,
+                create_command: prepare_subcommand(arguments, None)?,
             })
         };
         self.members.iter().enumerate().map(build_spec).collect()

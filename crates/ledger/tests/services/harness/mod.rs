@@ -9,7 +9,7 @@ use std::time::Duration;
 use clonesafe_lease::LeaseConfig;
 use clonesafe_ledger::LedgerConfig;
 use clonesafe_postgres::TemporaryServer;
-use clonesafe_protocol::credential::{Claims, FIRST_DEFERRED_SLOT_INDEX, derive_credential};
+use clonesafe_protocol::credential::{Claims, derive_credential};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
@@ -65,30 +65,22 @@ async fn bind_listener() -> (TcpListener, String) {
 
 impl Services {
     pub async fn start_nodes(database_url: &str, lease_ttl: Duration) -> Self {
+        let (listener, lease_address) = bind_listener().await;
         let mut services = Self {
             // Constant, so that a benchmark can run again on the same database.
             root_keys: RootKeys::parse(&"5a".repeat(32)).unwrap(),
             authority: CertificateAuthority::generate().unwrap(),
-            lease_address: String::new(),
+            lease_address,
             ledger_addresses: Vec::new(),
         };
-        services.add_lease(database_url, lease_ttl).await;
-        for _ in 0..2 {
-            services.add_ledger(database_url).await;
-        }
-        services
-    }
-
-    /// Starts the lease node that later clients use. Earlier ones keep theirs.
-    pub async fn add_lease(&mut self, database_url: &str, lease_ttl: Duration) {
-        let listener;
-        (listener, self.lease_address) = bind_listener().await;
         let config = LeaseConfig {
-            identity: self.authority.issue_identity(Role::Lease, "lease").unwrap(),
+            identity: services
+                .authority
+                .issue_identity(Role::Lease, "lease")
+                .unwrap(),
             listener,
             database_url: database_url.into(),
-            root_keys: self.root_keys.clone(),
-            membership: Default::default(),
+            root_keys: services.root_keys.clone(),
             lease_ttl,
         };
         tokio::spawn(async {
@@ -96,6 +88,10 @@ impl Services {
                 .await
                 .unwrap()
         });
+        for _ in 0..2 {
+            services.add_ledger(database_url).await;
+        }
+        services
     }
 
     /// Starts a ledger node, waits until it serves, and returns its index.
@@ -133,12 +129,6 @@ impl Services {
         let identity = self.authority.issue_identity(role, name).unwrap();
         let channel = connect_lazily(&identity, Role::Ledger, &self.ledger_addresses[index]);
         LedgerClient::new(channel.unwrap()).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES)
-    }
-
-    pub fn connect_sql(&self, host_id: &str) -> sql_client::SqlClient<Channel> {
-        let identity = self.authority.issue_identity(Role::Host, host_id).unwrap();
-        let channel = connect_lazily(&identity, Role::Ledger, &self.ledger_addresses[0]);
-        sql_client::SqlClient::new(channel.unwrap())
     }
 
     /// Registers a new process under `host_id`.
@@ -263,24 +253,6 @@ impl Host {
             .remove(0)
     }
 
-    /// `floor` is the highest generation that the host has seen.
-    pub async fn start_deferred_worker(&self, slot_offset: u32, floor: u64) -> Worker {
-        let slots = [(FIRST_DEFERRED_SLOT_INDEX + slot_offset, 0)];
-        self.grant_slots(&slots, floor).await.unwrap().remove(0)
-    }
-
-    /// Sends the takeover of `worker` without a commit, and returns whether it holds its slot.
-    pub async fn take_over_slot(&self, worker: &Worker) -> bool {
-        let request = TakeOverSlotRequest {
-            credential: self.build_item(worker, "").credential,
-            version_id: 1,
-        };
-        let result = self.lease_client.clone().take_over_slot(request).await;
-        result
-            .inspect_err(|status| assert_eq!(status.code(), tonic::Code::FailedPrecondition))
-            .is_ok()
-    }
-
     pub async fn revoke_slot(&self, worker: &Worker) {
         let request = RevokeSlotRequest {
             slot_index: worker.claims.slot_index,
@@ -307,20 +279,16 @@ impl Host {
                 function_name: "tokenize".into(),
                 request_id: request_id.into(),
                 payload_digest: vec![7; 32].into(),
-                ..RequestKey::default()
             }),
             response: Some(StoredResponse {
                 generation: worker.claims.generation,
                 version_id: 1,
                 is_cold_start: true,
                 body: format!("plaintext body {}", fastrand::u64(..)).into(),
-                ..StoredResponse::default()
             }),
             credential: derive_credential(&worker.claims, &worker.proof, credential_key),
             entries: vec![build_entry(-5), build_entry(5)],
             deadline_unix_ms: get_unix_time_ms() + 60_000,
-            takes_over_slot: worker.claims.slot_index >= FIRST_DEFERRED_SLOT_INDEX,
-            ..CommitItem::default()
         }
     }
 

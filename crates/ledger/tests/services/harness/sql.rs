@@ -1,6 +1,5 @@
 //! A superuser session that observes the database and holds locks in it.
 
-use clonesafe_test_support::format_mutation;
 use tokio_postgres::{Client, NoTls};
 
 pub struct Sql {
@@ -22,20 +21,6 @@ impl Sql {
         self.client.batch_execute(script).await.unwrap();
     }
 
-    /// If `fault_name` is injected, replaces `original` in a routine for all of its callers.
-    pub async fn apply_fault(
-        &self,
-        fault_name: &str,
-        routine_name: &str,
-        original: &str,
-        replacement: &str,
-    ) {
-        if clonesafe_faults::is_injected(fault_name) {
-            let script = format_mutation(routine_name, original, replacement);
-            self.execute_script(&script).await;
-        }
-    }
-
     /// Returns `count(*)` over `source`, the text after `FROM`.
     pub async fn count_rows(&self, source: &str) -> i64 {
         let sql = format!("SELECT count(*) FROM {source}");
@@ -44,11 +29,6 @@ impl Sql {
 
     pub async fn get_retention_tick(&self) -> i32 {
         let sql = "SELECT clonesafe.get_retention_tick()";
-        self.client.query_one(sql, &[]).await.unwrap().get(0)
-    }
-
-    pub async fn get_checkpointer_pid(&self) -> i32 {
-        let sql = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
         self.client.query_one(sql, &[]).await.unwrap().get(0)
     }
 

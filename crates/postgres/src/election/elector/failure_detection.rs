@@ -4,11 +4,7 @@ use std::time::Duration;
 
 use super::{Elector, LEADER_TIMEOUT};
 use crate::election::quorum::has_better_standbys;
-use crate::election::{DiskState, Role, ServerState, Status};
-
-/// How long a primary that has closed its WAL stream may be silent: just over two statuses.
-const CLOSED_STREAM_TIMEOUT: Duration = Duration::from_millis(60);
-const CAUGHT_UP: Role = Role::Standby { is_caught_up: true };
+use crate::election::{DiskState, ServerState, Status};
 
 impl Elector {
     pub(super) fn detect_leader_failure(
@@ -34,8 +30,6 @@ impl Elector {
             .map(|leader| leader.disk_state);
 
         self.leader_silence += elapsed;
-        let silence = self.leader_silence;
-        let mut is_responsive = self.is_responsive;
         if let Some(leader) = leader.filter(|leader| leader.sequence != self.leader_sequence) {
             self.leader_sequence = leader.sequence;
             if failed_disk.is_none() {
@@ -51,9 +45,6 @@ impl Elector {
                 && failed_disk != Some(DiskState::Full)
             {
                 self.leader_silence = Duration::ZERO;
-                if let Some(vote) = self.status.vote {
-                    is_responsive[vote.member_index] = true;
-                }
             }
             let is_receiving = progress.0 != self.progress.0 && !self.is_replay_required(standby);
             if is_receiving || progress.1 != self.progress.1 {
@@ -66,39 +57,12 @@ impl Elector {
             self.progress = (0, segment);
             self.stall_duration = Duration::ZERO;
         }
-
-        self.leader_timing.record_step(elapsed, is_responsive);
-        let is_working_standby = self.status.role == CAUGHT_UP && failed_disk.is_none();
-        if is_working_standby && self.leader_silence.is_zero() {
-            self.leader_timing.record_delay(silence);
-        }
         let suspected_leader = self.status.suspects_leader;
-        self.status.suspects_leader = self.leader_silence > LEADER_TIMEOUT
-            || (has_restarted && leader.is_none())
-            || (is_working_standby && self.has_primary_failed(server, peers));
+        self.status.suspects_leader =
+            self.leader_silence > LEADER_TIMEOUT || (has_restarted && leader.is_none());
         // A lack of progress while the leader was silent is no reason for a new copy.
         if suspected_leader && !self.status.suspects_leader {
             self.stall_duration = Duration::ZERO;
         }
-    }
-
-    /// Applies the shorter timeouts of a primary from which this member has been streaming.
-    fn has_primary_failed(&self, server: &ServerState, peers: &[&Status]) -> bool {
-        let timeout = match server {
-            ServerState::Standby(standby) if standby.streaming_timeline.is_none() => {
-                CLOSED_STREAM_TIMEOUT
-            }
-            _ => self.leader_timing.get_timeout(),
-        };
-        let standby = peers.iter().find(|peer| peer.role == CAUGHT_UP);
-        self.leader_silence > timeout
-            || self
-                .status
-                .vote
-                .zip(standby)
-                .is_some_and(|(leader, standby)| {
-                    self.leader_timing
-                        .is_intermittent(leader.member_index, standby.incarnation.member_index)
-                })
     }
 }

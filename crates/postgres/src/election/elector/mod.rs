@@ -2,16 +2,14 @@
 
 mod failure_detection;
 mod following;
-mod leader_timing;
 mod voting;
 
 use std::time::Duration;
 
-use self::leader_timing::LeaderTiming;
 use super::status::{DiskState, Incarnation, Role, Status, Statuses};
 use super::{Action, MEMBER_COUNT, ServerState, StandbyState};
 
-/// The longest that a leader may send neither a new status nor WAL, and that an election may take.
+/// How long a leader may send neither a new status nor WAL. It is most of a failover's duration.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most time that one step counts, so a member that was itself stalled accuses nobody.
@@ -47,8 +45,6 @@ pub(crate) struct Elector {
     /// The local received and replayed LSN.
     progress: (u64, u64),
     leader_silence: Duration,
-    leader_timing: LeaderTiming,
-    is_responsive: [bool; MEMBER_COUNT],
     /// For how long streaming or the promotion has made no progress.
     stall_duration: Duration,
 }
@@ -83,8 +79,6 @@ impl Elector {
             leader_sequence: 0,
             progress: (0, 0),
             leader_silence: Duration::ZERO,
-            leader_timing: LeaderTiming::new(),
-            is_responsive: [true; MEMBER_COUNT],
             stall_duration: Duration::ZERO,
         }
     }
@@ -95,16 +89,6 @@ impl Elector {
 
     pub(crate) fn set_disk_state(&mut self, disk_state: DiskState) {
         self.status.disk_state = disk_state;
-    }
-
-    /// Makes the unchanged status a new sign of life.
-    pub(crate) fn renew_status(&mut self) {
-        self.status.sequence += 1;
-    }
-
-    /// Records which members' agents have just responded.
-    pub(crate) fn set_responsive_members(&mut self, is_responsive: [bool; MEMBER_COUNT]) {
-        self.is_responsive = is_responsive;
     }
 
     /// Records that the server has stopped or will be stopped, and that the next one starts
@@ -192,7 +176,6 @@ impl Elector {
     fn set_vote(&mut self, vote: Option<Incarnation>) {
         self.status.vote = vote;
         self.status.suspects_leader = false;
-        self.leader_timing.reset_silent_fractions();
         self.leader_silence = Duration::ZERO;
     }
 

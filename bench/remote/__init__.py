@@ -1,1 +1,0 @@
-"""The benchmark of an existing cluster on separate machines. See docs/evaluating/performance.md."""

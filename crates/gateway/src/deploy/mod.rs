@@ -1,0 +1,203 @@
+//! A deployment: build the image on one host, publish the version, load it and move traffic to it.
+
+mod build;
+mod readiness;
+mod rollout;
+mod traffic;
+mod validation;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError};
+use clonesafe_protocol::api::{DeployEvent, DeployRequest};
+use clonesafe_protocol::rpc::{BuildImageRequest, FunctionVersion};
+use clonesafe_protocol::versions::TrafficRequest;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tonic::Status;
+
+use self::traffic::Switch;
+pub use self::validation::validate_request;
+use crate::image_store::ImageStore;
+use crate::routing::{Host, RoutingTable};
+use crate::versions::{FunctionState, VersionError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+enum DeployError {
+    #[error("{0}")]
+    Database(#[from] DatabaseError),
+    #[error("no host is available to build the image; check that hosts and the lease service run")]
+    NoHost,
+    /// The function is at fault, and the host's message is for the user.
+    #[error("{0}")]
+    Function(String),
+    #[error("host {host_id} could not build the image: {cause}")]
+    Build { host_id: String, cause: String },
+    #[error("cannot keep the image: {0}")]
+    Store(#[from] clonesafe_image::TreeError),
+    #[error(transparent)]
+    Version(#[from] VersionError),
+    #[error("function {0} was deleted during the build; deploy again to create it")]
+    Deleted(String),
+    #[error("version {number} of {name} was revoked or deleted during its rollout")]
+    Discarded { name: String, number: u32 },
+    #[error(
+        "only {ready_count} of {responsive_count} hosts have reported the image as ready, so the \
+         traffic is unchanged; check the hosts and the lease service, and then give version \
+         {number} of {name} traffic with `clonesafe promote` or `clonesafe canary`"
+    )]
+    TooFewHosts {
+        name: String,
+        number: u32,
+        ready_count: usize,
+        responsive_count: usize,
+    },
+    #[error("{0}; `clonesafe functions` shows whether the traffic has moved")]
+    SwitchUnknown(DatabaseError),
+}
+
+/// The client's view of a deployment. Sending fails only after the client has disconnected.
+struct Reporter<'a>(&'a mpsc::Sender<DeployEvent>);
+
+impl Reporter<'_> {
+    async fn report_result(&self, result: Result<DeployEvent, DeployError>) {
+        let last_event = result.unwrap_or_else(|error| DeployEvent::Failed {
+            message: error.to_string(),
+            is_outcome_unknown: matches!(error, DeployError::SwitchUnknown(_)),
+        });
+        let _ = self.0.send(last_event).await;
+    }
+
+    async fn report_progress(&self, message: String) {
+        let _ = self.0.send(DeployEvent::Progress { message }).await;
+    }
+
+    async fn report_notice(&self, message: String) {
+        let _ = self.0.send(DeployEvent::Notice { message }).await;
+    }
+}
+
+/// Sends `events`, of which the last is `Published` or `Failed`.
+pub async fn run_deployment(
+    database: &Database,
+    routing: &RoutingTable,
+    store: &ImageStore,
+    function_name: String,
+    request: DeployRequest,
+    events: &mpsc::Sender<DeployEvent>,
+) {
+    let result = deploy_version(
+        database,
+        routing,
+        store,
+        function_name,
+        request,
+        &Reporter(events),
+    )
+    .await;
+    Reporter(events).report_result(result).await;
+}
+
+/// Sends the same `events` as [`run_deployment`].
+pub async fn run_traffic_change(
+    database: &Database,
+    routing: &RoutingTable,
+    function_name: &str,
+    request: TrafficRequest,
+    events: &mpsc::Sender<DeployEvent>,
+) {
+    let reporter = &Reporter(events);
+    let change = async {
+        let ticket = database.reserve_version_id().await?;
+        let switch = Switch {
+            database,
+            routing,
+            reporter,
+            ticket,
+        };
+        switch.apply_request(function_name, request).await
+    };
+    reporter.report_result(change.await).await;
+}
+
+async fn deploy_version(
+    database: &Database,
+    routing: &RoutingTable,
+    store: &ImageStore,
+    function_name: String,
+    request: DeployRequest,
+    reporter: &Reporter<'_>,
+) -> Result<DeployEvent, DeployError> {
+    let version_id = database.reserve_version_id().await?;
+    let percent = request.traffic_percent.unwrap_or(100.0);
+    if percent > 0.0 && percent < 100.0 {
+        let state = FunctionState::load_function(database, &function_name).await?;
+        state.check_canary_baseline()?;
+    }
+    let version_number = database
+        .reserve_version_number(version_id, &function_name)
+        .await?;
+    let build_request = BuildImageRequest {
+        function_name,
+        version_id,
+        version_number,
+        root_id: request.root_id,
+        config: Some(request.config),
+        build: Some(request.build),
+    };
+    let result = build::build_image(routing, &build_request, reporter).await;
+    if result.is_err()
+        && let Err(error) = database.release_version_number(version_id).await
+    {
+        tracing::warn!(%error, version_number, "cannot release a version number");
+    }
+    let image_id = result?;
+    let tree_ids = [&*build_request.root_id, &image_id];
+    store.pin_version(version_id, tree_ids).await?;
+    let mut version = FunctionVersion {
+        function_name: build_request.function_name,
+        version_id,
+        image_id,
+        config: build_request.config,
+        number: 0,
+    };
+    let number = database.publish_version(&version).await?;
+    version.number = number.ok_or_else(|| DeployError::Deleted(version.function_name.clone()))?;
+    tracing::info!(
+        version.function_name,
+        version.number,
+        version_id,
+        "published a version"
+    );
+    let message = format!("Published version {}", version.number);
+    reporter.report_progress(message).await;
+    let switch = Switch {
+        database,
+        routing,
+        reporter,
+        ticket: version_id,
+    };
+    switch.move_traffic(&version, percent).await
+}
+
+/// Runs `call`, and fails it once `host` has been unresponsive for `silence_timeout`.
+async fn call_host<T>(
+    host: &Arc<Host>,
+    silence_timeout: Duration,
+    call: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    let _call = host.start_call();
+    let wait_for_failure = async {
+        while host.get_unresponsive_duration() < Some(silence_timeout) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = call => result,
+        () = wait_for_failure => Err(Status::unavailable("the host does not respond")),
+    }
+}

@@ -1,0 +1,239 @@
+//! Authenticates each request, and checks its credential against the route's [`Access`].
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use aws_lc_rs::digest::{Context, SHA256};
+use axum::body::Body;
+use axum::extract::{FromRequestParts, RawPathParams, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::access::Scope;
+use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use futures::StreamExt;
+use futures::future::ready;
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::document::MAX_DOCUMENT_BYTES;
+use super::error::ApiError;
+use super::qualifier::split_function_reference;
+use super::route::Access;
+use super::server::PeerAddress;
+use super::stream::is_stream;
+use crate::Gateway;
+use crate::access::{Credential, LoginFailure, SIGNATURE_SCHEME, Signature};
+
+/// The extension of every authorized request.
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub credential: Arc<Credential>,
+    pub address: IpAddr,
+    /// Verifying a signature reads the body, and that counts toward an invocation's duration.
+    pub arrival_time: Instant,
+}
+
+pub(super) async fn authorize_request(
+    State((gateway, access)): State<(Arc<Gateway>, Access)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let arrival_time = Instant::now();
+    let (mut parts, mut body) = request.into_parts();
+    let PeerAddress(address) = *parts.extensions.get().expect("the server adds the address");
+    let header = parts
+        .headers
+        .get(AUTHORIZATION)
+        .map(|value| value.to_str().unwrap_or_default());
+    let (scheme, parameters) = header
+        .and_then(|text| text.split_once(' '))
+        .unwrap_or_default();
+    let login = Login {
+        gateway: &gateway,
+        address,
+        is_signed: scheme == SIGNATURE_SCHEME,
+    };
+    let credential = if login.is_signed {
+        login
+            .verify_signature(parameters, &parts, &mut body, access)
+            .await?
+    } else if scheme.eq_ignore_ascii_case("bearer") {
+        login.verify_token(parameters.trim_start()).await?
+    } else {
+        return Err(login.refuse_login(None, LoginFailure::Missing));
+    };
+    if credential.status.is_revoked {
+        return Err(login.refuse_login(Some(&credential), LoginFailure::Revoked));
+    }
+    if credential.has_expired() {
+        return Err(login.refuse_login(Some(&credential), LoginFailure::Expired));
+    }
+    if let Err(requirement) = check_access(&credential, access, &mut parts).await
+        && !is_injected("skip_scope_check")
+    {
+        (gateway.failed_logins).count_failure(
+            Some(&credential),
+            LoginFailure::InsufficientScope,
+            address,
+        );
+        let name = &credential.status.name;
+        return Err(ApiError::Forbidden(format!(
+            "credential {name} lacks {requirement}"
+        )));
+    }
+    parts.extensions.insert(Caller {
+        credential: Arc::clone(&credential),
+        address,
+        arrival_time,
+    });
+    let response = next.run(Request::from_parts(parts, body)).await;
+    if !is_stream(&response) {
+        return Ok(response);
+    }
+    // A stream can outlast its credential. It has a line every 2 s, and its end cancels its task.
+    let is_permitted = move |_: &_| ready(!gateway.credentials.has_ended(&credential));
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_while(is_permitted))))
+}
+
+/// An error names what the credential lacks. It does not depend on whether the function exists.
+async fn check_access(
+    credential: &Credential,
+    access: Access,
+    parts: &mut Parts,
+) -> Result<(), String> {
+    let (scope, is_covered, subject) = match access {
+        Access::Public | Access::Authenticated => return Ok(()),
+        Access::AnyFunction(scope) => (scope, true, "any function"),
+        Access::Cluster(scope) => (scope, credential.covers_cluster(), "the whole cluster"),
+        Access::Function(scope) => {
+            let is_covered = credential.covers_cluster() || {
+                let parameters = RawPathParams::from_request_parts(parts, &()).await;
+                let reference = parameters
+                    .iter()
+                    .flatten()
+                    .find(|(name, _)| *name == "name");
+                let reference = reference.and_then(|(_, text)| split_function_reference(text));
+                reference.is_some_and(|(name, _)| credential.covers_function(name))
+            };
+            (scope, is_covered, "this function")
+        }
+    };
+    if is_covered && credential.has_scope(scope) {
+        return Ok(());
+    }
+    Err(format!("the {scope} scope for {subject}"))
+}
+
+struct Login<'a> {
+    gateway: &'a Gateway,
+    address: IpAddr,
+    is_signed: bool,
+}
+
+impl Login<'_> {
+    /// A token is the API token, or an access key ID, a dot and the secret.
+    async fn verify_token(&self, token: &str) -> Result<Arc<Credential>, ApiError> {
+        let api_token = &self.gateway.credentials.api_token;
+        if api_token.matches_secret(token) {
+            return Ok(Arc::clone(api_token));
+        }
+        let (key_id, secret) = token.split_once('.').unwrap_or_default();
+        let credential = self.find_credential(key_id).await?;
+        if !credential.matches_secret(secret) {
+            return Err(self.refuse_login(Some(&credential), LoginFailure::WrongSecret));
+        }
+        Ok(credential)
+    }
+
+    /// Reads `body` to hash it, and replaces it with its content.
+    async fn verify_signature(
+        &self,
+        parameters: &str,
+        parts: &Parts,
+        body: &mut Body,
+        access: Access,
+    ) -> Result<Arc<Credential>, ApiError> {
+        let signature = Signature::parse_request(parameters, parts).map_err(|message| {
+            (self.gateway.failed_logins).count_failure(None, LoginFailure::Malformed, self.address);
+            ApiError::InvalidSignature(message)
+        })?;
+        let credential = self.find_credential(signature.access_key_id).await?;
+        if !signature.is_current(SystemTime::now()) {
+            return Err(self.refuse_login(Some(&credential), LoginFailure::ClockSkew));
+        }
+        // Hashing each frame overlaps with the transfer, and never holds the thread for long.
+        let hasher = Arc::new(Mutex::new(Context::new(&SHA256)));
+        let frame_hasher = Arc::clone(&hasher);
+        let unread_body = Body::new(std::mem::take(body).inspect_frame(move |frame| {
+            frame_hasher
+                .lock()
+                .update(frame.data_ref().map_or(&[], |data| data));
+        }));
+        let admission = &self.gateway.admission;
+        let (payload, _permit) = if access == Access::Function(Scope::Invoke) {
+            // No function has this name, so unverified bodies use no function's share.
+            let share_name = format!("/{}", signature.access_key_id);
+            admission
+                .read_payload(&share_name, unread_body, MAX_PAYLOAD_BYTES)
+                .await?
+        } else {
+            admission
+                .read_upload(unread_body, MAX_DOCUMENT_BYTES)
+                .await?
+        };
+        let payload_hash = hasher.lock().clone().finish();
+        if !signature.matches_request(&credential.secret, payload_hash) {
+            return Err(self.refuse_login(Some(&credential), LoginFailure::WrongSecret));
+        }
+        *body = payload.into();
+        Ok(credential)
+    }
+
+    async fn find_credential(&self, key_id: &str) -> Result<Arc<Credential>, ApiError> {
+        let credential = self.gateway.credentials.find_credential(key_id).await;
+        let credential = credential.map_err(|_| {
+            let message = "the database is unavailable, so the credential cannot be checked; retry";
+            ApiError::Unavailable(message.to_owned())
+        })?;
+        credential.ok_or_else(|| self.refuse_login(None, LoginFailure::UnknownCredential))
+    }
+
+    /// Counts the failure, and returns its response.
+    fn refuse_login(&self, credential: Option<&Credential>, reason: LoginFailure) -> ApiError {
+        (self.gateway.failed_logins).count_failure(credential, reason, self.address);
+        let message = match reason {
+            LoginFailure::ClockSkew => {
+                let now = humantime::format_rfc3339_seconds(SystemTime::now());
+                return ApiError::InvalidSignature(format!(
+                    "Signature expired: X-Amz-Date must be within 5 minutes of {now}; check the clock"
+                ));
+            }
+            LoginFailure::WrongSecret if self.is_signed => {
+                let message = "the signature does not match the request; check the secret access \
+                               key, and that no proxy changes the Host header or the path";
+                return ApiError::InvalidSignature(message.to_owned());
+            }
+            LoginFailure::Expired => {
+                "the credential has expired; `clonesafe credentials create` makes another"
+            }
+            LoginFailure::Revoked => {
+                "the credential is revoked; `clonesafe credentials create` makes another"
+            }
+            _ if self.is_signed => {
+                "the access key ID is unknown; `clonesafe credentials list` prints the IDs"
+            }
+            _ => {
+                "the API token is missing or wrong; send the header Authorization: Bearer <api_token>"
+            }
+        };
+        ApiError::Unauthenticated {
+            message,
+            is_signed: self.is_signed,
+        }
+    }
+}

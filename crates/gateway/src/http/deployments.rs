@@ -1,0 +1,52 @@
+//! The start of a deployment.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Response;
+use clonesafe_protocol::api::DeployRequest;
+use serde::{Deserialize, Serialize};
+
+use super::authorization::Caller;
+use super::database::get_database;
+use super::document::read_document;
+use super::error::ApiError;
+use super::stream::stream_events;
+use super::{FunctionName, GatewayState, objects};
+use crate::deploy;
+
+/// What the event log holds of a [`DeployRequest`], whose other fields can hold card numbers.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DeploySummary {
+    root_id: String,
+    traffic_percent: Option<f64>,
+}
+
+pub(super) async fn deploy_function(
+    State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
+    FunctionName(function_name): FunctionName,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let request: DeployRequest = read_document(&gateway, body).await?;
+    deploy::validate_request(&request).map_err(ApiError::InvalidRequest)?;
+    objects::check_root(&gateway, &caller, &request.root_id).await?;
+    let database = get_database(&gateway)?;
+    let permit = Arc::clone(&gateway.deployment_permits)
+        .try_acquire_owned()
+        .map_err(|_| ApiError::Refused("too many deployments are running".to_owned()))?;
+    Ok(stream_events(|events| async move {
+        deploy::run_deployment(
+            &database,
+            &gateway.routing,
+            &gateway.store,
+            function_name,
+            request,
+            &events,
+        )
+        .await;
+        drop(permit);
+    }))
+}

@@ -1,0 +1,116 @@
+//! Error responses in the shape of the AWS Lambda API.
+
+use axum::Json;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use clonesafe_database::DatabaseError;
+use clonesafe_protocol::api::ErrorBody;
+
+/// No message holds any part of a payload or a credential.
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("{message}")]
+    Unauthenticated {
+        message: &'static str,
+        is_signed: bool,
+    },
+    #[error("{0}")]
+    InvalidSignature(String),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Superseded(String),
+    #[error(
+        "the API has no operation with this method and path; of the AWS Lambda API, only Invoke is supported"
+    )]
+    UnknownOperation,
+    #[error("the request body exceeds the limit of {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("the Idempotency-Key is already committed with another payload; use a new key")]
+    Conflict,
+    #[error("the DurableExecutionName is already committed with another payload; use a new name")]
+    ExecutionNameConflict,
+    #[error("{0}; retry later")]
+    Refused(String),
+    #[error("{0}; the outcome is unknown, so retry with the same Idempotency-Key")]
+    OutcomeUnknown(String),
+    #[error("the deadline passed; the outcome is unknown, so retry with the same Idempotency-Key")]
+    TimedOut,
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl ApiError {
+    pub(super) fn get_status_and_type(&self) -> (StatusCode, &'static str) {
+        match self {
+            Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "InvalidParameterValueException"),
+            // AWS answers a signed request with 403, and has no challenge to offer.
+            Self::Unauthenticated {
+                is_signed: true, ..
+            } => (StatusCode::FORBIDDEN, "UnrecognizedClientException"),
+            Self::Unauthenticated { .. } => {
+                (StatusCode::UNAUTHORIZED, "UnrecognizedClientException")
+            }
+            Self::InvalidSignature(_) => (StatusCode::FORBIDDEN, "InvalidSignatureException"),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, "AccessDeniedException"),
+            Self::ExecutionNameConflict => (
+                StatusCode::CONFLICT,
+                "DurableExecutionAlreadyStartedException",
+            ),
+            Self::Superseded(_) => (StatusCode::CONFLICT, "ResourceConflictException"),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
+            Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
+            Self::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "RequestTooLargeException"),
+            Self::Conflict => (
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "IdempotencyConflictException",
+            ),
+            Self::Refused(_) => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequestsException"),
+            Self::OutcomeUnknown(_) | Self::Unavailable(_) => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "ServiceUnavailableException",
+            ),
+            Self::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "GatewayTimeoutException"),
+        }
+    }
+}
+
+impl From<DatabaseError> for ApiError {
+    fn from(error: DatabaseError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let (status, error_type) = self.get_status_and_type();
+        let body = ErrorBody {
+            error_type: if status.is_client_error() {
+                "User"
+            } else {
+                "Service"
+            }
+            .to_owned(),
+            message: self.to_string(),
+        };
+        let mut response = (status, [("x-amzn-errortype", error_type)], Json(body)).into_response();
+        let headers = response.headers_mut();
+        match self {
+            Self::Refused(_) => {
+                // AWS SDKs ignore Retry-After, and read milliseconds from this header.
+                headers.insert("x-amz-retry-after", HeaderValue::from_static("1000"));
+                headers.insert(RETRY_AFTER, HeaderValue::from_static("1"))
+            }
+            Self::Unauthenticated {
+                is_signed: false, ..
+            } => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            _ => None,
+        };
+        response
+    }
+}

@@ -1,0 +1,35 @@
+//! Creating a function's database role and applying its migrations.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use clonesafe_protocol::api::{MigrationReport, MigrationRequest};
+use clonesafe_sql::{MigrationError, SqlError, apply_migrations};
+use tokio::sync::Semaphore;
+
+use super::database::{get_database, get_keys};
+use super::document::read_document;
+use super::error::ApiError;
+use super::{FunctionName, GatewayState};
+
+/// Each run has a database connection of its own.
+static RUN_PERMITS: Semaphore = Semaphore::const_new(2);
+
+pub(super) async fn migrate_function(
+    State(gateway): GatewayState,
+    FunctionName(function_name): FunctionName,
+    body: Body,
+) -> Result<Json<MigrationReport>, ApiError> {
+    let request: MigrationRequest = read_document(&gateway, body).await?;
+    let database = get_database(&gateway)?;
+    let _permit = RUN_PERMITS.acquire().await;
+    let ring = get_keys(&gateway)?.get_ring();
+    let result = apply_migrations(&database, &ring, &function_name, &request.migrations).await;
+    result.map(Json).map_err(|error| match error {
+        MigrationError::Sql(SqlError::PrivilegedRole(_) | SqlError::Suspended) => {
+            ApiError::InvalidRequest(error.to_string())
+        }
+        MigrationError::Sql(_) => ApiError::Unavailable(error.to_string()),
+        _ => ApiError::InvalidRequest(error.to_string()),
+    })
+}

@@ -1,0 +1,112 @@
+//! The version that an invocation goes to, and the version that its response names.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::identifiers::is_valid_function_name;
+use tokio::time::timeout;
+
+use super::database::get_database;
+use super::error::ApiError;
+use crate::Gateway;
+use crate::routing::{Route, RouteError, Selection, Target};
+use crate::versions::VersionError;
+
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Fits between the attempt's deadline and the promised 8 s.
+const NUMBER_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub(super) enum Destination {
+    Route(Arc<Route>),
+    /// A committed request is replayed, and any other gets this error.
+    ReplayOnly(ApiError),
+}
+
+/// Splits `NAME`, `ACCOUNT:function:NAME` or `arn:PARTITION:lambda:REGION:ACCOUNT:function:NAME`,
+/// each with an optional `:QUALIFIER`. The partition, the region and the account are ignored.
+pub(super) fn split_function_reference(text: &str) -> Option<(&str, Option<&str>)> {
+    let fields = Vec::from_iter(text.splitn(9, ':'));
+    let (["arn", _, "lambda", _, _, "function", rest @ ..] | [_, "function", rest @ ..] | rest) =
+        &fields[..];
+    match *rest {
+        [name] => Some((name, None)),
+        [name, qualifier] => Some((name, Some(qualifier))),
+        _ => None,
+    }
+    .filter(|(name, _)| is_valid_function_name(name))
+}
+
+/// Returns the version number, or `None` for `$LATEST`.
+pub(super) fn parse_qualifier(
+    in_name: Option<&str>,
+    in_query: Option<&str>,
+) -> Result<Option<u32>, ApiError> {
+    if in_name
+        .zip(in_query)
+        .is_some_and(|(left, right)| left != right)
+    {
+        let message = "the qualifier in the function name differs from the parameter Qualifier";
+        return Err(ApiError::InvalidRequest(message.to_owned()));
+    }
+    let qualifier = in_name.or(in_query).filter(|text| *text != "$LATEST");
+    qualifier.map(str::parse).transpose().map_err(|_| {
+        let message = "Qualifier must be $LATEST or a version number; aliases are not supported";
+        ApiError::InvalidRequest(message.to_owned())
+    })
+}
+
+pub(super) async fn find_destination(
+    gateway: &Gateway,
+    target: Target<'_>,
+) -> Result<Destination, ApiError> {
+    let name = || target.function_name.to_owned();
+    let create_outage_error = || ApiError::OutcomeUnknown("the database is unavailable".to_owned());
+    let mut selection = match gateway.routing.find_route(target).await {
+        Ok(selection) => selection,
+        Err(RouteError::FunctionNotFound) => {
+            return Err(VersionError::FunctionNotFound(name()).into());
+        }
+        Err(RouteError::DatabaseUnavailable) => return Err(create_outage_error()),
+    };
+    if matches!(selection, Selection::InactiveVersion) {
+        let database = get_database(gateway)?;
+        let activation = gateway
+            .versions
+            .activate_version(&database, &gateway.routing, target);
+        match timeout(ACTIVATION_TIMEOUT, activation).await {
+            Ok(Ok(())) => {
+                selection = gateway
+                    .routing
+                    .get_cached_route(target)
+                    .unwrap_or(selection)
+            }
+            Ok(Err(VersionError::Database(_))) | Err(_) => return Err(create_outage_error()),
+            Ok(Err(error)) => return Ok(Destination::ReplayOnly(error.into())),
+        }
+    }
+    Ok(match selection {
+        Selection::Route(route) => {
+            if target.qualifier.is_some() {
+                gateway.versions.record_qualifier(route.get_version_id());
+            }
+            Destination::Route(route)
+        }
+        Selection::Refusal(cause) => Destination::ReplayOnly(ApiError::Refused(cause)),
+        Selection::NoCurrentVersion => {
+            Destination::ReplayOnly(VersionError::NoCurrentVersion(name()).into())
+        }
+        Selection::InactiveVersion => return Err(create_outage_error()),
+    })
+}
+
+/// Returns `None` only if the version is inactive and this gateway cannot reach the database. That
+/// is no reason to withhold a committed response.
+pub(super) async fn find_version_number(gateway: &Gateway, version_id: u64) -> Option<u32> {
+    if let Some(number) = gateway.routing.get_version_number(version_id) {
+        return Some(number);
+    }
+    let lookup = gateway
+        .versions
+        .find_version_number(gateway.database.get()?, version_id);
+    timeout(NUMBER_TIMEOUT, lookup).await.ok()?
+}

@@ -1,0 +1,77 @@
+//! Setting, listing and deleting a function's secrets. No route returns a value.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use clonesafe_protocol::api::{SecretStatus, SecretVersion};
+use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_secret_name};
+use clonesafe_protocol::limits::{MAX_SECRET_BYTES, MAX_SECRET_COUNT};
+
+use super::database::{get_database, get_keys};
+use super::error::ApiError;
+use super::{FunctionName, GatewayState};
+use crate::Gateway;
+
+type SecretPath = Result<Path<(String, String)>, PathRejection>;
+
+pub(super) async fn list_secrets(
+    State(gateway): GatewayState,
+    FunctionName(function_name): FunctionName,
+) -> Result<Json<Vec<SecretStatus>>, ApiError> {
+    Ok(Json(
+        get_database(&gateway)?.list_secrets(&function_name).await?,
+    ))
+}
+
+pub(super) async fn set_secret(
+    State(gateway): GatewayState,
+    path: SecretPath,
+    body: Body,
+) -> Result<Json<SecretVersion>, ApiError> {
+    let (content, _permit) = (gateway.admission)
+        .read_upload(body, MAX_SECRET_BYTES)
+        .await?;
+    let value = str::from_utf8(&content)
+        .ok()
+        .filter(|text| !text.is_empty());
+    let value = value.ok_or_else(|| {
+        let message = "a secret must be UTF-8 text and not empty; encode binary data as Base64";
+        ApiError::InvalidRequest(message.to_owned())
+    })?;
+    store_secret(&gateway, path, Some(value))
+        .await?
+        .ok_or_else(|| {
+            let message =
+                format!("a function can have at most {MAX_SECRET_COUNT} secrets; delete one");
+            ApiError::InvalidRequest(message)
+        })
+}
+
+pub(super) async fn delete_secret(
+    State(gateway): GatewayState,
+    path: SecretPath,
+) -> Result<Json<SecretVersion>, ApiError> {
+    let version = store_secret(&gateway, path, None).await?;
+    version.ok_or_else(|| ApiError::InvalidRequest("the function has no such secret".to_owned()))
+}
+
+async fn store_secret(
+    gateway: &Gateway,
+    path: SecretPath,
+    value: Option<&str>,
+) -> Result<Option<Json<SecretVersion>>, ApiError> {
+    let (function_name, name) = path.map(|Path(names)| names).unwrap_or_default();
+    if !is_valid_function_name(&function_name) || !is_valid_secret_name(&name) {
+        return Err(ApiError::InvalidRequest(
+            "the names of a function and of a secret must have 1 to 64 ASCII letters, digits, \
+             hyphens and underscores"
+                .to_owned(),
+        ));
+    }
+    let (database, ring) = (get_database(gateway)?, get_keys(gateway)?.get_ring());
+    let version = database
+        .set_secret(&ring, &function_name, &name, value)
+        .await?;
+    Ok(version.map(|version| Json(SecretVersion { version })))
+}

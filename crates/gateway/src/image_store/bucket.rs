@@ -1,0 +1,186 @@
+//! The directory or S3 bucket that holds the encrypted objects.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clonesafe_image::StoreError;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// Hosts and uploads retry too, so this covers only a dropped connection or a brief throttling.
+const MAX_RETRY_COUNT: usize = 2;
+
+/// Where a cluster's images are stored. All of its gateways need the same location.
+pub enum StoreLocation {
+    Directory(PathBuf),
+    S3(S3Location),
+}
+
+/// Nothing is taken from the environment or from an instance metadata service.
+pub struct S3Location {
+    /// `https://HOST[:PORT]/BUCKET[/PREFIX]`, or the same with `http`.
+    pub url: String,
+    pub region: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BucketError {
+    #[error("cannot create the image store's directory {}: {error}", path.display())]
+    Directory {
+        path: PathBuf,
+        error: std::io::Error,
+    },
+    #[error(
+        "the S3 URL must be https://HOST[:PORT]/BUCKET[/PREFIX], or the same with http, \
+         without a user name or a query"
+    )]
+    InvalidUrl,
+    #[error("cannot open the image store: {0}")]
+    Open(#[from] object_store::Error),
+}
+
+pub(super) struct Bucket {
+    store: Arc<dyn ObjectStore>,
+    prefix: Path,
+}
+
+impl Bucket {
+    pub fn open_location(location: StoreLocation) -> Result<Self, BucketError> {
+        match location {
+            StoreLocation::Directory(path) => {
+                let result = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+                result.map_err(|error| BucketError::Directory {
+                    path: path.clone(),
+                    error,
+                })?;
+                Ok(Self {
+                    store: Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)),
+                    prefix: Path::default(),
+                })
+            }
+            StoreLocation::S3(location) => Self::open_s3(location),
+        }
+    }
+
+    fn open_s3(location: S3Location) -> Result<Self, BucketError> {
+        let (endpoint, bucket_name, prefix) =
+            split_url(&location.url).ok_or(BucketError::InvalidUrl)?;
+        let options = ClientOptions::new()
+            .with_allow_http(endpoint.starts_with("http:"))
+            .with_timeout(REQUEST_TIMEOUT);
+        // With an explicit endpoint and keys, the builder consults no other address.
+        let store = AmazonS3Builder::new()
+            .with_client_options(options)
+            .with_endpoint(endpoint)
+            .with_bucket_name(bucket_name)
+            .with_region(location.region)
+            .with_access_key_id(location.access_key_id)
+            .with_secret_access_key(location.secret_access_key)
+            // Every S3-compatible store has the single deletion.
+            .with_disable_bulk_delete(true)
+            .with_retry(RetryConfig {
+                max_retries: MAX_RETRY_COUNT,
+                retry_timeout: REQUEST_TIMEOUT,
+                ..RetryConfig::default()
+            })
+            .build()?;
+        Ok(Self {
+            store: Arc::new(store),
+            prefix,
+        })
+    }
+
+    /// Returns `None` if the name does not exist, and no bytes if it has more than `max_length`.
+    pub async fn read_object(
+        &self,
+        name: &str,
+        max_length: usize,
+    ) -> Result<Option<Bytes>, StoreError> {
+        match self.store.get(&self.get_path(name)).await {
+            Ok(result) if result.meta.size > max_length as u64 => Ok(Some(Bytes::new())),
+            Ok(result) => result.bytes().await.map(Some).map_err(convert_error),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+
+    /// Returns once `content` is durable.
+    pub async fn write_object(&self, name: &str, content: Vec<u8>) -> Result<(), StoreError> {
+        let result = self.store.put(&self.get_path(name), content.into()).await;
+        result.map(drop).map_err(convert_error)
+    }
+
+    pub async fn delete_object(&self, name: &str) -> Result<(), StoreError> {
+        match self.store.delete(&self.get_path(name)).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+
+    fn get_path(&self, name: &str) -> Path {
+        self.prefix.clone().join("objects").join(name)
+    }
+}
+
+/// Returns the endpoint, the bucket's name and the prefix.
+fn split_url(text: &str) -> Option<(String, String, Path)> {
+    let url = url::Url::parse(text).ok()?;
+    let is_plain = matches!(url.scheme(), "http" | "https")
+        && url.username().is_empty()
+        && url.password().or(url.query()).or(url.fragment()).is_none();
+    let path = Path::from_url_path(url.path()).ok().filter(|_| is_plain)?;
+    let mut parts = path.parts();
+    let bucket_name = parts.next()?.as_ref().to_owned();
+    Some((
+        url.origin().ascii_serialization(),
+        bucket_name,
+        parts.collect(),
+    ))
+}
+
+fn convert_error(error: object_store::Error) -> StoreError {
+    StoreError::Unavailable(match error {
+        // The response to such a request can quote its credentials.
+        object_store::Error::PermissionDenied { .. }
+        | object_store::Error::Unauthenticated { .. } => {
+            "access was denied; check the gateway's store credentials".to_owned()
+        }
+        error => error.to_string(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_must_name_its_endpoint_and_bucket() {
+        let parts = split_url(" http://127.0.0.1:8333/images/cluster/a/\r\n");
+        let expected = (
+            "http://127.0.0.1:8333".into(),
+            "images".into(),
+            "cluster/a".into(),
+        );
+        assert_eq!(parts, Some(expected));
+        for url in [
+            "",
+            "images",
+            "s3://images/a",
+            "https://host",
+            "https://host/",
+            "https://user:secret@host/images",
+            "https://host/images?a",
+        ] {
+            assert_eq!(split_url(url), None, "{url}");
+        }
+    }
+}

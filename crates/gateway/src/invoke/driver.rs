@@ -1,0 +1,155 @@
+//! Runs the actions of an [`Attempt`] against the ledger and the hosts.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::rpc::InvokeRequest;
+use futures::future::{Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
+
+use super::attempt::{Action, Attempt, Conditions};
+use super::backlog_entry::BacklogEntry;
+use super::dispatch::send_dispatch;
+use super::outcome::{DispatchResult, Outcome};
+use super::{Invocation, Invoker};
+use crate::routing::{BudgetKind, Host, Route, Selection};
+
+/// A host times out this long before the deadline, so that its definite answer arrives in time.
+const RESPONSE_MARGIN: Duration = Duration::from_millis(200);
+
+struct AttemptView {
+    route: Arc<Route>,
+    /// The host of each dispatch, by dispatch index. `None` if no host was left to select.
+    hosts: Vec<Option<Arc<Host>>>,
+    backlog: BacklogEntry,
+}
+
+impl AttemptView {
+    fn is_tried(&self, host: &Host) -> bool {
+        let mut tried_hosts = self.hosts.iter().flatten();
+        tried_hosts.any(|tried_host| tried_host.get_key() == host.get_key())
+    }
+}
+
+impl Conditions for AttemptView {
+    fn has_available_host(&self) -> bool {
+        !self.backlog.is_waiting() && self.route.has_available_host()
+    }
+
+    fn allows_hedging(&self) -> bool {
+        self.route.allows_hedging()
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        self.route.get_hedge_delay()
+    }
+
+    fn get_unresponsive_duration(&self, dispatch_index: usize) -> Option<Duration> {
+        let host = self.hosts[dispatch_index].as_ref()?;
+        host.get_unresponsive_duration()
+    }
+
+    fn acquire_token(&self, kind: BudgetKind) -> bool {
+        self.route.acquire_token(kind)
+    }
+}
+
+pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> Outcome {
+    let Invoker {
+        routing,
+        ledger,
+        events,
+        response_margin,
+        ..
+    } = invoker;
+    let Invocation { key, deadline, .. } = invocation;
+    let start_time = Instant::now();
+    let dispatch_deadline = *deadline - RESPONSE_MARGIN;
+    let mut attempt = Attempt::new(*deadline - start_time, invocation.is_request_id_new);
+    let mut view = AttemptView {
+        route: Arc::clone(&invocation.route),
+        hosts: Vec::new(),
+        backlog: BacklogEntry::new(&invocation.route, &key.request_id),
+    };
+    view.route.record_attempt();
+    let mut dispatches = FuturesUnordered::new();
+    let mut lookup = pin!(Fuse::terminated());
+    let mut timer = response_margin.create_timer(*deadline);
+    loop {
+        if timer.is_due() {
+            attempt.expire_deadline();
+        }
+        match attempt.choose_action(start_time.elapsed(), &view) {
+            Action::Respond(outcome) => {
+                if let Some(kind) = attempt.get_refund() {
+                    view.route.refund_token(kind);
+                    if let (BudgetKind::Hedge, Some(Some(host))) = (kind, view.hosts.first()) {
+                        view.route.record_stall(host);
+                    }
+                }
+                view.backlog
+                    .record_outcome(&view.route, &key.request_id, &outcome);
+                return outcome;
+            }
+            Action::LookUp => lookup.set(ledger.look_up_request(key.clone(), *deadline).fuse()),
+            Action::Dispatch {
+                requires_new_worker,
+            } => {
+                let index = view.hosts.len();
+                let is_tried = |host: &Host| view.is_tried(host);
+                let call = view.route.start_call(requires_new_worker, is_tried);
+                let host = call.as_ref().map(|call| Arc::clone(call.get_host()));
+                view.hosts.push(host);
+                let Some(call) = call else {
+                    let result = DispatchResult::NotSent("no host is responsive".to_owned());
+                    attempt.record_dispatch(start_time.elapsed(), index, result);
+                    continue;
+                };
+                view.backlog.record_dispatch();
+                let timeout = dispatch_deadline - Instant::now();
+                let request = InvokeRequest {
+                    key: Some(key.clone()),
+                    version_id: view.route.get_version_id(),
+                    payload: invocation.payload.clone(),
+                    timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
+                    requires_new_worker,
+                    requests_log_tail: invocation.requests_log_tail,
+                };
+                let result = send_dispatch(Arc::clone(&view.route), call, request);
+                dispatches.push(result.map(move |result| (index, result)));
+            }
+            Action::WaitUntil(time) => tokio::select! {
+                biased;
+                Some((index, result)) = dispatches.next() => {
+                    if let Some(description) = result.describe_failure() {
+                        events.record_event(&key.function_name, &key.request_id, description);
+                    }
+                    attempt.record_dispatch(start_time.elapsed(), index, result);
+                }
+                result = &mut lookup, if !lookup.is_terminated() => {
+                    attempt.record_lookup(start_time.elapsed(), result);
+                }
+                () = view.backlog.wait_for_admission() => attempt.request_poll(),
+                () = timer.wait_for_tick(start_time + time) => {
+                    // Hosts unload a version soon after a deploy supersedes it.
+                    let selection = routing.get_cached_route(invocation.get_target());
+                    if let Some(Selection::Route(route)) = selection {
+                        view.route = route;
+                    }
+                    let has_available_host = view.route.has_available_host();
+                    if dispatches.is_empty() || !has_available_host {
+                        timer.mark_delayed();
+                    }
+                    if !dispatches.is_empty() {
+                        view.backlog.expire_permit();
+                    } else if !has_available_host {
+                        view.backlog.join_queue(&view.route);
+                    }
+                }
+            },
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What a dispatch, a lookup and a whole attempt can end in.
+
+use bytes::Bytes;
+use clonesafe_protocol::rpc::{PhaseTiming, StoredResponse};
+
+/// A committed response.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Acknowledgement {
+    pub response: StoredResponse,
+    /// Whether another attempt's execution may have produced the response.
+    pub is_replayed: bool,
+    pub timings: Vec<PhaseTiming>,
+    pub log_tail: String,
+}
+
+impl Acknowledgement {
+    pub fn from_ledger(response: StoredResponse) -> Self {
+        Self {
+            response,
+            is_replayed: true,
+            timings: Vec::new(),
+            log_tail: String::new(),
+        }
+    }
+}
+
+/// A handler's description of its failure.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ErrorDocument {
+    pub body: Bytes,
+    pub version_id: u64,
+    pub log_tail: String,
+}
+
+/// The answer to an attempt, which is one HTTP request. Texts name the cause.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    Acknowledged(Acknowledgement),
+    /// No dispatch of the attempt has committed or can commit.
+    FunctionError {
+        document: ErrorDocument,
+        is_replayed: bool,
+    },
+    /// The request ID is committed with another payload.
+    Conflict,
+    /// No handler has run for the attempt, and none will.
+    Refused(String),
+    Unavailable(String),
+    /// A dispatch was still running at the deadline.
+    TimedOut,
+}
+
+/// The result of a dispatch, which is one call of `Host.Invoke`. Texts name the cause.
+#[derive(Clone, Debug)]
+pub enum DispatchResult {
+    Acknowledged(Acknowledgement),
+    FunctionError(ErrorDocument),
+    Conflict,
+    /// No handler ran.
+    Refused(String),
+    /// No handler ran, because the host is overloaded, and no other host is likely to do better.
+    Overloaded(String),
+    /// A handler started and commits nothing.
+    Aborted(String),
+    /// The dispatch may have committed, or may still commit.
+    Unknown(String),
+    /// No connection was established, so the host never received the dispatch.
+    NotSent(String),
+    /// The connection failed. The dispatch may have committed, or may still commit.
+    Disconnected(String),
+}
+
+impl DispatchResult {
+    pub fn describe_failure(&self) -> Option<String> {
+        let (summary, cause) = match self {
+            Self::Acknowledged(_) | Self::FunctionError(_) | Self::Conflict => return None,
+            Self::Refused(cause) | Self::Overloaded(cause) | Self::NotSent(cause) => {
+                ("a dispatch ran no handler", cause)
+            }
+            Self::Aborted(cause) => ("an execution was aborted", cause),
+            Self::Unknown(cause) | Self::Disconnected(cause) => {
+                ("an execution has an unknown outcome", cause)
+            }
+        };
+        Some(format!("{summary}: {cause}"))
+    }
+}
+
+/// What the ledger holds for a request ID.
+#[derive(Clone, Debug)]
+pub enum LookupResult {
+    Committed(StoredResponse),
+    Conflict,
+    NotCommitted,
+    /// The lookup has to be repeated.
+    Failed,
+}

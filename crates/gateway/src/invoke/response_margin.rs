@@ -1,0 +1,222 @@
+//! How long before its deadline an attempt must end, so that its response still leaves in time.
+//!
+//! When a gateway gets less CPU time than it needs, a task whose timer has fired waits for seconds
+//! behind thousands of others. The margin follows the measured lag of timers. The end of an outage
+//! raises that lag faster than it can be measured, so attempts that the outage has delayed also
+//! keep a margin that grows with their number. See journal/late-responses.md.
+
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
+
+use clonesafe_faults::is_injected;
+use tokio::time::{Instant, sleep_until};
+
+/// A sample is as old as the lag that it measures, and the lag may have doubled since.
+const LAG_FACTOR: u32 = 2;
+/// A delayed attempt loses little by ending early, so it allows for a steeper rise of the lag.
+const DELAYED_LAG_FACTOR: u32 = 3;
+/// A margin reaches zero after this multiple of itself, so one stall hardly affects later attempts.
+const DECAY_FACTOR: u32 = 2;
+/// A gateway with a third of a core spends up to 250 µs on each delayed attempt.
+const MARGIN_PER_DELAYED_ATTEMPT: Duration = Duration::from_micros(400);
+/// Leaves an attempt enough time to outlast a database failover.
+const MAX_MARGIN: Duration = Duration::from_secs(3);
+/// The longest sleep between two samples, and between two reads of the margin.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct ResponseMargin {
+    origin: Instant,
+    /// When the margin for the measured lag will have decayed to zero, since `origin`.
+    zero_time_us: AtomicU64,
+    delayed_count: AtomicU32,
+}
+
+impl Default for ResponseMargin {
+    fn default() -> Self {
+        Self {
+            origin: Instant::now(),
+            zero_time_us: AtomicU64::new(0),
+            delayed_count: AtomicU32::new(0),
+        }
+    }
+}
+
+impl ResponseMargin {
+    pub fn create_timer(&self, deadline: Instant) -> ResponseTimer<'_> {
+        ResponseTimer {
+            margin: self,
+            deadline,
+            is_delayed: false,
+        }
+    }
+
+    /// Returns `None` if `future` has not completed when the response for `deadline` is due. It
+    /// runs no handler, so it counts as delayed.
+    pub async fn run_until_due<T>(
+        &self,
+        deadline: Instant,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut timer = self.create_timer(deadline);
+        timer.mark_delayed();
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = timer.wait_until_due() => None,
+        }
+    }
+
+    fn record_lag(&self, lag: Duration) {
+        let zero_time = self.origin.elapsed() + MAX_MARGIN.min(lag * LAG_FACTOR) * DECAY_FACTOR;
+        let zero_time_us = u64::try_from(zero_time.as_micros()).unwrap_or(0);
+        self.zero_time_us.fetch_max(zero_time_us, Ordering::Relaxed);
+    }
+
+    fn compute_margin(&self, now: Instant, is_delayed: bool) -> Duration {
+        if is_injected("skip_response_margin") {
+            return Duration::ZERO;
+        }
+        let zero_time = Duration::from_micros(self.zero_time_us.load(Ordering::Relaxed));
+        let lag_margin = zero_time.saturating_sub(now - self.origin) / DECAY_FACTOR;
+        if !is_delayed {
+            return lag_margin.min(MAX_MARGIN);
+        }
+        let backlog_margin =
+            MARGIN_PER_DELAYED_ATTEMPT * self.delayed_count.load(Ordering::Relaxed);
+        MAX_MARGIN.min(backlog_margin.max(lag_margin * DELAYED_LAG_FACTOR))
+    }
+}
+
+/// The deadline of one attempt, less the margin.
+pub struct ResponseTimer<'a> {
+    margin: &'a ResponseMargin,
+    deadline: Instant,
+    is_delayed: bool,
+}
+
+impl ResponseTimer<'_> {
+    /// Records that the attempt waits for the ledger or for a host, and not for its handler.
+    pub fn mark_delayed(&mut self) {
+        if !std::mem::replace(&mut self.is_delayed, true) {
+            self.margin.delayed_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.compute_time_left(Instant::now()).is_zero()
+    }
+
+    /// Sleeps until `wake_time` or until the response is due, and for at most [`TICK_INTERVAL`].
+    pub async fn wait_for_tick(&self, wake_time: Instant) {
+        let now = Instant::now();
+        let time_left = self.compute_time_left(now).min(wake_time - now);
+        let tick_time = now + time_left.min(TICK_INTERVAL);
+        sleep_until(tick_time).await;
+        self.margin.record_lag(tick_time.elapsed());
+    }
+
+    async fn wait_until_due(&self) {
+        while !self.is_due() {
+            self.wait_for_tick(self.deadline).await;
+        }
+    }
+
+    fn compute_time_left(&self, now: Instant) -> Duration {
+        (self.deadline - now).saturating_sub(self.margin.compute_margin(now, self.is_delayed))
+    }
+}
+
+impl Drop for ResponseTimer<'_> {
+    fn drop(&mut self) {
+        if self.is_delayed {
+            self.margin.delayed_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+    use std::pin::pin;
+
+    use futures::FutureExt;
+    use tokio::task::unconstrained;
+    use tokio::time::advance;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(7500);
+
+    /// Returns when a response is due if its task runs after each of `intervals_ms`, and then every 10 ms.
+    async fn measure_wait(
+        margin: &ResponseMargin,
+        is_delayed: bool,
+        intervals_ms: impl IntoIterator<Item = u64>,
+    ) -> Duration {
+        let start_time = Instant::now();
+        let mut timer = margin.create_timer(start_time + TIMEOUT);
+        if is_delayed {
+            timer.mark_delayed();
+        }
+        let mut wait = pin!(unconstrained(timer.wait_until_due()));
+        let mut intervals_ms = intervals_ms.into_iter();
+        while (&mut wait).now_or_never().is_none() {
+            advance(Duration::from_millis(intervals_ms.next().unwrap_or(10))).await;
+        }
+        start_time.elapsed()
+    }
+
+    fn create_backlog(margin: &ResponseMargin) -> Vec<ResponseTimer<'_>> {
+        let mut timers = Vec::from_iter((0..10_000).map(|_| margin.create_timer(margin.origin)));
+        timers.iter_mut().for_each(ResponseTimer::mark_delayed);
+        timers
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lasting_lag_gives_no_late_response() {
+        for max_interval_ms in (100..=3000).step_by(100) {
+            let intervals_ms = (100..).step_by(300).map(|ms| max_interval_ms.min(ms));
+            let duration = measure_wait(&ResponseMargin::default(), false, intervals_ms).await;
+            assert!(duration <= Duration::from_secs(8), "late: {duration:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sudden_lag_gives_a_backlog_no_late_response() {
+        for prompt_count in 0..75 {
+            let margin = ResponseMargin::default();
+            let _backlog = create_backlog(&margin);
+            let intervals_ms = repeat_n(100, prompt_count).chain([3000; 3]);
+            let duration = measure_wait(&margin, true, intervals_ms).await;
+            assert!(duration <= Duration::from_secs(8), "late: {duration:?}");
+        }
+    }
+
+    #[test]
+    fn responses_are_late_without_the_margin() {
+        for name in [
+            "lasting_lag_gives_no_late_response",
+            "sudden_lag_gives_a_backlog_no_late_response",
+        ] {
+            let path = format!("invoke::response_margin::tests::{name}");
+            clonesafe_test_support::assert_test_fails(&path, "skip_response_margin", "late:");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_shortens_no_other_attempt_and_no_later_one() {
+        let margin = ResponseMargin::default();
+        let backlog = create_backlog(&margin);
+        assert_eq!(measure_wait(&margin, false, []).await, TIMEOUT);
+        assert_eq!(measure_wait(&margin, true, []).await, TIMEOUT - MAX_MARGIN);
+        drop(backlog);
+        assert_eq!(measure_wait(&margin, true, []).await, TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_stall_shortens_no_later_attempt() {
+        let margin = ResponseMargin::default();
+        measure_wait(&margin, false, [30_000]).await;
+        assert_eq!(measure_wait(&margin, false, []).await, TIMEOUT);
+    }
+}

@@ -1,0 +1,60 @@
+//! The gateway's metrics, its access to those of other nodes, and the status of the whole cluster.
+
+mod activity;
+mod inventory;
+mod nodes;
+mod probe;
+mod problems;
+mod requests;
+mod status;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::status::ClusterStatus;
+use clonesafe_transport::ReplicaSet;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+pub use self::activity::record_activity;
+pub use self::nodes::{Node, list_nodes};
+pub use self::probe::GatewayProbe;
+pub use self::requests::{Observation, RequestOutcome, VersionMetrics};
+pub use self::status::get_status;
+
+/// Any number of readers cause the other nodes and the database this much work at most.
+const CACHE_LIFETIME: Duration = Duration::from_millis(500);
+
+pub struct Monitoring {
+    leases: ReplicaSet,
+    requests: requests::RequestMetrics,
+    history: activity::History,
+    inventory: Cache<inventory::Inventory>,
+    status: Cache<ClusterStatus>,
+}
+
+impl Monitoring {
+    pub fn new(leases: ReplicaSet) -> Self {
+        Self {
+            leases,
+            requests: Default::default(),
+            history: Default::default(),
+            inventory: Cache(Mutex::default()),
+            status: Cache(Mutex::default()),
+        }
+    }
+}
+
+struct Cache<T>(Mutex<Option<(Instant, Arc<T>)>>);
+
+impl<T> Cache<T> {
+    async fn get_or_load(&self, load: impl Future<Output = T>) -> Arc<T> {
+        let mut entry = self.0.lock().await;
+        let value = match entry.as_ref() {
+            Some((time, value)) if time.elapsed() < CACHE_LIFETIME => return Arc::clone(value),
+            _ => Arc::new(load.await),
+        };
+        *entry = Some((Instant::now(), Arc::clone(&value)));
+        value
+    }
+}

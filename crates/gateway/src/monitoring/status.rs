@@ -1,0 +1,57 @@
+//! Puts the cluster's status together. It calls no host, so its cost hardly grows with the fleet.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use clonesafe_protocol::status::{ClusterStatus, HostCondition};
+use clonesafe_protocol::time::get_unix_time_ms;
+use clonesafe_transport::Role;
+use futures::future::join_all;
+
+use super::activity::summarize_traffic;
+use super::inventory::get_inventory;
+use super::problems::list_problems;
+use super::{Node, list_nodes};
+use crate::Gateway;
+
+pub async fn get_status(gateway: &Gateway) -> Arc<ClusterStatus> {
+    let cache = &gateway.monitoring.status;
+    cache.get_or_load(load_status(gateway)).await
+}
+
+async fn load_status(gateway: &Gateway) -> ClusterStatus {
+    let unix_time_ms = get_unix_time_ms();
+    let nodes = [Role::Gateway, Role::Lease, Role::Ledger].map(|role| list_nodes(gateway, role));
+    let (inventory, activities, healths) = tokio::join!(
+        get_inventory(gateway),
+        join_all(nodes[0].iter().map(Node::fetch_activity)),
+        join_all(nodes.iter().flatten().map(Node::fetch_health)),
+    );
+    let activities = Vec::from_iter(activities.into_iter().flatten());
+    let unresponsive_names: HashSet<_> = (activities.iter())
+        .flat_map(|activity| &activity.unresponsive_hosts)
+        .collect();
+    let mut hosts = inventory.hosts.clone();
+    for host in &mut hosts {
+        let counts = (activities.iter()).filter_map(|item| item.call_counts.get(&host.name));
+        host.call_count = counts.sum();
+        if host.condition == HostCondition::Live && unresponsive_names.contains(&host.name) {
+            host.condition = HostCondition::Unresponsive;
+        }
+    }
+    let fenced_counts = healths.iter().flatten();
+    let mut status = ClusterStatus {
+        unix_time_ms,
+        problems: Vec::new(),
+        traffic: summarize_traffic(&activities, unix_time_ms),
+        fenced_commit_count: fenced_counts.map(|health| health.fenced_commit_count).sum(),
+        nodes: (nodes.iter().flatten().zip(healths))
+            .map(|(node, health)| node.describe_health(health))
+            .collect(),
+        hosts,
+        versions: inventory.versions.clone(),
+        database: inventory.database.clone(),
+    };
+    status.problems = list_problems(&status, &inventory.functions);
+    status
+}

@@ -1,0 +1,137 @@
+//! Functions and their versions: listing, pausing, deletion, revocation and qualifiers.
+
+mod directory;
+mod state;
+
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError};
+use clonesafe_protocol::rpc::FunctionTraffic;
+use clonesafe_protocol::versions::{Revocation, VersionList, VersionSummary};
+use tokio::time::{sleep, timeout};
+
+pub use self::directory::{QUALIFIER_RETENTION, VersionDirectory};
+pub use self::state::FunctionState;
+use crate::routing::{MAX_SNAPSHOT_AGE, RoutingTable};
+
+/// A connected host learns of a revocation with its next renewal.
+const PURGE_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Debug, thiserror::Error)]
+pub enum VersionError {
+    #[error("{0}; check that the database runs, and repeat the request")]
+    Database(#[from] DatabaseError),
+    #[error("function {0} is not deployed; `clonesafe functions` lists those that are")]
+    FunctionNotFound(String),
+    #[error("{0} has no version {1}; `clonesafe versions {0}` lists those that it has")]
+    VersionNotFound(String, u32),
+    #[error("version {1} of {0} is revoked; `clonesafe versions {0}` lists the other versions")]
+    Revoked(String, u32),
+    #[error(
+        "{0} has no current version; run `clonesafe promote {0} VERSION` or deploy with traffic"
+    )]
+    NoCurrentVersion(String),
+    #[error(
+        "{0} has no earlier version that has been current and is not revoked; name one from \
+         `clonesafe versions {0}` with --to, or deploy"
+    )]
+    NoPreviousVersion(String),
+    #[error("{0} has no canary; name a version from `clonesafe versions {0}`")]
+    NoCanary(String),
+    #[error("version {1} of {0} is current, so it cannot be the canary; name another version")]
+    AlreadyCurrent(String, u32),
+    #[error(
+        "a concurrent command has changed {0} and takes precedence; check `clonesafe versions {0}`"
+    )]
+    Superseded(String),
+}
+
+pub async fn list_versions(
+    database: &Database,
+    routing: &RoutingTable,
+    function_name: &str,
+) -> Result<VersionList, VersionError> {
+    let FunctionState { traffic, versions } =
+        FunctionState::load_function(database, function_name).await?;
+    let summaries = versions.into_iter().map(|stored| VersionSummary {
+        version: stored.version.number,
+        state: stored.state,
+        traffic_percent: traffic.get_traffic_percent(stored.version.number),
+        host_count: routing.get_ready_host_count(stored.version.version_id),
+        image_id: stored.version.image_id,
+        published_at: stored.published_at,
+    });
+    Ok(VersionList {
+        versions: summaries.collect(),
+        function: traffic,
+    })
+}
+
+/// Returns once every gateway that reaches the database follows the change.
+pub async fn set_paused(
+    database: &Database,
+    function_name: &str,
+    is_paused: bool,
+) -> Result<FunctionTraffic, VersionError> {
+    let ticket = database.reserve_version_id().await?;
+    let is_applied = database
+        .set_paused(ticket, function_name, is_paused)
+        .await?;
+    let state = FunctionState::load_function(database, function_name).await?;
+    if !is_applied {
+        return Err(VersionError::Superseded(function_name.to_owned()));
+    }
+    tracing::info!(
+        function = function_name,
+        is_paused,
+        "set a function's pause"
+    );
+    sleep(MAX_SNAPSHOT_AGE).await;
+    Ok(state.traffic)
+}
+
+/// Returns the function's last traffic settings.
+pub async fn delete_function(
+    database: &Database,
+    function_name: &str,
+) -> Result<FunctionTraffic, VersionError> {
+    let ticket = database.reserve_version_id().await?;
+    let state = FunctionState::load_function(database, function_name).await?;
+    if !database.delete_function(ticket, function_name).await? {
+        return Err(VersionError::Superseded(function_name.to_owned()));
+    }
+    tracing::info!(function = function_name, "deleted a function");
+    sleep(MAX_SNAPSHOT_AGE).await;
+    Ok(state.traffic)
+}
+
+/// Also applies to a deleted version, whose workers may still be draining.
+pub async fn revoke_version(
+    database: &Database,
+    routing: &RoutingTable,
+    function_name: &str,
+    number: u32,
+) -> Result<Revocation, VersionError> {
+    let stored = database.find_version(function_name, number).await?;
+    let stored =
+        stored.ok_or_else(|| VersionError::VersionNotFound(function_name.to_owned(), number))?;
+    let version_id = stored.version.version_id;
+    database.revoke_version(version_id).await?;
+    tracing::info!(function = function_name, number, "revoked a version");
+    let wait_for_purge = async {
+        while routing.get_ready_host_count(version_id) > 0 {
+            routing.request_refresh().await;
+        }
+    };
+    let _ = tokio::join!(
+        sleep(MAX_SNAPSHOT_AGE),
+        timeout(PURGE_TIMEOUT, wait_for_purge)
+    );
+    let hosts = routing.list_ready_hosts(version_id);
+    let mut functions = database.load_catalog().await?.functions.into_iter();
+    Ok(Revocation {
+        version: number,
+        unpurged_host_ids: hosts.iter().map(|host| host.get_id().to_owned()).collect(),
+        function: functions.find(|function| function.name == function_name),
+    })
+}

@@ -1,7 +1,0 @@
-//! Exhaustively checked models of the procedures in `crates/database/migrations`.
-
-#![cfg(test)]
-
-mod deferred_grants;
-mod durable_grants;
-mod sql_replay;

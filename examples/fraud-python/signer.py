@@ -1,1 +1,0 @@
-../tokenize-python/signer.py

@@ -1,3 +1,0 @@
-module go-runtime
-
-go 1.22
