@@ -5,7 +5,7 @@ use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 11] = [
+const SCRIPTS: [&str; 16] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -17,6 +17,11 @@ const SCRIPTS: [&str; 11] = [
     include_str!("../migrations/9_sql.sql"),
     include_str!("../migrations/10_secrets.sql"),
     include_str!("../migrations/11_access.sql"),
+    include_str!("../migrations/12_unique_values.sql"),
+    include_str!("../migrations/13_attempts.sql"),
+    include_str!("../migrations/14_sql_invocations.sql"),
+    include_str!("../migrations/15_access.sql"),
+    include_str!("../migrations/16_history.sql"),
 ];
 
 /// `IF NOT EXISTS` would demand the privilege to create a schema even when it exists.
