@@ -22,6 +22,7 @@ mod misbehaving_guest;
 mod monitoring;
 mod outbound;
 mod promises;
+mod python_hooks;
 mod python_libraries;
 mod python_sdk;
 mod restore;

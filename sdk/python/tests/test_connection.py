@@ -1,3 +1,4 @@
+import os
 import random
 import socket
 
@@ -43,4 +44,4 @@ def test_pool_discards_the_connections_of_another_generation(listener, write_pag
     assert _connection.acquire_connection() is connection
     _connection.release_connection(connection)
     write_page(2)
-    assert _connection.acquire_connection().generation == 2
+    assert _connection.acquire_connection().epoch == (2, os.getpid())

@@ -1,3 +1,4 @@
+import enum
 import json
 from decimal import Decimal
 
@@ -18,3 +19,14 @@ def test_decimal_keeps_all_digits(text):
 def test_value_without_a_json_form_is_refused_beside_a_decimal(value):
     with pytest.raises((TypeError, ValueError)):
         encode_json([Decimal(1), value])
+
+
+def test_decimal_subclass_keeps_all_digits():
+    class Money(Decimal):
+        def __str__(self):
+            return f"{self:,.2f}"
+
+    class TaxRate(Decimal, enum.Enum):
+        STANDARD = "0.18"
+
+    assert encode_json([Money("1250.345"), TaxRate.STANDARD]) == b"[1250.345,0.18]"

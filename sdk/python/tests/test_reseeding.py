@@ -9,8 +9,8 @@ from clonesafe import _reseeding
 
 
 def reseed_generators():
-    for reseed in _reseeding.discover_reseeders():
-        reseed()
+    _reseeding.prepare_reseeding()
+    _reseeding.reseed_worker()
 
 
 def test_frozen_generators_and_cached_values_are_reseeded(write_page):
@@ -64,3 +64,15 @@ def test_exempt_generators_keep_their_sequences(write_page):
 def test_exempting_another_type_is_an_error():
     with pytest.raises(TypeError, match="has type int"):
         clonesafe.exempt_from_reseeding(42)
+
+
+@pytest.mark.parametrize("freezes_again", [False, True])
+def test_generators_created_after_the_scan_are_reseeded(write_page, freezes_again):
+    _reseeding.prepare_reseeding()
+    factories = [random.Random, numpy_random.RandomState, numpy_random.default_rng]
+    generators = [factory(1) for factory in factories]
+    if freezes_again:
+        gc.freeze()
+    _reseeding.reseed_worker()
+    for factory, generator in zip(factories, generators):
+        assert generator.random() != factory(1).random(), f"{factory} keeps the image's state"

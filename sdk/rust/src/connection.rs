@@ -149,8 +149,7 @@ pub(crate) struct Connection {
 impl Connection {
     /// Sends `request` once. A status outside 2xx is [`SdkError::Refused`].
     pub(crate) fn send_request(&mut self, request: &Request<'_>) -> Result<Response, SdkError> {
-        let mut stream = self.stream.take().map_or_else(connect_to_host, Ok)?;
-        stream.write_all(&request.encode_message()?)?;
+        let mut stream = self.write_request(request)?;
         let response = Response::read_from(&mut stream)?;
         if response.find_header("Connection") != Some("close") {
             self.stream = Some(stream);
@@ -162,6 +161,17 @@ impl Connection {
                 message: String::from_utf8_lossy(response.get_body()).into_owned(),
             }),
         }
+    }
+
+    pub(crate) fn send_notification(&mut self, request: &Request<'_>) -> Result<(), SdkError> {
+        self.stream = Some(self.write_request(request)?);
+        Ok(())
+    }
+
+    fn write_request(&mut self, request: &Request<'_>) -> io::Result<TcpStream> {
+        let mut stream = self.stream.take().map_or_else(connect_to_host, Ok)?;
+        stream.write_all(&request.encode_message()?)?;
+        Ok(stream)
     }
 }
 

@@ -1,11 +1,13 @@
 //! The life cycle of a function: initialize, checkpoint, restore, serve.
 
+use std::any::type_name_of_val;
+use std::panic::Location;
 use std::thread;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::connection::Request;
+use crate::connection::{Request, Response};
 use crate::credential::accept_credential;
 use crate::identity::{Epoch, attach_to_host, claim_generation};
 use crate::invocation::{catch_failure, install_panic_hook, serve_invocations};
@@ -22,7 +24,10 @@ type Hook<State> = Box<dyn FnOnce(&mut State) -> Result<(), Error> + Send>;
 pub struct Function<State> {
     state: State,
     before_checkpoint_hooks: Vec<Hook<State>>,
-    after_restore_hooks: Vec<Hook<State>>,
+    /// Each hook with its name.
+    after_restore_hooks: Vec<(String, Hook<State>)>,
+    /// Whether the host has asked for the name of each hook that starts.
+    reports_hooks: bool,
 }
 
 impl<State: Send> Function<State> {
@@ -35,6 +40,7 @@ impl<State: Send> Function<State> {
             state: run_phase("init", "Runtime.InitError", initialize)?,
             before_checkpoint_hooks: Vec::new(),
             after_restore_hooks: Vec::new(),
+            reports_hooks: false,
         })
     }
 
@@ -49,11 +55,13 @@ impl<State: Send> Function<State> {
 
     /// Adds a hook that runs in each worker, after reseeding and before the first request. The hook
     /// added first runs first. An error or a panic terminates the worker.
+    #[track_caller]
     pub fn after_restore(
         mut self,
         hook: impl FnOnce(&mut State) -> Result<(), Error> + Send + 'static,
     ) -> Self {
-        self.after_restore_hooks.push(Box::new(hook));
+        let name = format!("{} ({})", type_name_of_val(&hook), Location::caller());
+        self.after_restore_hooks.push((name, Box::new(hook)));
         self
     }
 
@@ -108,7 +116,7 @@ impl<State: Send> Function<State> {
         run_on_new_thread(|| Ok(()))?;
         // The first query fills the standard library's cache with CPUID, which is slow in a VM.
         std::hint::black_box(is_x86_feature_detected!("avx2"));
-        wait_for_restore()?;
+        self.reports_hooks = (wait_for_restore()?.find_header("Clonesafe-Report-Hooks")).is_some();
         if faults::is_injected("keep_thread") {
             seed_thread();
             return serve(self);
@@ -118,7 +126,16 @@ impl<State: Send> Function<State> {
 
     fn run_after_restore_hooks(&mut self) -> Result<(), Error> {
         run_phase("restore", "Runtime.AfterRestoreError", || {
-            (self.after_restore_hooks.drain(..)).try_for_each(|hook| hook(&mut self.state))
+            for (name, hook) in self.after_restore_hooks.drain(..) {
+                if self.reports_hooks {
+                    pool::notify_host(&Request::create_post(
+                        "/clonesafe/v1/hook",
+                        name.as_bytes(),
+                    ))?;
+                }
+                hook(&mut self.state)?;
+            }
+            Ok(())
         })
     }
 }
@@ -136,7 +153,7 @@ fn run_phase<T>(
 }
 
 /// Blocks until the checkpoint. Returns in each worker, once the process-wide state is its own.
-fn wait_for_restore() -> Result<(), SdkError> {
+fn wait_for_restore() -> Result<Response, SdkError> {
     let mut connection = pool::take_connection(Epoch::observe());
     let thread_id = libc_state::get_thread_id().to_string();
     let response = connection.send_request(
@@ -153,7 +170,7 @@ fn wait_for_restore() -> Result<(), SdkError> {
     }
     accept_credential(&response);
     pool::replace_connections([connection]);
-    Ok(())
+    Ok(response)
 }
 
 /// A new thread has new thread-local generators, in every library and every linked version of it.

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::connection::{Request, Response};
 use crate::credential::accept_credential;
 use crate::identifiers::are_nonces_exhausted;
+use crate::json::encode_json;
 use crate::payload::parse_payload;
 use crate::pool::call_host;
 use crate::{Error, SdkError};
@@ -112,7 +113,7 @@ pub(crate) fn serve_invocations<Input: DeserializeOwned, Output: Serialize>(
         })
         .and_then(|input| {
             catch_failure("Function.Error", || {
-                Ok(serde_json::to_vec(&handler(input, &context)?)?)
+                Ok(encode_json(&handler(input, &context)?)?)
             })
         });
         let resource = format!("invocation/{}", context.execution_id);

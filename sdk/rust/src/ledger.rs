@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use crate::connection::{Connection, Request};
 use crate::credential::{Credential, fetch_credential, get_credential};
+use crate::json::encode_json;
 use crate::{Context, SdkError, pool};
 
 /// Stages ledger entries over a pool of connections to the host. Safe to store in the image and to
@@ -34,7 +35,7 @@ impl Ledger {
         entries: &[T],
     ) -> Result<(), SdkError> {
         let path = format!("/clonesafe/v1/invocation/{}/entries", context.execution_id);
-        let body = serde_json::to_vec(entries).map_err(SdkError::InvalidEntries)?;
+        let body = encode_json(entries).map_err(SdkError::InvalidEntries)?;
         let send_entries = |credential: Credential| {
             let authorization = format!("Bearer {}", credential.expose_secret());
             let request =

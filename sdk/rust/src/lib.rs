@@ -22,6 +22,7 @@ mod generation_page;
 mod identifiers;
 mod identity;
 mod invocation;
+mod json;
 mod ledger;
 #[allow(unsafe_code)]
 mod libc_state;

@@ -149,6 +149,13 @@ mod tests {
     }
 
     #[test]
+    fn float_keeps_every_digit() {
+        for rate in (1..=1000).map(|index| 1.0 / (1.0 + f64::from(index) / 10_000.0)) {
+            assert_eq!(parse_payload(rate.to_string().as_bytes()), Ok(rate));
+        }
+    }
+
+    #[test]
     fn byte_order_mark_and_line_endings_are_ignored() {
         let payload = "\u{feff}{\"amount\": 0}\r\n";
         assert_eq!(parse_payload(payload.as_bytes()), Ok(Payment::default()));

@@ -10,11 +10,28 @@ static IDLE_CONNECTIONS: Mutex<Vec<(Epoch, Connection)>> = Mutex::new(Vec::new()
 
 /// Sends `request` on a connection of the current epoch.
 pub(crate) fn call_host(request: &Request<'_>) -> Result<Response, SdkError> {
-    let epoch = Epoch::observe();
+    loop {
+        let epoch = Epoch::observe();
+        match use_connection(epoch, |connection| connection.send_request(request)) {
+            // The checkpoint interrupted the call, and the restore reset its connection.
+            Err(SdkError::Connection(_)) if epoch != Epoch::observe() => {}
+            result => return result,
+        }
+    }
+}
+
+/// Sends a `request` that the host does not answer.
+pub(crate) fn notify_host(request: &Request<'_>) -> Result<(), SdkError> {
+    use_connection(Epoch::observe(), |connection| {
+        connection.send_notification(request)
+    })
+}
+
+fn use_connection<T>(epoch: Epoch, operation: impl FnOnce(&mut Connection) -> T) -> T {
     let mut connection = take_connection(epoch);
-    let result = connection.send_request(request);
+    let output = operation(&mut connection);
     lock_connections().push((epoch, connection));
-    result
+    output
 }
 
 /// Removes a connection from the pool, and closes the stale ones that it passes.

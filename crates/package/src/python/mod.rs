@@ -131,7 +131,7 @@ impl Interpreter {
         // Unlike `PYTHONPATH`, this processes `.pth` files and leaves the variable to the user.
         let customization = format!(
             "import site\nsite.addsitedir({SDK_DIRECTORY:?})\nsite.addsitedir({PACKAGE_DIRECTORY:?})\n"
-        );
+        ) + include_str!("register_aws_hooks.py");
         bundle.add_text_file(library_directory.join("sitecustomize.py"), customization)?;
         add_sdk(bundle)?;
 

@@ -11,7 +11,7 @@ import socket
 from typing import NamedTuple
 
 from ._errors import HostRefusedError
-from ._generation_page import read_generation
+from ._generation_page import read_epoch
 
 _RECEIVE_SIZE = 16384
 _MAX_IDLE_CONNECTIONS = 64
@@ -34,11 +34,21 @@ class Response(NamedTuple):
         raise HostRefusedError(self.status, message)
 
 
+def encode_request(path: str, body: bytes | None, headers: str = "") -> bytes:
+    """Each line of `headers` ends with CRLF."""
+    if body is None:
+        return f"GET {path} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n".encode("ascii")
+    head = (
+        f"POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n{headers}\r\n"
+    )
+    return head.encode("ascii") + body
+
+
 class Connection:
-    """One connection. It belongs to the generation that opened it."""
+    """One connection. It belongs to the process and generation that opened it."""
 
     def __init__(self) -> None:
-        self.generation = read_generation()
+        self.epoch = read_epoch()
         host, _, port = os.environ["AWS_LAMBDA_RUNTIME_API"].rpartition(":")
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM)
         # Overrides `socket.setdefaulttimeout`: the host answers some calls after days.
@@ -50,23 +60,16 @@ class Connection:
         self._socket.close()
 
     def send_request(self, path: str, body: bytes | None = None, headers: str = "") -> Response:
-        """Send a GET request, or a POST request if there is a `body`, and read the response.
-
-        Each line of `headers` ends with CRLF.
-        """
-        if body is None:
-            head = f"GET {path} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n"
-        else:
-            head = (
-                f"POST {path} HTTP/1.1\r\nHost: localhost\r\n"
-                f"Content-Length: {len(body)}\r\n{headers}\r\n"
-            )
+        """Send a GET request, or a POST request if there is a `body`, and read the response."""
         try:
-            self._socket.sendall(head.encode("ascii") + (body or b""), socket.MSG_NOSIGNAL)
+            self.send_message(encode_request(path, body, headers))
             return self._read_response()
         except BaseException:
             self.close()
             raise
+
+    def send_message(self, message: bytes) -> None:
+        self._socket.sendall(message, socket.MSG_NOSIGNAL)
 
     def _read_response(self) -> Response:
         received = self._receive_bytes(_RECEIVE_SIZE)
@@ -96,13 +99,13 @@ _idle_connections: list[Connection] = []
 
 
 def acquire_connection() -> Connection:
-    """Return an idle connection of this generation, or a new one."""
+    """Return an idle connection of this epoch, or a new one."""
     while True:
         try:
             connection = _idle_connections.pop()
         except IndexError:
             return Connection()
-        if connection.generation == read_generation():
+        if connection.epoch == read_epoch():
             return connection
         connection.close()
 
@@ -116,8 +119,15 @@ def release_connection(connection: Connection) -> None:
 
 def call_host(path: str, body: bytes | None = None, headers: str = "") -> Response:
     """Make one call on a pooled connection. Raise `HostRefusedError` for an error status."""
-    connection = acquire_connection()
-    response = connection.send_request(path, body, headers)
+    epoch = read_epoch()
+    try:
+        connection = acquire_connection()
+        response = connection.send_request(path, body, headers)
+    except OSError:
+        if epoch == read_epoch():
+            raise
+        # The checkpoint interrupted the call, and the restore reset its connection.
+        return call_host(path, body, headers)
     if response.status < 300:
         release_connection(connection)
     else:

@@ -6,7 +6,7 @@ import json
 import time
 
 from ._connection import Response, call_host
-from ._generation_page import read_generation
+from ._generation_page import read_epoch
 
 # The host renews its lease, and with it each credential, about once in this period.
 _MAX_CACHE_AGE_SECONDS = 1.0
@@ -15,11 +15,11 @@ _MAX_CACHE_AGE_SECONDS = 1.0
 class Credential:
     """A bearer token that names one generation and lasts at most 15 s. `repr` does not show it."""
 
-    __slots__ = ("_generation", "_receive_time", "_token")
+    __slots__ = ("_epoch", "_receive_time", "_token")
 
-    def __init__(self, token: str, generation: int) -> None:
+    def __init__(self, token: str, epoch: tuple[int, int]) -> None:
         self._token = token
-        self._generation = generation
+        self._epoch = epoch
         self._receive_time = time.monotonic()
 
     def expose_secret(self) -> str:
@@ -28,7 +28,7 @@ class Credential:
 
     def _is_current(self) -> bool:
         age_seconds = time.monotonic() - self._receive_time
-        return self._generation == read_generation() and age_seconds < _MAX_CACHE_AGE_SECONDS
+        return self._epoch == read_epoch() and age_seconds < _MAX_CACHE_AGE_SECONDS
 
 
 _cached_credential: Credential | None = None
@@ -43,9 +43,9 @@ def get_credential() -> Credential:
 def fetch_credential() -> Credential:
     """Ask the host for the credential, whatever is cached."""
     global _cached_credential
-    generation = read_generation()
+    epoch = read_epoch()
     token = json.loads(call_host("/clonesafe/v1/credential").body)["credential"]
-    _cached_credential = credential = Credential(token, generation)
+    _cached_credential = credential = Credential(token, epoch)
     return credential
 
 
@@ -53,4 +53,4 @@ def accept_credential(response: Response) -> None:
     """Cache the credential that came with `restore/next` or `invocation/next`."""
     global _cached_credential
     if token := response.headers.get("clonesafe-credential"):
-        _cached_credential = Credential(token, read_generation())
+        _cached_credential = Credential(token, read_epoch())

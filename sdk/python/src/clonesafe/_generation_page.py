@@ -64,6 +64,11 @@ def read_generation() -> int:
     return 0 if _page is None else int(_GENERATION_FIELD.unpack_from(_page)[0])
 
 
+def read_epoch() -> tuple[int, int]:
+    """Return a value that a restore and a fork both change, even if the page is not mapped."""
+    return read_generation(), os.getpid()
+
+
 def read_key() -> bytes | None:
     """Return the generation followed by the host's entropy, if this process has them."""
     return None if _page is None else _page[_GENERATION_AND_ENTROPY]

@@ -37,8 +37,11 @@ def _encode_with_decimals(value: object) -> str:
         return "{" + ",".join(members) + "}"
     if isinstance(value, (list, tuple)):
         return "[" + ",".join(map(_encode_with_decimals, value)) + "]"
-    if not isinstance(value, sys.modules["decimal"].Decimal):
+    decimal_type = sys.modules["decimal"].Decimal
+    if not isinstance(value, decimal_type):
         return _ENCODER.encode(value)
-    if not value.is_finite():
+    # A subclass can format its value for display.
+    number = decimal_type(value)
+    if not number.is_finite():
         raise ValueError("a Decimal that is infinite or NaN cannot be encoded as JSON")
-    return str(value)
+    return str(number)

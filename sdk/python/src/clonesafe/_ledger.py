@@ -8,6 +8,9 @@ from ._credential import Credential, fetch_credential, get_credential
 from ._errors import HostRefusedError
 from ._json import encode_json
 
+# These mark a mapping or data frame, a named tuple or row, and a Pydantic model.
+_RECORD_ATTRIBUTES = ("keys", "_fields", "__pydantic_fields_set__", "__fields_set__")
+
 
 class Ledger:
     """Stages ledger entries over a pool of connections to the host.
@@ -28,6 +31,7 @@ class Ledger:
         They commit together with the handler's response, exactly once for each request ID, or not
         at all if the handler fails.
         """
+        _check_entries(entries)
         path = f"/clonesafe/v1/invocation/{context.aws_request_id}/entries"
         body = encode_json(list(entries))
         try:
@@ -37,6 +41,18 @@ class Ledger:
                 raise
             # The cached credential expired. A refused call stages nothing, so it can be repeated.
             _send_entries(path, body, fetch_credential())
+
+
+def _check_entries(entries: Iterable[object]) -> None:
+    """Refuse text and a single record, whose iteration yields characters, keys or bare values."""
+    entries_type = type(entries)
+    if isinstance(entries, (str, bytes, bytearray, memoryview)) or any(
+        hasattr(entries_type, name) for name in _RECORD_ATTRIBUTES
+    ):
+        raise TypeError(
+            f"entries has type {entries_type.__name__}, expected a list of entries; "
+            "pass [entry] to stage a single one"
+        )
 
 
 def _send_entries(path: str, body: bytes, credential: Credential) -> None:

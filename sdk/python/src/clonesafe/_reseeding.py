@@ -1,29 +1,35 @@
 """Finds the generators in the image, and reseeds them in each worker.
 
-The heap is scanned once, before the checkpoint. A scan in a worker would write the reference count
-of every object, and so copy every page. Generators are changed in place, because bound methods
-such as `random.random` keep referring to the original object.
+The heap is scanned and frozen before the checkpoint. A scan writes the reference count of every
+object, which copies its page, so a worker scans only the objects that other threads created since.
+Generators are changed in place, because bound methods such as `random.random` keep referring to the
+original object.
 """
 
 from __future__ import annotations
 
 import ctypes
-import functools
 import gc
+import operator
 import random
 import sys
+import threading
+import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
 from ._worker_random import generate_bytes, generate_integer
 
 _T = TypeVar("_T")
-Reseeder = Callable[[], object]
 
 _SEED_BITS = 256
+_IDLE_POLL_SECONDS = 0.02
+_MAX_IDLE_WAIT_SECONDS = 5.0
 
 # Holding the objects keeps their IDs from being reused.
 _exempt_objects: dict[int, object] = {}
+_frozen_generators: list[object] = []
+_unfrozen_marker: list[object] = []
 
 # `PyDLL` keeps the GIL during a call.
 _libc = ctypes.PyDLL(None)
@@ -50,31 +56,60 @@ def exempt_from_reseeding(generator: _T) -> _T:
     return generator
 
 
-def discover_reseeders() -> list[Reseeder]:
-    """Return the calls that reseed every known generator, in the order in which they must run."""
-    reseed_functions = _get_reseed_functions()
-    generator_types = tuple(reseed_functions)
-    # `get_objects` omits frozen objects.
+def prepare_reseeding() -> None:
+    """Find the generators. One that cannot be reseeded fails here, and so fails the deploy."""
+    _wait_for_idle_threads()
     gc.unfreeze()
     gc.collect()
+    freeze_heap()
+    _reseed_generators(_frozen_generators)
+
+
+def freeze_heap() -> None:
+    """Call `gc.freeze`, and record the generators that it hides from `gc.get_objects`."""
+    global _frozen_generators, _unfrozen_marker
+    steps = (gc.unfreeze, gc.get_objects, gc.freeze, list)
+    # `map` runs in C, so no other thread gets the GIL between these calls.
+    _, heap, _, _unfrozen_marker = map(operator.methodcaller("__call__"), steps)
+    _frozen_generators = _select_generators(heap)
+
+
+def reseed_worker() -> None:
+    new_objects = gc.get_objects()
+    if not any(candidate is _unfrozen_marker for candidate in new_objects):
+        # Another thread has called `gc.freeze` since the scan.
+        freeze_heap()
+        new_objects = []
+    _reseed_generators(_frozen_generators + _select_generators(new_objects))
+
+
+def _wait_for_idle_threads() -> None:
+    """Let a loader thread finish, so that its objects are frozen and no worker has to scan them."""
+    deadline = time.monotonic() + _MAX_IDLE_WAIT_SECONDS
+    while threading.active_count() > 1 and time.monotonic() < deadline:
+        start_cpu_time = time.process_time()
+        time.sleep(_IDLE_POLL_SECONDS)
+        if time.process_time() - start_cpu_time < _IDLE_POLL_SECONDS / 4:
+            return
+
+
+def _select_generators(objects: list[object]) -> list[object]:
+    generator_types = tuple(_get_reseed_functions())
     # `isinstance` would read `__class__`, which evaluates lazy proxy objects.
-    generators = [
-        candidate
-        for candidate in gc.get_objects()
-        if issubclass(type(candidate), generator_types) and id(candidate) not in _exempt_objects
-    ]
-    reseeders: list[Reseeder] = [_reseed_libc, _reseed_uuid]
-    for generator_type, reseed_function in reseed_functions.items():
-        reseeders += [
-            functools.partial(reseed_function, generator)
-            for generator in generators
-            if isinstance(generator, generator_type)
-        ]
-    return reseeders
+    return [candidate for candidate in objects if issubclass(type(candidate), generator_types)]
+
+
+def _reseed_generators(generators: list[object]) -> None:
+    _reseed_libc()
+    _reseed_uuid()
+    for generator_type, reseed_function in _get_reseed_functions().items():
+        for generator in generators:
+            if isinstance(generator, generator_type) and id(generator) not in _exempt_objects:
+                reseed_function(generator)
 
 
 def _get_reseed_functions() -> dict[type, Callable[[Any], None]]:
-    """Return the reseed function for each type of generator that can exist in this process."""
+    """Return the reseed function for each type of generator, in the order of reseeding."""
     reseed_functions: dict[type, Callable[[Any], None]] = {random.Random: _reseed_random}
     if numpy_random := sys.modules.get("numpy.random"):
         reseed_functions[numpy_random.SeedSequence] = _reseed_seed_sequence

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import gc
 import importlib
 import io
 import json
@@ -14,17 +13,18 @@ import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
-from . import _hooks, _reseeding
-from ._connection import Connection, acquire_connection, call_host, release_connection
+from . import _hooks, _multiprocessing, _reseeding
+from ._connection import Connection, Response, acquire_connection, call_host, release_connection
 from ._context import Context
 from ._credential import accept_credential
 from ._errors import HostRefusedError
-from ._generation_page import map_page, read_generation
+from ._generation_page import map_page, read_epoch
 from ._json import encode_json
 
 Handler = Callable[[Any, Context], object]
 
 _RUNTIME_PATH = "/2018-06-01/runtime"
+_DEFAULT_THREAD_EXCEPTHOOK = threading.excepthook
 
 
 def run_function(handler_name: str) -> NoReturn:
@@ -34,14 +34,16 @@ def run_function(handler_name: str) -> NoReturn:
             stream.reconfigure(line_buffering=True)
     with _exit_on_failure("init", "Runtime.InitError"):
         map_page()
+        _hooks.declare_sdk_runtime()
         handler = _import_handler(handler_name)
     with _exit_on_failure("init", "Runtime.BeforeSnapshotError"):
         _hooks.run_before_checkpoint_hooks()
+        _multiprocessing.stop_servers()
         connection = acquire_connection()
-        reseeders = _prepare_checkpoint(connection)
+        _prepare_checkpoint(connection)
     with _exit_on_failure("restore", "Runtime.AfterRestoreError"):
-        _wait_for_restore(connection, reseeders)
-        _hooks.run_after_restore_hooks()
+        headers = _wait_for_restore(connection).headers
+        _hooks.run_after_restore_hooks(reports_hooks="clonesafe-report-hooks" in headers)
     while True:
         _serve_invocation(handler)
 
@@ -59,56 +61,72 @@ def _import_handler(handler_name: str) -> Handler:
     return handler
 
 
-def _prepare_checkpoint(connection: Connection) -> list[_reseeding.Reseeder]:
+def _prepare_checkpoint(connection: Connection) -> None:
     """Do once, for all workers, whatever each of them would otherwise do on first use."""
-    reseeders = _reseeding.discover_reseeders()
-    # A generator that cannot be reseeded fails here, and so fails the deploy.
-    for reseed in reseeders:
-        reseed()
     connection.send_request("/clonesafe/v1/ping")
     json.loads(encode_json({"key": [1, 1.5, "text"]}))
+    _reseeding.prepare_reseeding()
     # Every worker would write the buffered text again.
     _flush_output()
-    # A collection writes to the header of each object that it visits, which copies its page.
-    gc.freeze()
-    return reseeders
+    _hide_uncaught_messages()
 
 
-def _wait_for_restore(connection: Connection, reseeders: list[_reseeding.Reseeder]) -> None:
+def _hide_uncaught_messages() -> None:
+    """Keep payload data out of the log. A handler that the function has installed stays."""
+
+    def log_exception(arguments: Any) -> None:
+        if arguments.exc_value is not None and arguments.exc_type is not SystemExit:
+            _log_exception("A thread or finalizer", arguments.exc_value)
+
+    if threading.excepthook is _DEFAULT_THREAD_EXCEPTHOOK:
+        threading.excepthook = log_exception
+    if sys.unraisablehook is sys.__unraisablehook__:
+        sys.unraisablehook = log_exception
+
+
+def _wait_for_restore(connection: Connection) -> Response:
     """Block until the checkpoint. Return in each worker, once its generators are reseeded."""
     headers = f"Clonesafe-Reseed-Thread: {threading.get_native_id()}\r\n"
     response = connection.send_request(
         f"{_RUNTIME_PATH}/restore/next", None, headers
     ).check_status()
     # The host replaced this one connection with a new one.
-    connection.generation = read_generation()
-    for reseed in reseeders:
-        reseed()
+    connection.epoch = read_epoch()
+    _reseeding.reseed_worker()
+    _hooks.begin_restore()
     accept_credential(response)
     release_connection(connection)
     if "clonesafe-report-reseed" in response.headers:
         call_host("/clonesafe/v1/reseeded", b"")
+    return response
 
 
 def _serve_invocation(handler: Handler) -> None:
     request = call_host(f"{_RUNTIME_PATH}/invocation/next")
     accept_credential(request)
     context = Context(request.headers)
+    request_epoch = read_epoch()
     try:
         result = handler(json.loads(request.body or b"{}"), context)
         outcome, body = "response", result if isinstance(result, bytes) else encode_json(result)
-    except Exception as error:
-        # The message goes to the caller only, because it may quote the payload.
-        stack_trace = _format_stack_trace(error)
-        print(
-            f"The handler raised {type(error).__name__}:", *stack_trace, sep="\n", file=sys.stderr
-        )
+    except BaseException as error:
+        # A forked child that calls `sys.exit` must not answer in its parent's place.
+        if request_epoch != read_epoch():
+            raise
+        stack_trace = _log_exception("The handler", error)
         outcome, body = "error", _encode_error(type(error).__name__, str(error), stack_trace)
     _flush_output()
     try:
         call_host(f"{_RUNTIME_PATH}/invocation/{context.aws_request_id}/{outcome}", body)
     except HostRefusedError as error:
         print(error, file=sys.stderr)
+
+
+def _log_exception(origin: str, error: BaseException) -> list[str]:
+    """Log and return the stack trace. The message is not logged, as it may quote the payload."""
+    stack_trace = _format_stack_trace(error)
+    print(f"{origin} raised {type(error).__name__}:", *stack_trace, sep="\n", file=sys.stderr)
+    return stack_trace
 
 
 @contextlib.contextmanager
@@ -132,7 +150,7 @@ def _exit_on_failure(resource: str, error_type: str) -> Iterator[None]:
         os._exit(1)
 
 
-def _format_stack_trace(error: Exception) -> list[str]:
+def _format_stack_trace(error: BaseException) -> list[str]:
     """Return the frames of `error` that are outside this module and the import machinery."""
     frames = [
         frame

@@ -1,0 +1,10 @@
+"""The end of `sitecustomize`: gives a function under `awslambdaric` the SDK's reseeding."""
+
+try:
+    _aws_hooks = __import__("snapshot_restore_py")
+except ImportError:
+    pass
+else:
+    from clonesafe._aws_runtime import install_hooks
+
+    install_hooks(_aws_hooks)
