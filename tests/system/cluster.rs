@@ -6,8 +6,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 
 use crate::harness::{
-    Client, Cluster, Signal, build_payment, create_command, is_running, list_descendants,
-    run_command, send_signal, wait_until,
+    Client, Cluster, ProcessSet, Signal, build_payment, create_command, is_running,
+    list_descendants, run_command, send_signal, wait_until,
 };
 
 const NODE_NAMES: [&str; 5] = ["database-0", "gateway-0", "host-0", "lease-0", "ledger-0"];
@@ -32,19 +32,15 @@ async fn start_cluster_with_worker() -> Cluster {
 }
 
 /// Stops every node with SIGSTOP, and returns all processes of the cluster.
-fn pause_all_nodes(cluster: &Cluster) -> Vec<u32> {
+fn pause_all_nodes(cluster: &Cluster) -> ProcessSet {
     for name in NODE_NAMES {
         cluster.signal_node(name, Signal::STOP);
     }
-    list_descendants(cluster.get_supervisor_pid())
+    list_processes(cluster)
 }
 
-async fn wait_for_exits(pids: &[u32]) {
-    let description = "all processes have exited";
-    wait_until(description, async || {
-        !pids.iter().any(|pid| is_running(*pid))
-    })
-    .await;
+fn list_processes(cluster: &Cluster) -> ProcessSet {
+    ProcessSet::from_pids(&list_descendants(cluster.get_supervisor_pid()))
 }
 
 #[tokio::test]
@@ -87,22 +83,37 @@ async fn cluster_file_is_private_and_describes_running_nodes() {
 async fn killed_nodes_are_restarted_and_a_stopped_node_is_left_alone() {
     let cluster = start_cluster_with_worker().await;
     for name in NODE_NAMES {
-        assert!(is_running(cluster.kill_node(name).await.pid));
+        let node = cluster.kill_node(name).await;
+        assert!(
+            is_running(node.pid),
+            "the new process of {name} exited at once"
+        );
         let client = cluster.get_client();
         client
             .invoke_until_acknowledged("tokenize", name, build_payment())
             .await;
     }
-    assert_eq!(cluster.count_ledger_entries().await, 12);
+    assert_eq!(
+        cluster.count_ledger_entries().await,
+        12,
+        "the ledger does not have two entries for each of six payments"
+    );
 
     let ledger = cluster.get_node("ledger-0");
     cluster.signal_node("ledger-0", Signal::STOP);
     for _ in 0..4 {
         cluster.kill_node("lease-0").await;
     }
-    assert_eq!(cluster.get_node("ledger-0"), ledger);
+    assert_eq!(
+        cluster.get_node("ledger-0"),
+        ledger,
+        "`up` replaced the stopped node"
+    );
     let status = fs::read_to_string(format!("/proc/{}/status", ledger.pid)).unwrap();
-    assert!(status.contains("State:\tT"), "{status}");
+    assert!(
+        status.contains("State:\tT"),
+        "the stopped node is no longer stopped: {status}"
+    );
 }
 
 #[tokio::test]
@@ -112,10 +123,10 @@ async fn sigterm_ends_every_process_and_a_restart_keeps_urls_functions_and_data(
     let first_response = client
         .invoke_function("tokenize", "first", build_payment())
         .await;
-    let pids = pause_all_nodes(&cluster);
+    let processes = pause_all_nodes(&cluster);
     assert!(cluster.stop_nodes());
     assert!(!cluster.find_cluster_file().exists());
-    wait_for_exits(&pids).await;
+    processes.wait_for_exits().await;
 
     cluster.restart_nodes().await;
     assert_eq!(cluster.database_url, database_url);
@@ -149,9 +160,9 @@ async fn sigint_stops_the_cluster() {
 #[tokio::test]
 async fn sigkill_of_the_supervisor_leaves_no_process() {
     let mut cluster = start_cluster_with_worker().await;
-    let pids = pause_all_nodes(&cluster);
+    let processes = pause_all_nodes(&cluster);
     send_signal(cluster.get_supervisor_pid(), Signal::KILL);
-    wait_for_exits(&pids).await;
+    processes.wait_for_exits().await;
 
     cluster.restart_nodes().await;
     let response = cluster
@@ -262,9 +273,9 @@ async fn ha_cluster_lists_its_replicas_and_survives_the_loss_of_one_of_each() {
         .await;
     assert!(find_primary().await.is_some());
 
-    let pids = list_descendants(cluster.get_supervisor_pid());
+    let processes = list_processes(&cluster);
     assert!(cluster.stop_nodes());
-    wait_for_exits(&pids).await;
+    processes.wait_for_exits().await;
     let mut command = create_command();
     command
         .args(["up", "--data-dir"])

@@ -16,6 +16,7 @@ pub mod harness;
 mod images;
 mod invoke_api;
 mod keys;
+mod log_failures;
 mod manual;
 mod membership;
 mod misbehaving_guest;

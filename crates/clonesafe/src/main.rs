@@ -1,5 +1,5 @@
 //! The `clonesafe` binary: client commands, node processes and the local cluster.
-#![warn(clippy::print_stdout)]
+#![warn(clippy::print_stdout, clippy::print_stderr)]
 
 mod client;
 mod cluster_file;
@@ -15,6 +15,7 @@ mod output;
 mod root_key;
 mod runtime;
 mod secrets;
+mod standard_error;
 mod store_options;
 mod telemetry_options;
 mod user_directories;
@@ -26,6 +27,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::Command;
+use crate::standard_error::print_diagnostic;
 
 const MAX_PREALLOCATED_FD_COUNT: u64 = 1 << 16;
 
@@ -42,13 +44,15 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let command = logging::initialize_logging().and_then(|()| parse_command());
-    match command.and_then(run_command) {
+    let exit_code = match command.and_then(run_command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic!("error: {error:#}");
             node::choose_exit_code(&error)
         }
-    }
+    };
+    standard_error::flush_records();
+    exit_code
 }
 
 fn build_parser() -> clap::Command {
@@ -73,6 +77,9 @@ fn run_command(mut command: Command) -> Result<()> {
             arguments.namespace_error = result.err().map(|error| error.to_string());
         }
         _ => {}
+    }
+    if command.is_node() {
+        standard_error::start_writer_thread().context("cannot start the log writer")?;
     }
     let runtime =
         runtime::build_runtime(&command).context("cannot start the asynchronous runtime")?;

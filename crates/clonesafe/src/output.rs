@@ -6,6 +6,8 @@ use anyhow::Result;
 use clonesafe_protocol::time::convert_from_unix_ms;
 use serde::Serialize;
 
+use crate::standard_error::print_diagnostic;
+
 pub fn format_time(unix_time_ms: u64) -> String {
     let time = convert_from_unix_ms(unix_time_ms);
     humantime::format_rfc3339_seconds(time).to_string()
@@ -24,7 +26,7 @@ pub fn write_output(bytes: &[u8]) -> bool {
         Ok(()) => true,
         Err(error) if error.kind() == ErrorKind::BrokenPipe => false,
         Err(error) => {
-            eprintln!("error: cannot write to standard output: {error}");
+            print_diagnostic!("error: cannot write to standard output: {error}");
             std::process::exit(1)
         }
     }

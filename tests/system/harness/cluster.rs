@@ -11,10 +11,13 @@ use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use super::command::create_unprivileged_command;
-use super::process::{list_workers, stop_child};
+use super::process::{
+    describe_threads, list_descendants_by_depth, list_workers, read_start_time, stop_child,
+    wait_for_log_writer,
+};
 use super::{
-    Client, CommandOutput, Signal, Worker, create_command, logs, run_command, send_signal,
-    wait_for_value, wait_until,
+    Client, CommandOutput, POLLER, Signal, Worker, create_command, list_descendants, logs,
+    run_command, send_signal, wait_until,
 };
 
 #[derive(Deserialize)]
@@ -247,11 +250,21 @@ impl Cluster {
     /// Sends SIGKILL and waits until the node has a new process, which may not be ready yet.
     pub async fn kill_node(&self, name: &str) -> Node {
         let old_pid = self.get_node(name).pid;
+        let old_start_time = read_start_time(old_pid);
         send_signal(old_pid, Signal::KILL);
-        wait_for_value("the node is restarted", async || {
-            Some(self.get_node(name)).filter(|node| node.pid != old_pid)
+        let result = POLLER.wait_for_success(async || {
+            let node = self.get_node(name);
+            let has_reused_pid = read_start_time(old_pid)
+                .is_some_and(|time| Some(time) != old_start_time)
+                && list_descendants(self.get_supervisor_pid()).contains(&old_pid);
+            (node.pid != old_pid || has_reused_pid)
+                .then_some(node)
+                .ok_or(())
+        });
+        result.await.unwrap_or_else(|_| {
+            let [node, supervisor] = [old_pid, self.get_supervisor_pid()].map(describe_threads);
+            panic!("{name} was not restarted\nits threads: {node}\nthose of `up`: {supervisor}")
         })
-        .await
     }
 
     /// Returns the workers of the hosts that `clonesafe up` supervises.
@@ -284,7 +297,13 @@ impl Cluster {
         self.allowed_errors.lock().unwrap().push(text.to_owned());
     }
 
+    /// Nodes write their logs asynchronously, so this first waits for the lines that they have queued.
     fn list_logs(&self) -> Vec<PathBuf> {
+        let pids = list_descendants_by_depth(std::process::id());
+        pids.into_iter()
+            .take(2)
+            .flatten()
+            .for_each(wait_for_log_writer);
         logs::list_logs(&[
             self.get_path().to_owned(),
             self.get_data_directory().join("logs"),
@@ -301,6 +320,7 @@ impl Drop for Cluster {
         let errors: Vec<String> = paths.iter().flat_map(find_errors).take(20).collect();
         if std::thread::panicking() || !errors.is_empty() {
             paths.iter().for_each(|path| logs::print_log_end(path));
+            logs::keep_logs(&paths);
         }
         if !std::thread::panicking() {
             assert!(

@@ -49,3 +49,19 @@ pub(super) fn print_log_end(path: &Path) {
     let last_lines = &lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..];
     eprintln!("--- {}\n{}", path.display(), last_lines.join("\n"));
 }
+
+/// Copies the logs of a failed test to a directory below `target/tmp`.
+pub(super) fn keep_logs(paths: &[PathBuf]) {
+    let copy_logs = || -> std::io::Result<PathBuf> {
+        let mut builder = tempfile::Builder::new();
+        let directory = builder
+            .prefix("failed-test-logs-")
+            .tempdir_in(env!("CARGO_TARGET_TMPDIR"))?
+            .keep();
+        for path in paths {
+            fs::copy(path, directory.join(path.file_name().unwrap()))?;
+        }
+        Ok(directory)
+    };
+    eprintln!("--- the complete logs: {:?}", copy_logs());
+}

@@ -32,7 +32,7 @@ pub use command::{
     run_command,
 };
 pub use extra_node::ExtraNode;
-pub use process::{Pause, Worker, is_running, list_descendants, send_signal};
+pub use process::{Pause, ProcessSet, Worker, is_running, list_descendants, send_signal};
 pub use rustix::process::Signal;
 pub use s3_server::{S3Server, SECRET_ACCESS_KEY};
 

@@ -1,5 +1,6 @@
 //! Finds and signals the processes of a cluster.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Child;
@@ -34,6 +35,63 @@ pub fn is_running(pid: u32) -> bool {
     status.is_ok_and(|status| !status.contains("State:\tZ"))
 }
 
+/// PIDs with their start times. Concurrent tests reuse a PID within seconds, also for a thread.
+pub struct ProcessSet(Vec<(u32, u64)>);
+
+impl ProcessSet {
+    pub fn from_pids<'a>(pids: impl IntoIterator<Item = &'a u32>) -> Self {
+        let add_start_time = |pid: &u32| Some((*pid, read_start_time(*pid)?));
+        Self(pids.into_iter().filter_map(add_start_time).collect())
+    }
+
+    pub async fn wait_for_exits(&self) {
+        let has_exited = |&(pid, start_time): &(u32, u64)| {
+            read_start_time(pid) != Some(start_time) || !is_running(pid)
+        };
+        super::wait_until("all processes have exited", async || {
+            self.0.iter().all(has_exited)
+        })
+        .await;
+    }
+}
+
+pub(super) fn read_start_time(pid: u32) -> Option<u64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let start_time = stat.rsplit_once(") ")?.1.split(' ').nth(19);
+    Some(start_time.unwrap().parse().unwrap())
+}
+
+/// Returns the distinct states of the threads of `pid`, with the kernel functions in which they wait.
+pub(super) fn describe_threads(pid: u32) -> String {
+    let describe_thread = |task: fs::DirEntry| {
+        let stat = fs::read_to_string(task.path().join("stat")).ok()?;
+        let state = stat.rsplit_once(") ")?.1.chars().next()?;
+        Some((state, fs::read_to_string(task.path().join("wchan")).ok()))
+    };
+    let tasks = fs::read_dir(format!("/proc/{pid}/task"));
+    let states = tasks
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(describe_thread);
+    format!("{:?}", BTreeSet::from_iter(states))
+}
+
+/// Waits until `pid` has written the log lines that it has queued, unless it is stopped or gone.
+pub(super) fn wait_for_log_writer(pid: u32) {
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    let tasks = fs::read_dir(format!("/proc/{pid}/task"));
+    for task in tasks.into_iter().flatten().flatten() {
+        let is_writing = || {
+            let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
+            stat.contains("(log-writer) R") || stat.contains("(log-writer) D")
+        };
+        while is_writing() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
 /// Returns whether no thread of `pid` can run.
 fn is_stopped(pid: u32) -> bool {
     let tasks = fs::read_dir(format!("/proc/{pid}/task"));
@@ -48,7 +106,7 @@ pub fn list_descendants(pid: u32) -> Vec<u32> {
 }
 
 /// Returns the children of `pid`, then their children, and so on.
-fn list_descendants_by_depth(pid: u32) -> Vec<Vec<u32>> {
+pub(super) fn list_descendants_by_depth(pid: u32) -> Vec<Vec<u32>> {
     let parent_pids: Vec<(u32, u32)> = fs::read_dir("/proc")
         .unwrap()
         .filter_map(|entry| {

@@ -10,6 +10,7 @@ use reqwest::Method;
 
 use crate::client::{ClusterOptions, OutputOptions};
 use crate::output::{format_time, print_json, print_line, print_table};
+use crate::standard_error::print_diagnostic;
 
 const PATH: &str = "/v1/credentials";
 
@@ -90,7 +91,7 @@ async fn create_credential(arguments: CreateArguments) -> Result<()> {
     print_line!("CLONESAFE_API_TOKEN={}", credential.token);
     print_line!("AWS_ACCESS_KEY_ID={}", credential.status.access_key_id);
     print_line!("AWS_SECRET_ACCESS_KEY={}", credential.secret_access_key);
-    eprintln!(
+    print_diagnostic!(
         "Credential {} expires at {}. Save it now: no command shows its secret again.",
         credential.status.name,
         format_time(credential.status.expires_at_unix_ms)

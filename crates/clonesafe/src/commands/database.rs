@@ -21,6 +21,12 @@ pub struct Arguments {
     command: Command,
 }
 
+impl Arguments {
+    pub fn is_member(&self) -> bool {
+        matches!(self.command, Command::Run { .. })
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write the configuration and secrets of a new database with three members

@@ -16,6 +16,7 @@ use serde::de::IgnoredAny;
 use crate::client::{ClusterOptions, GatewayClient, read_error_response};
 use crate::output::write_output;
 use crate::secrets::generate_token;
+use crate::standard_error::print_diagnostic;
 
 /// A gateway answers within 8 s unless the function has a longer handler timeout.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,7 +90,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 fn print_response(arguments: &Arguments, headers: &HeaderMap, body: &[u8]) -> Result<()> {
     if arguments.verbose {
         for (name, value) in headers {
-            eprintln!("{name}: {}", String::from_utf8_lossy(value.as_bytes()));
+            print_diagnostic!("{name}: {}", String::from_utf8_lossy(value.as_bytes()));
         }
     }
     let terminator: &[u8] = if body.ends_with(b"\n") { b"" } else { b"\n" };
@@ -157,7 +158,7 @@ async fn invoke_with_retries(
             );
             return Err(error);
         }
-        eprintln!("retrying: {error}");
+        print_diagnostic!("retrying: {error}");
         client.switch_gateway();
         tokio::time::sleep(delay).await;
     }

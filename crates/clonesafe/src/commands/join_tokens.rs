@@ -8,6 +8,7 @@ use reqwest::Method;
 
 use crate::client::{ClusterOptions, OutputOptions};
 use crate::output::{format_time, print_json, print_line, print_table};
+use crate::standard_error::print_diagnostic;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -60,7 +61,7 @@ async fn create_token(lifetime: Duration, options: OutputOptions) -> Result<()> 
         return print_json(&token);
     }
     print_line!("{}", token.token);
-    eprintln!(
+    print_diagnostic!(
         "Token {} expires at {}. Save it in a file on each host, and run there:\n  \
          clonesafe host --join {} --join-token-file FILE",
         token.token_id,

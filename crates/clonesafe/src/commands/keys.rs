@@ -6,6 +6,7 @@ use reqwest::Method;
 
 use crate::client::OutputOptions;
 use crate::output::{format_time, print_json, print_table};
+use crate::standard_error::print_diagnostic;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,7 +27,7 @@ pub async fn run_command(command: Command) -> Result<()> {
     if let Command::Rotate { key, .. } = &command {
         let request = client.build_request(Method::POST, &format!("/v1/keys/{key}/rotations"));
         client.send_request(request).await?;
-        eprintln!("Rotated the {key} key");
+        print_diagnostic!("Rotated the {key} key");
     }
     let request = client.build_request(Method::GET, "/v1/keys");
     let keys: Vec<KeyStatus> = client.fetch_document(request).await?;

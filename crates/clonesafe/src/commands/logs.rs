@@ -8,6 +8,7 @@ use reqwest::Method;
 use crate::client::OutputOptions;
 use crate::json_lines::JsonLines;
 use crate::output::{format_precise_time, write_output};
+use crate::standard_error::print_diagnostic;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,7 +49,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     ensure!(!follow, advice);
     if is_empty {
-        eprintln!("No host has recent output of {function}; `clonesafe functions` lists the names");
+        print_diagnostic!(
+            "No host has recent output of {function}; `clonesafe functions` lists the names"
+        );
     }
     Ok(())
 }

@@ -32,6 +32,7 @@ use anyhow::Result;
 pub use self::host::{IDENTITY_FILE_NAME, WorkerOptions};
 use crate::client::OutputOptions;
 use crate::output::write_output;
+use crate::standard_error::relay_child_output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -97,6 +98,17 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns whether the command serves until it is stopped.
+    pub fn is_node(&self) -> bool {
+        match self {
+            Self::Up(_) | Self::Gateway(_) | Self::Host(_) | Self::Lease(_) | Self::Ledger(_) => {
+                true
+            }
+            Self::Database(arguments) => arguments.is_member(),
+            _ => false,
+        }
+    }
+
     pub async fn run_subcommand(self) -> Result<()> {
         match self {
             Self::Up(arguments) => up::run_command(arguments).await,
@@ -134,7 +146,12 @@ impl Command {
             Self::Host(arguments) => host::run_command(arguments).await,
             Self::Lease(arguments) => lease::run_command(arguments).await,
             Self::Ledger(arguments) => ledger::run_command(arguments).await,
-            Self::Database(arguments) => database::run_command(arguments).await,
+            Self::Database(arguments) => {
+                if arguments.is_member() {
+                    relay_child_output()?;
+                }
+                database::run_command(arguments).await
+            }
             Self::Bench(arguments) => bench::run_command(arguments).await,
         }
     }

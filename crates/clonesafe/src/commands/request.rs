@@ -8,6 +8,7 @@ use reqwest::Method;
 
 use crate::client::{GatewayClient, OutputOptions};
 use crate::output::{format_precise_time, print_json, print_line};
+use crate::standard_error::print_diagnostic;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,7 +38,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
     }
     for address in unreachable_gateways {
-        eprintln!("note: the gateway at {address} did not answer, so its attempts are missing");
+        print_diagnostic!(
+            "note: the gateway at {address} did not answer, so its attempts are missing"
+        );
     }
     if arguments.options.json {
         print_json(&reports)?;

@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -41,7 +42,7 @@ pub struct NodeSpec {
     pub address: Option<SocketAddr>,
     pub tier: Tier,
     pub stop_signal: Signal,
-    /// Runs before each start.
+    /// Runs before each start, on a thread that may block.
     pub create_command: Box<dyn Fn() -> Result<Command> + Send + Sync>,
 }
 
@@ -79,7 +80,7 @@ impl Supervisor {
             let log_path = format_log_path(&self.log_directory, &spec.name);
             let (stop, tasks) = self.tiers.entry(spec.tier).or_default();
             tasks.spawn(supervise_node(
-                spec,
+                Arc::new(spec),
                 log_path,
                 self.states.clone(),
                 stop.clone(),
@@ -127,7 +128,7 @@ impl Supervisor {
 
 /// `wait` reports only exits, so a node that SIGSTOP has stopped is left alone.
 async fn supervise_node(
-    spec: NodeSpec,
+    spec: Arc<NodeSpec>,
     log_path: PathBuf,
     states: watch::Sender<NodeStates>,
     stop: CancellationToken,
@@ -135,7 +136,11 @@ async fn supervise_node(
     let name = &spec.name;
     loop {
         let next_start_time = Instant::now() + MIN_START_INTERVAL;
-        match spawn_node(&spec, &log_path) {
+        let start = spawn_node(Arc::clone(&spec), log_path.clone());
+        let Some(result) = stop.run_until_cancelled(start).await else {
+            return;
+        };
+        match result {
             Ok(mut child) => {
                 let record = NodeRecord {
                     name: name.clone(),
@@ -166,25 +171,36 @@ async fn supervise_node(
     }
 }
 
-/// The child's parent-death signal follows the spawning thread, so this must run on one of the
-/// runtime's worker threads, which last as long as the process.
-fn spawn_node(spec: &NodeSpec, log_path: &Path) -> Result<Child> {
-    let log = OpenOptions::new()
-        .append(true)
-        .create(true)
-        .mode(0o600)
-        .open(log_path)
-        .with_context(|| format!("cannot open {}", log_path.display()))?;
-    let child = tokio::process::Command::from((spec.create_command)()?)
+/// The child's parent-death signal follows the spawning thread, so the spawn must run on one of the
+/// runtime's worker threads, which last as long as the process. The preparation must not: it can
+/// block for long, and no other node's exit would be seen meanwhile.
+async fn spawn_node(spec: Arc<NodeSpec>, log_path: PathBuf) -> Result<Child> {
+    let prepare_command = move || {
+        let mut command = (spec.create_command)()?;
+        if let Err(error) = redirect_output(&mut command, &log_path) {
+            let path = log_path.display();
+            tracing::error!(
+                "{} starts without a log: cannot open {path}: {error}",
+                spec.name
+            );
+            command.stdout(Stdio::null()).stderr(Stdio::null());
+        }
+        anyhow::Ok(command)
+    };
+    let child = tokio::process::Command::from(spawn_blocking(prepare_command).await??)
         .env(SUPERVISOR_PID_VARIABLE, std::process::id().to_string())
         // Ctrl-C reaches only the supervisor, which then stops the nodes in order.
         .process_group(0)
         .stdin(Stdio::null())
-        .stdout(log.try_clone()?)
-        .stderr(log)
         .kill_on_drop(true)
         .spawn()?;
     Ok(child)
+}
+
+fn redirect_output(command: &mut Command, log_path: &Path) -> std::io::Result<()> {
+    let log = (OpenOptions::new().append(true).create(true).mode(0o600)).open(log_path)?;
+    command.stdout(log.try_clone()?).stderr(log);
+    Ok(())
 }
 
 async fn stop_node(spec: &NodeSpec, mut child: Child) {
@@ -202,10 +218,59 @@ async fn stop_node(spec: &NodeSpec, mut child: Child) {
             "killing {}, which did not stop in {stop_timeout:?}",
             spec.name
         );
-        let _ = child.kill().await;
+        if timeout(stop_timeout, child.kill()).await.is_err() {
+            tracing::error!("{} is in uninterruptible sleep; check the disk", spec.name);
+        }
     }
 }
 
 fn format_log_path(log_directory: &Path, node_name: &str) -> PathBuf {
     log_directory.join(format!("{node_name}.log"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    fn build_spec(name: &str, prepare: impl Fn() + Send + Sync + 'static) -> NodeSpec {
+        NodeSpec {
+            name: name.to_owned(),
+            role: "test",
+            address: None,
+            tier: Tier::Services,
+            stop_signal: Signal::TERM,
+            create_command: Box::new(move || {
+                prepare();
+                Ok(Command::new("true"))
+            }),
+        }
+    }
+
+    /// The runtime has one thread, which a preparation on it would block until its timeout.
+    #[tokio::test]
+    async fn blocked_preparation_delays_neither_another_restart_nor_the_stop() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut supervisor = Supervisor::new(directory.path().to_owned());
+        let (_release_sender, release) = mpsc::channel::<()>();
+        let release = Mutex::new(release);
+        let wait_for_release = move || {
+            let _ = release.lock().recv_timeout(Duration::from_secs(60));
+        };
+        supervisor.start_nodes(vec![
+            build_spec("blocked", wait_for_release),
+            build_spec("exiting", || ()),
+        ]);
+        let mut states = supervisor.watch_nodes();
+        let is_restarted = |states: &NodeStates| states.exit_counts.get("exiting") >= Some(&2);
+        states.wait_for(is_restarted).await.unwrap();
+        supervisor.stop_nodes().await;
+        assert!(
+            !states.borrow().records.contains_key("blocked"),
+            "the supervisor waited for the blocked preparation"
+        );
+    }
 }

@@ -7,6 +7,8 @@ use clonesafe_image::UploadProgress;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 
+use crate::standard_error::print_diagnostic;
+
 /// How often an upload prints a line when standard error is not a terminal.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -22,14 +24,14 @@ impl ProgressReporter {
     }
 
     pub fn report_step(&self, message: &str) {
-        eprintln!(
+        print_diagnostic!(
             "[{:5.1}s] {message}",
             self.start_time.elapsed().as_secs_f64()
         );
     }
 
     pub fn report_notice(&self, message: &str) {
-        eprintln!("note: {message}");
+        print_diagnostic!("note: {message}");
     }
 
     pub fn start_upload(&self) -> UploadReporter<'_> {
