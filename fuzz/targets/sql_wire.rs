@@ -16,6 +16,8 @@ mod error;
 mod frames;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
+#[path = "../../crates/sql-endpoint/src/membership.rs"]
+mod membership;
 #[path = "../../crates/sql-endpoint/src/parser.rs"]
 mod parser;
 #[path = "../../crates/sql-endpoint/src/portal.rs"]
@@ -28,6 +30,8 @@ mod session;
 mod settings;
 #[path = "../../crates/sql-endpoint/src/startup.rs"]
 mod startup;
+#[path = "../../crates/sql-endpoint/src/stream.rs"]
+mod stream;
 #[path = "../../crates/sql-endpoint/src/transaction/mod.rs"]
 mod transaction;
 
@@ -96,7 +100,7 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
     let endpoint = endpoint::SqlEndpoint::start(listener, Arc::new(SqlClient), "function");
     if input.len().is_multiple_of(2) {
         let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
-        endpoint.begin_invocation(deadline, deadline);
+        endpoint.begin_invocation("request", deadline, deadline);
     }
     let ((mut reader, mut writer), mut sink) = (stream.split(), io::sink());
     let send = async { writer.write_all(input).await.and(writer.shutdown().await) };

@@ -130,6 +130,9 @@ impl SqlService {
             Ok(transaction) => transaction,
             Err(error) => return reply.send(report_failure(error)).ok(),
         };
+        if !begin.request_id.is_empty() {
+            transaction.set_request_id(begin.request_id);
+        }
         loop {
             if let Some(End::Commit(item)) = request.end {
                 let commit =

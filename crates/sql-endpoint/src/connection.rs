@@ -18,6 +18,7 @@ use crate::parser::{parse_statement, take_statement};
 use crate::portal::{Portal, PreparedStatement, parse_types};
 use crate::session::Session;
 use crate::startup::{accept_startup, read_startup_message};
+use crate::stream::GuestStream;
 
 const INPUT_BUFFER_BYTES: usize = 2048;
 /// More output than this is sent before a Sync or Flush message asks for it.
@@ -29,7 +30,7 @@ struct Message {
 }
 
 struct Connection {
-    stream: BufReader<TcpStream>,
+    stream: BufReader<GuestStream>,
     output: BytesMut,
     session: Session,
     statements: HashMap<Bytes, Arc<PreparedStatement>>,
@@ -41,20 +42,20 @@ struct Connection {
 }
 
 pub(crate) async fn serve_connection(
-    stream: TcpStream,
+    mut stream: TcpStream,
     id: ConnectionId,
     is_excess: bool,
     worker: Arc<WorkerState>,
 ) -> Option<()> {
     stream.set_nodelay(true).ok()?;
-    let mut stream = BufReader::with_capacity(INPUT_BUFFER_BYTES, stream);
     let (message, mut output) = (read_startup_message(&mut stream).await?, BytesMut::new());
     let settings = match accept_startup(&message, is_excess, &worker, &mut output).await {
         Ok(settings) => settings,
         Err(error) => return stream.write_all(&error.0).await.ok(),
     };
+    let stream = GuestStream::new(stream, id, worker.clone());
     let mut connection = Connection {
-        stream,
+        stream: BufReader::with_capacity(INPUT_BUFFER_BYTES, stream),
         output,
         session: Session::new(worker, id, settings),
         statements: HashMap::new(),
@@ -95,6 +96,8 @@ impl Connection {
     }
 
     async fn read_message(&mut self) -> Option<(u8, Result<Message, GuestError>)> {
+        let buffered_byte_count = self.stream.buffer().len();
+        self.stream.get_ref().begin_message(buffered_byte_count);
         let tag = self.stream.read_u8().await.ok()?;
         let length = self.stream.read_u32().await.ok()?.checked_sub(4)? as usize;
         let charge = match length > MAX_STATEMENT_BYTES {
@@ -273,12 +276,8 @@ impl Connection {
     }
 
     async fn flush_output(&mut self) -> Option<()> {
-        self.stream.write_all(&self.output).await.ok()?;
-        match self.output.capacity() > 2 * OUTPUT_BUFFER_BYTES {
-            true => self.output = BytesMut::new(),
-            false => self.output.clear(),
-        }
-        Some(())
+        let stream = self.stream.get_mut();
+        stream.send_output(&mut self.output).await.ok()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use clonesafe_protocol::outbound::SQL_ENDPOINT_PORT;
@@ -9,10 +10,13 @@ use clonesafe_protocol::rpc::SqlStatement;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::serve_connection;
+use crate::frames::ConnectionId;
+use crate::membership::Membership;
+use crate::remote::Begin;
 use crate::transaction::{SharedTransaction, Transaction};
 use crate::{SqlClient, UsedTransaction};
 
@@ -39,14 +43,15 @@ pub(crate) struct WorkerState {
     pub(crate) client: Arc<SqlClient>,
     pub(crate) function_name: String,
     pub(crate) budget: Budget,
+    pub(crate) membership: Membership,
     invocation: Mutex<Option<Invocation>>,
+    has_abandoned_statements: AtomicBool,
     /// Set in a clone under test.
     recording: Mutex<Option<Vec<u8>>>,
 }
 
 struct Invocation {
-    deadline: Instant,
-    handler_deadline: Instant,
+    begin: Begin,
     /// Created by the first statement.
     transaction: Option<SharedTransaction>,
 }
@@ -59,16 +64,33 @@ impl WorkerState {
         }
     }
 
-    /// Returns `None` outside an invocation.
-    pub(crate) fn join_transaction(&self) -> Option<SharedTransaction> {
+    /// Returns `None` if the connection's current message was sent outside an invocation.
+    pub(crate) fn join_transaction(&self, id: ConnectionId) -> Option<SharedTransaction> {
         let mut invocation = self.invocation.lock();
-        let Invocation {
-            deadline,
-            handler_deadline,
-            transaction,
-        } = invocation.as_mut()?;
-        let create = || Arc::new(Transaction::new(self, *deadline, *handler_deadline).into());
-        Some(transaction.get_or_insert_with(create).clone())
+        let invocation = invocation.as_mut();
+        let invocation = invocation.filter(|_| self.membership.is_in_invocation(id))?;
+        Some(invocation.get_transaction(self).clone())
+    }
+
+    async fn drain_invocation(&self, returned_at: Instant) -> Option<UsedTransaction> {
+        let deadline = self.invocation.lock().as_ref()?.begin.deadline;
+        // A connection that is not drained by then counts as having lost a message.
+        let _ = timeout_at(deadline, self.membership.wait_until_drained()).await;
+        let remainder = self.membership.end_invocation();
+        let mut invocation = self.invocation.lock().take()?;
+        if remainder.has_lost_message || remainder.has_late_statement {
+            self.has_abandoned_statements.store(true, Ordering::Relaxed);
+            invocation.get_transaction(self);
+        }
+        let transaction = invocation.transaction?;
+        Some(UsedTransaction::new(transaction, remainder, returned_at))
+    }
+}
+
+impl Invocation {
+    fn get_transaction(&mut self, worker: &WorkerState) -> &SharedTransaction {
+        let create = || Arc::new(Transaction::new(worker, self.begin.clone()).into());
+        self.transaction.get_or_insert_with(create)
     }
 }
 
@@ -84,7 +106,9 @@ impl SqlEndpoint {
             client,
             function_name: function_name.to_owned(),
             budget: Budget::new(),
+            membership: Membership::default(),
             invocation: Mutex::new(None),
+            has_abandoned_statements: AtomicBool::new(false),
             recording: Mutex::new(None),
         });
         let mut acceptor = JoinSet::new();
@@ -106,20 +130,34 @@ impl SqlEndpoint {
         (!bytes.is_empty()).then(|| ("sql".to_owned(), bytes))
     }
 
-    /// From now on, statements join one transaction, which ends no later than `deadline`.
-    pub fn begin_invocation(&self, deadline: Instant, handler_deadline: Instant) {
-        let transaction = None;
-        *self.state.invocation.lock() = Some(Invocation {
+    /// Statements that the guest sends from now on join one transaction, which ends no later than
+    /// `deadline`. It begins once no other transaction of `request_id` is open.
+    pub fn begin_invocation(&self, request_id: &str, deadline: Instant, handler_deadline: Instant) {
+        let begin = Begin {
+            request_id: request_id.to_owned(),
             deadline,
             handler_deadline,
-            transaction,
-        });
+        };
+        let transaction = None;
+        *self.state.invocation.lock() = Some(Invocation { begin, transaction });
+        self.state.membership.begin_invocation();
     }
 
-    /// Returns `None` if the invocation has sent no statement. Later statements are read-only.
-    pub fn end_invocation(&self) -> Option<UsedTransaction> {
-        let invocation = self.state.invocation.lock().take();
-        invocation?.transaction.map(UsedTransaction::new)
+    /// Call it before the guest learns that its result has arrived. Later statements are read-only.
+    pub fn record_handler_return(&self) {
+        self.state.membership.start_draining();
+    }
+
+    /// Waits until the messages that the handler has sent are processed. Returns `None` if they had
+    /// no statement.
+    pub async fn end_invocation(&self) -> Option<UsedTransaction> {
+        self.state.drain_invocation(Instant::now()).await
+    }
+
+    /// Returns whether a handler has returned without waiting for its statements. The driver may
+    /// send more of them at any time, so the worker must not get another request.
+    pub fn has_abandoned_statements(&self) -> bool {
+        self.state.has_abandoned_statements.load(Ordering::Relaxed)
     }
 }
 

@@ -13,12 +13,14 @@ mod endpoint;
 mod error;
 mod frames;
 mod lexer;
+mod membership;
 mod parser;
 mod portal;
 mod remote;
 mod session;
 mod settings;
 mod startup;
+mod stream;
 mod transaction;
 
 pub use client::SqlClient;

@@ -1,6 +1,8 @@
 //! The host's handle to a transaction that a ledger node holds.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{SqlBegin, SqlRequest, SqlResponse, SqlRollback, SqlStatement};
@@ -9,23 +11,36 @@ use tokio::time::{Instant, timeout_at};
 use crate::client::{Route, SqlClient};
 use crate::endpoint::WorkerState;
 
+/// A first request that takes longer has presumably waited for another execution or for a backend.
+const SLOW_BEGIN_DURATION: Duration = Duration::from_millis(100);
+
+/// The parameters of a transaction.
+#[derive(Clone)]
+pub(crate) struct Begin {
+    /// Empty outside an invocation.
+    pub(crate) request_id: String,
+    pub(crate) deadline: Instant,
+    pub(crate) handler_deadline: Instant,
+}
+
 /// Its first request begins it. Dropping it rolls it back.
 pub(crate) struct RemoteTransaction {
     client: Arc<SqlClient>,
     function_name: String,
-    deadline: Instant,
-    handler_deadline: Instant,
+    pub(crate) begin: Begin,
+    /// When the first request was sent, and when it was answered.
+    first_round_trip: Option<Range<Instant>>,
     /// Set while the ledger node has the transaction open.
     route: Option<Route>,
 }
 
 impl RemoteTransaction {
-    pub(crate) fn new(worker: &WorkerState, deadline: Instant, handler_deadline: Instant) -> Self {
+    pub(crate) fn new(worker: &WorkerState, begin: Begin) -> Self {
         Self {
             client: worker.client.clone(),
             function_name: worker.function_name.clone(),
-            deadline,
-            handler_deadline,
+            begin,
+            first_round_trip: None,
             route: None,
         }
     }
@@ -36,7 +51,8 @@ impl RemoteTransaction {
         statements: Vec<SqlStatement>,
         end: Option<End>,
     ) -> Option<SqlResponse> {
-        let (deadline, is_last) = (self.deadline, end.is_some());
+        let (deadline, is_last) = (self.begin.deadline, end.is_some());
+        let sent_at = Instant::now();
         let send = async {
             let (route, begin) = match self.route.clone() {
                 Some(route) => (route, None),
@@ -53,11 +69,18 @@ impl RemoteTransaction {
             };
             let route = self.route.insert(route);
             let response = self.client.send_request(route, request).await?;
+            self.first_round_trip.get_or_insert(sent_at..Instant::now());
             self.route
                 .take_if(|_| is_last || response.failure.is_some());
             Some(response)
         };
         timeout_at(deadline, send).await.ok()?
+    }
+
+    /// Returns whether the transaction was slow to begin, and had not begun at `time`.
+    pub(crate) fn was_waiting_at(&self, time: Instant) -> bool {
+        let round_trip = self.first_round_trip.as_ref();
+        round_trip.is_some_and(|range| range.start + SLOW_BEGIN_DURATION < time && time < range.end)
     }
 
     fn describe_begin(&self) -> SqlBegin {
@@ -67,8 +90,9 @@ impl RemoteTransaction {
         };
         SqlBegin {
             function_name: self.function_name.clone(),
-            timeout_ms: get_remaining_ms(self.deadline),
-            handler_timeout_ms: get_remaining_ms(self.handler_deadline),
+            timeout_ms: get_remaining_ms(self.begin.deadline),
+            handler_timeout_ms: get_remaining_ms(self.begin.handler_deadline),
+            request_id: self.begin.request_id.clone(),
         }
     }
 
@@ -77,7 +101,7 @@ impl RemoteTransaction {
         else {
             return;
         };
-        let (client, deadline) = (self.client.clone(), self.deadline);
+        let (client, deadline) = (self.client.clone(), self.begin.deadline);
         let request = SqlRequest {
             end: Some(End::Rollback(SqlRollback::default())),
             ..SqlRequest::default()

@@ -248,7 +248,7 @@ impl Session {
         }
         let mut transaction = self.lock_transaction().await?;
         if transaction.is_none() {
-            self.transaction = self.worker.join_transaction();
+            self.transaction = self.worker.join_transaction(self.id);
             if let Some(joined) = self.transaction.clone() {
                 let joined = joined.lock_owned().await;
                 transaction = joined.has_discarded_writes.is_none().then_some(joined);
@@ -259,10 +259,15 @@ impl Session {
             id: self.id,
             depth: self.levels.len(),
             is_read_only: self.is_read_only,
+            is_implicit: self.state == BlockState::Implicit,
             settings: &self.settings,
         };
         let output = match transaction {
-            Some(mut transaction) => transaction.run_statement(&caller, statement).await?,
+            Some(mut transaction) => {
+                let result = transaction.run_statement(&caller, statement).await;
+                self.worker.membership.record_statement_end(self.id);
+                result?
+            }
             None => Transaction::run_standalone(&self.worker, &self.settings, statement).await?,
         };
         self.parameter_statuses.extend(output.parameter_statuses);

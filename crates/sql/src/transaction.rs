@@ -13,6 +13,7 @@ use clonesafe_database::Parameters;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
+use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, timeout_at};
 use tokio_postgres::types::{ToSql, Type};
 
@@ -69,6 +70,7 @@ pub struct Transaction {
     deadline: Instant,
     /// The timeout that the server enforces. `None` until the transaction has begun.
     server_timeout_ms: Option<i32>,
+    request_id: Option<String>,
 }
 
 impl Transaction {
@@ -83,7 +85,14 @@ impl Transaction {
             parts: Some((backend, permit)),
             deadline,
             server_timeout_ms: None,
+            request_id: None,
         }
+    }
+
+    /// Makes the transaction begin only after every other one of `request_id` has ended, so that no
+    /// statement's result depends on a lock of the same request.
+    pub fn set_request_id(&mut self, request_id: String) {
+        self.request_id = Some(request_id).filter(|_| !is_injected("skip_request_lock"));
     }
 
     fn get_backend(&mut self) -> &mut Backend {
@@ -189,7 +198,12 @@ impl Transaction {
             i32::try_from(remaining.as_millis() + SERVER_TIMEOUT_MARGIN_MS).unwrap_or(i32::MAX);
         self.server_timeout_ms = Some(timeout_ms);
         let guard = format!("SELECT clonesafe_api.begin_invocation({timeout_ms})");
-        vec![create_command("BEGIN"), create_command(guard)]
+        let mut prologue = vec![create_command("BEGIN"), create_command(guard)];
+        prologue.extend(self.request_id.as_deref().map(|request_id| {
+            let literal = escape_literal(request_id);
+            create_command(format!("SELECT clonesafe_api.lock_request({literal})"))
+        }));
+        prologue
     }
 
     async fn exchange_messages(

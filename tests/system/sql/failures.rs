@@ -11,12 +11,12 @@ use crate::harness::{Client, Signal, send_signal};
 use crate::tokenize::send_payments;
 
 /// Waits while the test holds this lock, which keeps an invocation in the middle of its SQL.
-const BARRIER_STEP: &str = "SELECT pg_advisory_xact_lock_shared(1)";
-const IS_AT_BARRIER: &str = "wait_event = 'advisory'";
+pub(super) const BARRIER_STEP: &str = "SELECT pg_advisory_xact_lock_shared(1)";
+pub(super) const IS_AT_BARRIER: &str = "wait_event = 'advisory'";
 const IS_WRITING: &str = "backend_xid IS NOT NULL";
 
 /// Dropping the result opens the barrier.
-async fn close_barrier(cluster: &Cluster) -> tokio_postgres::Client {
+pub(super) async fn close_barrier(cluster: &Cluster) -> tokio_postgres::Client {
     let database = cluster.connect_database().await;
     database
         .batch_execute("SELECT pg_advisory_lock(1)")
@@ -214,6 +214,8 @@ async fn ha_cluster_resolves_attempts_that_block_each_other() {
         assert_eq!(take_items(&cluster).await.len(), 1);
     }
 
+    // Attempts can deadlock only on nodes that do not lock their request, as during an upgrade.
+    restart_with_faults(&mut cluster, &["skip_request_lock"]).await;
     assert_deadlock_commits_once(&cluster).await;
 
     // Without the lookup, a client is told of a violation that its own request has caused.

@@ -1,11 +1,14 @@
 //! The SQL endpoint, through drivers inside real sandboxes.
 
+mod boundaries;
 mod credentials;
 mod drivers;
 mod failures;
 mod isolation;
 mod load;
 mod locks;
+mod programs;
+mod request_lock;
 mod transactions;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -67,9 +70,15 @@ fn insert_item(name: &str) -> String {
 
 /// Deletes the committed items, and returns their names in order.
 async fn take_items(cluster: &Cluster) -> Vec<String> {
-    let sql = "WITH items AS (DELETE FROM fn_sql_python.items RETURNING name)
-        SELECT name FROM items ORDER BY name";
-    let rows = cluster.connect_database().await.query(sql, &[]).await;
+    take_schema_items(cluster, "fn_sql_python").await
+}
+
+async fn take_schema_items(cluster: &Cluster, schema_name: &str) -> Vec<String> {
+    let sql = format!(
+        "WITH items AS (DELETE FROM {schema_name}.items RETURNING name)
+        SELECT name FROM items ORDER BY name"
+    );
+    let rows = cluster.connect_database().await.query(&sql, &[]).await;
     rows.unwrap().iter().map(|row| row.get(0)).collect()
 }
 

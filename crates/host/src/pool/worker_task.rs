@@ -10,7 +10,7 @@ use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
-use clonesafe_sql_endpoint::UsedTransaction;
+use clonesafe_sql_endpoint::{SqlEndpoint, UsedTransaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -326,6 +326,8 @@ impl WorkerTask {
 
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
+        self.worker
+            .take_if(|worker| worker.sql.iter().any(SqlEndpoint::has_abandoned_statements));
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
             return None;

@@ -166,7 +166,7 @@ impl Worker {
             )
             .add_header("Clonesafe-Request-Id", request_id);
         if let Some(sql) = &self.sql {
-            sql.begin_invocation(deadline, self.lifecycle.get_deadline());
+            sql.begin_invocation(request_id, deadline, self.lifecycle.get_deadline());
         }
         self.send_with_credential(connection, response);
         self.session.server.reset_event_budget();
@@ -176,7 +176,10 @@ impl Worker {
 
     pub async fn wait_for_output(&mut self) -> Result<HandlerOutput, WorkerError> {
         loop {
-            if let Some(output) = self.handle_next_event().await? {
+            if let Some(mut output) = self.handle_next_event().await? {
+                if let Some(sql) = &self.sql {
+                    output.transaction = sql.end_invocation().await;
+                }
                 return self.check_lease().map(|()| output);
             }
         }
@@ -295,11 +298,11 @@ impl Worker {
                     } else {
                         self.process.release_cpus();
                     }
-                    let transaction = self.sql.as_ref().and_then(SqlEndpoint::end_invocation);
+                    self.sql.iter().for_each(SqlEndpoint::record_handler_return);
                     output = Some(HandlerOutput {
                         result,
                         entries,
-                        transaction,
+                        transaction: None,
                     });
                     Response::create_accepted()
                 }

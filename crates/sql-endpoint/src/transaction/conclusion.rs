@@ -4,7 +4,10 @@ use clonesafe_protocol::postgres::{create_command, split_messages};
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, RequestKey, SqlFailure, SqlRollback};
 
+use tokio::time::Instant;
+
 use super::{SharedTransaction, Transaction};
+use crate::membership::Remainder;
 
 /// A savepoint gets a transaction ID, and a lock on it, with its first write.
 const WRITE_COUNT_SQL: &str = "SELECT pg_catalog.count(transactionid) FROM pg_catalog.pg_locks \
@@ -25,11 +28,23 @@ pub enum Conclusion {
 }
 
 /// The transaction of an invocation whose handler has returned.
-pub struct UsedTransaction(SharedTransaction);
+pub struct UsedTransaction {
+    transaction: SharedTransaction,
+    remainder: Remainder,
+    returned_at: Instant,
+}
 
 impl UsedTransaction {
-    pub(crate) fn new(transaction: SharedTransaction) -> Self {
-        Self(transaction)
+    pub(crate) fn new(
+        transaction: SharedTransaction,
+        remainder: Remainder,
+        returned_at: Instant,
+    ) -> Self {
+        Self {
+            transaction,
+            remainder,
+            returned_at,
+        }
     }
 
     pub async fn commit_item(self, item: CommitItem) -> Conclusion {
@@ -43,8 +58,20 @@ impl UsedTransaction {
     }
 
     async fn conclude_transaction(self, end: End) -> Conclusion {
-        let mut transaction = self.0.lock().await;
-        transaction.close_blocks().await;
+        let mut transaction = self.transaction.lock().await;
+        let has_lost_statement = transaction.close_blocks().await;
+        if transaction.remote.was_waiting_at(self.returned_at) {
+            // Its result would be a consequence of another execution's lock.
+            let message = "the handler returned while its transaction was waiting to begin";
+            transaction.fail_invocation(message, false);
+        }
+        if (has_lost_statement || self.remainder.has_lost_message) && matches!(end, End::Commit(_))
+        {
+            let message = "the handler returned before its driver had sent a whole statement and \
+                its Sync message; wait for the result of each statement";
+            let has_time_left = Instant::now() < transaction.remote.begin.deadline;
+            transaction.fail_invocation(message, has_time_left);
+        }
         let mut failure = transaction.failure.clone();
         if failure.is_none() {
             let statements = match end {
@@ -76,7 +103,8 @@ impl UsedTransaction {
 
 impl Transaction {
     /// Rolls back the blocks that are still open, as a server does when their connections close.
-    async fn close_blocks(&mut self) {
+    /// Returns whether that includes an implicit block's write, which the driver takes as committed.
+    async fn close_blocks(&mut self) -> bool {
         let has_open_block = self.frames.get_top_owner().is_some();
         self.has_discarded_writes = Some(has_open_block);
         if has_open_block {
@@ -91,8 +119,11 @@ impl Transaction {
                 self.has_discarded_writes = Some(!rows.any(|row| row == SINGLE_WRITER_ROW));
             }
         }
+        let has_implicit_block =
+            (self.implicit_ids.iter()).any(|id| self.frames.count_frames(*id) > 0);
         while let Some(owner) = self.frames.get_top_owner()
             && self.roll_back_frames(owner, 0).is_ok()
         {}
+        has_implicit_block && self.has_discarded_writes == Some(true)
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod conclusion;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 use crate::endpoint::WorkerState;
 use crate::error::GuestError;
 use crate::frames::{ConnectionId, Frames};
-use crate::remote::RemoteTransaction;
+use crate::remote::{Begin, RemoteTransaction};
 use crate::settings::Settings;
 
 /// Bounds a statement outside an invocation.
@@ -35,6 +36,8 @@ pub(crate) struct Caller<'a> {
     /// 1, plus the number of its savepoints.
     pub(crate) depth: usize,
     pub(crate) is_read_only: bool,
+    /// Its block ends with the next Sync.
+    pub(crate) is_implicit: bool,
     pub(crate) settings: &'a Settings,
 }
 
@@ -48,6 +51,8 @@ pub(crate) struct Transaction {
     remote: RemoteTransaction,
     frames: Frames<Settings>,
     applied_settings: Settings,
+    /// The connections whose last statement was in an implicit block.
+    implicit_ids: HashSet<ConnectionId>,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
     is_worker_outdated: bool,
@@ -58,11 +63,12 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    pub(crate) fn new(worker: &WorkerState, deadline: Instant, handler_deadline: Instant) -> Self {
+    pub(crate) fn new(worker: &WorkerState, begin: Begin) -> Self {
         Self {
-            remote: RemoteTransaction::new(worker, deadline, handler_deadline),
+            remote: RemoteTransaction::new(worker, begin),
             frames: Frames::new(),
             applied_settings: Settings::default(),
+            implicit_ids: HashSet::new(),
             failure: None,
             is_worker_outdated: false,
             is_deadlock_victim: false,
@@ -78,7 +84,12 @@ impl Transaction {
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
         let deadline = Instant::now() + STANDALONE_TIMEOUT;
-        let mut transaction = Self::new(worker, deadline, deadline);
+        let begin = Begin {
+            request_id: String::new(),
+            deadline,
+            handler_deadline: deadline,
+        };
+        let mut transaction = Self::new(worker, begin);
         let mut statements = match clonesafe_faults::is_injected("skip_sql_read_only") {
             true => Vec::new(),
             false => vec![create_command("SET TRANSACTION READ ONLY")],
@@ -98,6 +109,10 @@ impl Transaction {
         caller: &Caller<'_>,
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
+        match caller.is_implicit {
+            true => self.implicit_ids.insert(caller.id),
+            false => self.implicit_ids.remove(&caller.id),
+        };
         let (id, frames) = (caller.id, &mut self.frames);
         let is_write_recorded = frames.is_shared(id) && statement.is_executed;
         // An error must be undone before another connection continues. Where the caller's own frame

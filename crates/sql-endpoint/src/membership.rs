@@ -1,0 +1,199 @@
+//! Decides to which invocation a connection's message belongs: the one during which it was sent.
+//!
+//! The guest sends SQL and its handler's result on different sockets, so the host can read them in
+//! either order. An invocation therefore excludes the bytes that arrived before it began, and it
+//! includes a connection until that has processed all input that followed them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::task::Waker;
+
+use parking_lot::Mutex;
+use rustix::io::{Errno, ioctl_fionread};
+use rustix::net::{RecvFlags, recv};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+
+use crate::frames::ConnectionId;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Activity {
+    Processing,
+    AwaitingInput,
+    /// The guest does not read its results.
+    AwaitingOutput,
+}
+
+pub(crate) struct Member {
+    socket: Arc<TcpStream>,
+    pub(crate) activity: Activity,
+    pub(crate) waker: Option<Waker>,
+    pub(crate) read_byte_count: u64,
+    /// Where in the input the current message starts.
+    pub(crate) message_offset: u64,
+    /// Where the invocation's input starts. `None` while the connection is in no invocation.
+    invocation_offset: Option<u64>,
+}
+
+impl Member {
+    /// Asks the kernel, since the runtime learns of input only later. End of file counts as input.
+    fn has_processed_input(&self) -> bool {
+        let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+        self.activity == Activity::AwaitingInput
+            && recv(&*self.socket, &mut [0], flags) == Err(Errno::WOULDBLOCK)
+    }
+
+    fn is_in_invocation(&self) -> bool {
+        self.invocation_offset
+            .is_some_and(|offset| self.message_offset >= offset)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Idle,
+    Running,
+    /// The handler has returned, and connections process its remaining messages.
+    Draining,
+}
+
+/// What the handler has left unfinished.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Remainder {
+    /// A statement ended after the handler had returned. Its driver may hold further ones.
+    pub(crate) has_late_statement: bool,
+    /// A message was sent only in part, or could not be processed.
+    pub(crate) has_lost_message: bool,
+}
+
+#[derive(Default)]
+struct State {
+    members: HashMap<ConnectionId, Member>,
+    phase: Phase,
+    remainder: Remainder,
+}
+
+impl State {
+    /// Takes the connection out of a draining invocation if it has processed its input.
+    fn release_member(&mut self, id: ConnectionId) {
+        if let Some(member) = self.members.get_mut(&id)
+            && self.phase == Phase::Draining
+            && member.invocation_offset.is_some()
+            && member.has_processed_input()
+        {
+            self.remainder.has_lost_message |=
+                member.is_in_invocation() && member.read_byte_count > member.message_offset;
+            member.invocation_offset = None;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+impl Membership {
+    pub(crate) fn add_member(&self, id: ConnectionId, socket: Arc<TcpStream>) {
+        let mut state = self.state.lock();
+        let member = Member {
+            socket,
+            activity: Activity::Processing,
+            waker: None,
+            read_byte_count: 0,
+            message_offset: 0,
+            invocation_offset: (state.phase == Phase::Running).then_some(0),
+        };
+        state.members.insert(id, member);
+    }
+
+    pub(crate) fn remove_member(&self, id: ConnectionId) {
+        self.state.lock().members.remove(&id);
+        self.changed.notify_waiters();
+    }
+
+    /// The second argument of `update` tells whether the invocation's end waits for the connection.
+    pub(crate) fn update_member<T>(
+        &self,
+        id: ConnectionId,
+        update: impl FnOnce(&mut Member, bool) -> T,
+    ) -> T {
+        let mut state = self.state.lock();
+        let is_draining = state.phase == Phase::Draining;
+        let member = state.members.get_mut(&id);
+        let member = member.expect("a connection is a member until its stream is dropped");
+        let is_awaited = is_draining && member.invocation_offset.is_some();
+        let result = update(member, is_awaited);
+        if member.activity != Activity::Processing {
+            state.release_member(id);
+            self.changed.notify_waiters();
+        }
+        result
+    }
+
+    /// Returns whether the connection's current message belongs to the invocation.
+    pub(crate) fn is_in_invocation(&self, id: ConnectionId) -> bool {
+        let state = self.state.lock();
+        state.members.get(&id).is_some_and(Member::is_in_invocation)
+    }
+
+    pub(crate) fn record_statement_end(&self, id: ConnectionId) {
+        let mut state = self.state.lock();
+        let is_included = state.members.get(&id).is_some_and(Member::is_in_invocation);
+        state.remainder.has_late_statement |= is_included && state.phase == Phase::Draining;
+    }
+
+    pub(crate) fn record_lost_message(&self) {
+        self.state.lock().remainder.has_lost_message = true;
+    }
+
+    pub(crate) fn begin_invocation(&self) {
+        let mut state = self.state.lock();
+        (state.phase, state.remainder) = (Phase::Running, Remainder::default());
+        for member in state.members.values_mut() {
+            // The call fails only for a listening socket.
+            let unread_byte_count = ioctl_fionread(&*member.socket).unwrap_or(0);
+            member.invocation_offset = Some(member.read_byte_count + unread_byte_count);
+        }
+    }
+
+    pub(crate) fn start_draining(&self) {
+        let mut state = self.state.lock();
+        state.phase = Phase::Draining;
+        for id in Vec::from_iter(state.members.keys().copied()) {
+            state.release_member(id);
+        }
+        let members = state.members.values_mut();
+        let blocked = members.filter(|member| member.activity == Activity::AwaitingOutput);
+        blocked
+            .filter_map(|member| member.waker.take())
+            .for_each(Waker::wake);
+    }
+
+    pub(crate) async fn wait_until_drained(&self) {
+        self.wait_for_members(|_, member| member.invocation_offset.is_none())
+            .await;
+    }
+
+    pub(crate) fn end_invocation(&self) -> Remainder {
+        let mut state = self.state.lock();
+        let mut remainder = state.remainder;
+        state.phase = Phase::Idle;
+        for member in state.members.values_mut() {
+            remainder.has_lost_message |= member.invocation_offset.take().is_some();
+        }
+        remainder
+    }
+
+    async fn wait_for_members(&self, is_ready: impl Fn(ConnectionId, &Member) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if (self.state.lock().members.iter()).all(|(id, member)| is_ready(*id, member)) {
+                return;
+            }
+            changed.await;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+"""Runs a program of protocol messages on named connections, which last as long as the worker.
+
+A step is [connection, method, arguments...], or ["threads", program, program, ...].
+"""
+
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+
+def encode_message(tag: bytes, body: bytes = b"") -> bytes:
+    return tag + (len(body) + 4).to_bytes(4, "big") + body
+
+
+def encode_string(text: str) -> bytes:
+    return text.encode() + b"\0"
+
+
+def encode_step(step: list[Any]) -> bytes:
+    match step:
+        case ["query", text]:
+            return encode_message(b"Q", encode_string(text))
+        case ["parse", name, text]:
+            return encode_message(b"P", encode_string(name) + encode_string(text) + bytes(2))
+        case ["bind", portal, statement, values, formats]:
+            body = encode_string(portal) + encode_string(statement) + bytes(2)
+            body += len(values).to_bytes(2, "big")
+            body += b"".join(len(value).to_bytes(4, "big") + value.encode() for value in values)
+            body += b"".join(code.to_bytes(2, "big") for code in [len(formats), *formats])
+            return encode_message(b"B", body)
+        case ["describe", portal]:
+            return encode_message(b"D", b"P" + encode_string(portal))
+        case ["execute", portal, max_row_count]:
+            return encode_message(b"E", encode_string(portal) + max_row_count.to_bytes(4, "big"))
+        case ["truncate", message]:
+            return encode_step(message)[:-1]
+    return encode_message({"sync": b"S", "flush": b"H"}[step[0]])
+
+
+class Connection:
+    def __init__(self, *parameters: str) -> None:
+        self.socket = socket.create_connection(("127.0.0.1", 5432))
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+        self.parameters: dict[str, str] = {}
+        fields = b"".join(map(encode_string, parameters))
+        self.socket.sendall(encode_message(b"", b"\0\3\0\0" + fields + b"\0"))
+        self.startup_result = self.read()
+
+    def send(self, *messages: list[Any]) -> None:
+        self.socket.sendall(b"".join(map(encode_step, messages)))
+
+    def read(self, last_tag: str = "Z") -> str:
+        """Returns the first column's values up to a message with `last_tag`, or the SQLSTATE."""
+        values = []
+        while header := self.reader.read(5):
+            body = self.reader.read(int.from_bytes(header[1:], "big") - 4)
+            if header[:1] == b"D":
+                length = int.from_bytes(body[2:6], "big", signed=True)
+                values.append(body[6 : 6 + length].decode()[:100] if length >= 0 else "NULL")
+            elif header[:1] == b"E":
+                values = ["error " + body.split(b"\0C")[1][:5].decode()]
+            elif header[:1] == b"S":
+                name, value, _ = body.decode().split("\0")
+                self.parameters[name] = value
+            if header[:1].decode() == last_tag:
+                break
+        return " ".join(values)
+
+    def exchange(self, *messages: list[Any]) -> str:
+        self.send(*messages, ["sync"])
+        return self.read()
+
+    def query(self, text: str) -> str:
+        self.send(["query", text])
+        return self.read()
+
+    def get_parameter(self, name: str) -> str:
+        return self.parameters[name]
+
+
+connections: dict[str, Connection] = {}
+
+
+def run_step(step: list[Any]) -> Any:
+    match step:
+        case ["threads", *programs]:
+            with ThreadPoolExecutor(len(programs)) as executor:
+                return list(executor.map(run_program, programs))
+        case [name, "connect", *parameters]:
+            connections[name] = Connection(*parameters)
+            return connections[name].startup_result
+        case [name, "close"]:
+            connection = connections.pop(name)
+            connection.reader.close()
+            return connection.socket.close()
+    name, method, *arguments = step
+    if name not in connections:
+        connections[name] = Connection()
+    return getattr(connections[name], method)(*arguments)
+
+
+def run_program(steps: list[list[Any]]) -> list[Any]:
+    return [run_step(step) for step in steps]
+
+
+def handler(event: dict[str, Any], context: Any) -> list[Any]:
+    results = run_program(event["steps"])
+    if event.get("raises"):
+        raise ValueError(results)
+    return results
