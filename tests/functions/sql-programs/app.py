@@ -4,6 +4,7 @@ A step is [connection, method, arguments...], or ["threads", program, program, .
 """
 
 import socket
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -16,25 +17,30 @@ def encode_string(text: str) -> bytes:
     return text.encode() + b"\0"
 
 
+def encode_bind(portal: str, statement: str, values: list[str], formats: list[int]) -> bytes:
+    body = encode_string(portal) + encode_string(statement) + bytes(2)
+    body += len(values).to_bytes(2, "big")
+    body += b"".join(len(value).to_bytes(4, "big") + value.encode() for value in values)
+    body += b"".join(code.to_bytes(2, "big") for code in [len(formats), *formats])
+    return encode_message(b"B", body)
+
+
+ENCODERS: dict[str, Callable[..., bytes]] = {
+    "query": lambda text: encode_message(b"Q", encode_string(text)),
+    "parse": lambda name, text: encode_message(b"P", encode_string(f"{name}\0{text}") + bytes(2)),
+    "bind": encode_bind,
+    "describe": lambda portal: encode_message(b"D", b"P" + encode_string(portal)),
+    "execute": lambda portal, max_row_count: encode_message(
+        b"E", encode_string(portal) + max_row_count.to_bytes(4, "big")
+    ),
+    "sync": lambda: encode_message(b"S"),
+    "flush": lambda: encode_message(b"H"),
+    "truncate": lambda step: encode_step(step)[:-1],
+}
+
+
 def encode_step(step: list[Any]) -> bytes:
-    match step:
-        case ["query", text]:
-            return encode_message(b"Q", encode_string(text))
-        case ["parse", name, text]:
-            return encode_message(b"P", encode_string(name) + encode_string(text) + bytes(2))
-        case ["bind", portal, statement, values, formats]:
-            body = encode_string(portal) + encode_string(statement) + bytes(2)
-            body += len(values).to_bytes(2, "big")
-            body += b"".join(len(value).to_bytes(4, "big") + value.encode() for value in values)
-            body += b"".join(code.to_bytes(2, "big") for code in [len(formats), *formats])
-            return encode_message(b"B", body)
-        case ["describe", portal]:
-            return encode_message(b"D", b"P" + encode_string(portal))
-        case ["execute", portal, max_row_count]:
-            return encode_message(b"E", encode_string(portal) + max_row_count.to_bytes(4, "big"))
-        case ["truncate", message]:
-            return encode_step(message)[:-1]
-    return encode_message({"sync": b"S", "flush": b"H"}[step[0]])
+    return ENCODERS[step[0]](*step[1:])
 
 
 class Connection:
@@ -43,6 +49,7 @@ class Connection:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.reader = self.socket.makefile("rb")
         self.parameters: dict[str, str] = {}
+        self.cancel_key = b""
         fields = b"".join(map(encode_string, parameters))
         self.socket.sendall(encode_message(b"", b"\0\3\0\0" + fields + b"\0"))
         self.startup_result = self.read()
@@ -63,6 +70,8 @@ class Connection:
             elif header[:1] == b"S":
                 name, value, _ = body.decode().split("\0")
                 self.parameters[name] = value
+            elif header[:1] == b"K":
+                self.cancel_key = body
             if header[:1].decode() == last_tag:
                 break
         return " ".join(values)
@@ -75,6 +84,11 @@ class Connection:
         self.send(["query", text])
         return self.read()
 
+    def cancel(self) -> None:
+        with socket.create_connection(("127.0.0.1", 5432)) as connection:
+            connection.sendall(encode_message(b"", b"\x04\xd2\x16\x2e" + self.cancel_key))
+            connection.recv(1)
+
     def get_parameter(self, name: str) -> str:
         return self.parameters[name]
 
@@ -83,18 +97,16 @@ connections: dict[str, Connection] = {}
 
 
 def run_step(step: list[Any]) -> Any:
-    match step:
-        case ["threads", *programs]:
-            with ThreadPoolExecutor(len(programs)) as executor:
-                return list(executor.map(run_program, programs))
-        case [name, "connect", *parameters]:
-            connections[name] = Connection(*parameters)
-            return connections[name].startup_result
-        case [name, "close"]:
-            connection = connections.pop(name)
-            connection.reader.close()
-            return connection.socket.close()
+    if step[0] == "threads":
+        with ThreadPoolExecutor(len(step)) as executor:
+            return list(executor.map(run_program, step[1:]))
     name, method, *arguments = step
+    if method == "connect":
+        connections[name] = Connection(*arguments)
+        return connections[name].startup_result
+    if method == "close":
+        connections[name].reader.close()
+        return connections.pop(name).socket.close()
     if name not in connections:
         connections[name] = Connection()
     return getattr(connections[name], method)(*arguments)
