@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::harness::{Cluster, build_payment, create_command, run_command};
 
 /// Answers each request with `respond` of its index, and returns the URL.
-async fn start_mock_gateway(respond: fn(usize) -> Response) -> (String, AbortOnDropHandle<()>) {
+pub async fn start_mock_gateway(respond: fn(usize) -> Response) -> (String, AbortOnDropHandle<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let request_count = Arc::new(AtomicUsize::new(0));
@@ -27,7 +27,7 @@ async fn start_mock_gateway(respond: fn(usize) -> Response) -> (String, AbortOnD
     (url, AbortOnDropHandle::new(server))
 }
 
-fn create_mock_command(url: &str, arguments: &[&str]) -> Command {
+pub fn create_mock_command(url: &str, arguments: &[&str]) -> Command {
     let mut command = create_command();
     command.args(arguments).args(["--gateway-url", url]);
     command.env("CLONESAFE_API_TOKEN", "token");
@@ -136,9 +136,16 @@ async fn invoke_reports_an_unknown_outcome_whatever_a_later_attempt_gets() {
     let responders: [fn(usize) -> Response; 2] = [
         |index| match index {
             0 => StatusCode::GATEWAY_TIMEOUT.into_response(),
-            _ => [("x-amz-function-error", "Unhandled")].into_response(),
+            _ => [
+                ("x-amz-function-error", "Unhandled"),
+                ("clonesafe-request-id", "r1"),
+            ]
+            .into_response(),
         },
-        |index| [StatusCode::GATEWAY_TIMEOUT, StatusCode::UNAUTHORIZED][index].into_response(),
+        |index| {
+            let status = [StatusCode::GATEWAY_TIMEOUT, StatusCode::UNAUTHORIZED][index];
+            (status, [("x-amzn-errortype", "Error")]).into_response()
+        },
     ];
     for respond in responders {
         let (url, _server) = start_mock_gateway(respond).await;

@@ -7,6 +7,7 @@ mod audit;
 mod aws_runtimes;
 mod checkpoint;
 mod client_commands;
+mod client_failures;
 mod clone_check;
 mod cluster;
 mod deploy;

@@ -14,6 +14,7 @@ mod node;
 mod output;
 mod root_key;
 mod runtime;
+mod secret_prompt;
 mod secrets;
 mod standard_error;
 mod store_options;

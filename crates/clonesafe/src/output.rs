@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Write, stdout};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clonesafe_protocol::time::convert_from_unix_ms;
 use serde::Serialize;
 
@@ -22,13 +22,18 @@ pub fn format_precise_time(unix_time_ms: u64) -> String {
 /// Returns false if the reader has stopped early, as `head` does. That is no error, and the command
 /// keeps its own exit code. After any other failure the output is incomplete, so the process exits.
 pub fn write_output(bytes: &[u8]) -> bool {
+    try_write_output(bytes).unwrap_or_else(|error| {
+        print_diagnostic!("error: {error:#}");
+        std::process::exit(1)
+    })
+}
+
+/// [`write_output`] for a command that has more to report after a failure.
+pub fn try_write_output(bytes: &[u8]) -> Result<bool> {
     match stdout().write_all(bytes) {
-        Ok(()) => true,
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => false,
-        Err(error) => {
-            print_diagnostic!("error: cannot write to standard output: {error}");
-            std::process::exit(1)
-        }
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
+        Err(error) => bail!("cannot write to standard output: {error}"),
     }
 }
 

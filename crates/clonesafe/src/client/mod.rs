@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clonesafe_protocol::api::ErrorBody;
 use futures::future::select_ok;
+use reqwest::redirect::Policy;
 use reqwest::{Client, Method, RequestBuilder, Response, Url};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::{ClientConfig, RootCertStore};
@@ -22,6 +23,10 @@ use self::remedy::choose_remedy;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A change can wait for a failover twice: in the event log, and in its own commit.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct GatewayClient {
@@ -41,7 +46,10 @@ impl GatewayClient {
         );
         let parsed_urls = gateway_urls.iter().map(|url| parse_gateway_url(url));
         let parsed_urls = parsed_urls.collect::<Result<Vec<_>>>()?;
-        let mut builder = Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        let mut builder = Client::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            // A gateway never redirects, and the target's 200 would pass for a gateway's.
+            .redirect(Policy::none());
         if parsed_urls.iter().any(is_loopback) {
             builder = builder.no_proxy();
         }
@@ -80,6 +88,12 @@ impl GatewayClient {
 
     /// Starts an authenticated request for `path`, which begins with a slash.
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.build_long_request(method, path)
+            .timeout(REQUEST_TIMEOUT)
+    }
+
+    /// [`Self::build_request`] without a timeout, for a stream or for work that grows with the data.
+    pub fn build_long_request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("{}{path}", self.get_gateway_url());
         let request = self.http_client.request(method, url);
         request.bearer_auth(&self.api_token)
@@ -87,13 +101,26 @@ impl GatewayClient {
 
     /// Returns the response if its status is a success, and otherwise the gateway's message.
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await;
+        let response = tokio::select! {
+            response = request.send() => response,
+            error = self.wait_for_stall() => Err(error),
+        };
         let response = response.map_err(|error| self.describe_connection_error(error))?;
         if response.status().is_success() {
             Ok(response)
         } else {
             Err(read_error_response(response).await)
         }
+    }
+
+    /// [`Self::send_request`] for a route whose response is empty.
+    pub async fn send_change(&self, request: RequestBuilder) -> Result<()> {
+        let body = self.send_request(request).await?.bytes().await;
+        ensure!(
+            body.is_ok_and(|body| body.is_empty()),
+            "the response is not a gateway's, so the outcome is unknown; check the URL and any proxy"
+        );
+        Ok(())
     }
 
     /// [`Self::send_request`] for a route whose response is one JSON document.
@@ -115,13 +142,36 @@ impl GatewayClient {
         anyhow!("no response from the gateway at {url} ({cause}); {remedy}")
     }
 
+    /// Completes once a health check times out. A gateway that drains refuses the connection, and
+    /// still finishes its requests.
+    async fn wait_for_stall(&self) -> reqwest::Error {
+        let url = format!("{}/healthz", self.get_gateway_url());
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            match self
+                .http_client
+                .get(&url)
+                .timeout(PROBE_TIMEOUT)
+                .send()
+                .await
+            {
+                Err(error) if error.is_timeout() => return error,
+                _ => {}
+            }
+        }
+    }
+
     /// A paused gateway accepts connections, so only a response shows that one is usable.
     async fn select_healthy_gateway(&self) {
         let checks = self.gateway_urls.iter().enumerate().map(|(index, url)| {
             let request = self.http_client.get(format!("{url}/healthz"));
             Box::pin(async move {
-                let response = request.timeout(HEALTH_CHECK_TIMEOUT).send().await?;
-                response.error_for_status().map(|_| index)
+                let response = request
+                    .timeout(HEALTH_CHECK_TIMEOUT)
+                    .send()
+                    .await
+                    .map_err(drop)?;
+                response.status().is_success().then_some(index).ok_or(())
             })
         });
         if let Ok((index, _)) = select_ok(checks).await {
@@ -135,6 +185,11 @@ pub async fn read_error_response(response: Response) -> anyhow::Error {
     let status = response.status();
     match response.json::<ErrorBody>().await {
         Ok(body) => anyhow!("{} (HTTP {status})", body.message),
+        Err(_) if status.is_redirection() => {
+            anyhow!(
+                "a proxy answered HTTP {status}, which no gateway sends; check the URL and the proxy"
+            )
+        }
         Err(_) => anyhow!("the gateway answered HTTP {status}"),
     }
 }

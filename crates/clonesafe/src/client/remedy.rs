@@ -6,6 +6,9 @@ use std::io;
 use rustls::CertificateError;
 
 pub(super) fn choose_remedy(error: &reqwest::Error) -> &'static str {
+    if error.is_timeout() && !error.is_connect() {
+        return "the request may still take effect, so check that the gateway runs and repeat it";
+    }
     let mut causes = std::iter::successors(error.source(), |&cause| {
         // The source of an `io::Error` skips the error that it wraps.
         match cause.downcast_ref().and_then(io::Error::get_ref) {

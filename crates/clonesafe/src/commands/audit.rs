@@ -9,7 +9,7 @@ use crate::output::{print_json, print_line};
 
 pub async fn run_command(arguments: OutputOptions) -> Result<()> {
     let client = arguments.cluster.connect_client().await?;
-    let request = client.build_request(Method::POST, "/v1/audit");
+    let request = client.build_long_request(Method::POST, "/v1/audit");
     let report: AuditReport = client.fetch_document(request).await?;
     if arguments.json {
         print_json(&report)?;

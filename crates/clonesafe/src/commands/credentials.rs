@@ -67,7 +67,7 @@ pub async fn run_command(command: Command) -> Result<()> {
             );
             let client = cluster.connect_client().await?;
             let request = client.build_request(Method::DELETE, &format!("{PATH}/{name}"));
-            client.send_request(request).await?;
+            client.send_change(request).await?;
             print_line!("Revoked credential {name}");
             Ok(())
         }

@@ -90,7 +90,7 @@ async fn set_state(options: HostOptions, state: HostState) -> Result<()> {
     let client = options.cluster.connect_client().await?;
     let request = client.build_request(Method::PUT, &format!("/v1/hosts/{name}/state"));
     let request = request.json(&HostStateRequest { state });
-    client.send_request(request).await?;
+    client.send_change(request).await?;
     if state == HostState::Drained {
         let start_time = Instant::now();
         let is_serving = |host: &HostStatus| host.name == *name && host.has_lease;

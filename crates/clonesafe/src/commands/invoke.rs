@@ -12,9 +12,11 @@ use clonesafe_transport::Backoff;
 use reqwest::header::{HeaderMap, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::IgnoredAny;
+use tokio::task::spawn_blocking;
 
 use crate::client::{ClusterOptions, GatewayClient, read_error_response};
-use crate::output::write_output;
+use crate::node::listen_for_shutdown;
+use crate::output::try_write_output;
 use crate::secrets::generate_token;
 use crate::standard_error::print_diagnostic;
 
@@ -47,6 +49,14 @@ pub struct Arguments {
     cluster: ClusterOptions,
 }
 
+/// What this command knows about its own attempts.
+#[derive(Clone, Copy, PartialEq)]
+enum CommitState {
+    Absent,
+    Unknown,
+    Acknowledged,
+}
+
 enum AttemptError {
     /// No handler ran. A retry is possible after the delay.
     Refused(anyhow::Error, Duration),
@@ -68,39 +78,47 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     );
     let payload = read_payload(&arguments)?;
     let client = arguments.cluster.connect_client().await?;
-    let mut is_commit_possible = false;
-    let invocation = invoke_with_retries(
-        &client,
-        &arguments,
-        &request_id,
-        payload,
-        &mut is_commit_possible,
-    );
-    let result = invocation
-        .await
-        .and_then(|(headers, body)| print_response(&arguments, &headers, &body));
-    match result {
-        Err(error) if is_commit_possible => Err(anyhow!(
+    let mut commit_state = CommitState::Absent;
+    let invoke_and_print = async {
+        let invocation =
+            invoke_with_retries(&client, &arguments, &request_id, payload, &mut commit_state);
+        let (headers, body) = invocation.await?;
+        let is_function_error = headers.contains_key("x-amz-function-error");
+        if !is_function_error {
+            commit_state = CommitState::Acknowledged;
+        }
+        let is_verbose = arguments.verbose;
+        // The write can block, and a signal must still end the command.
+        spawn_blocking(move || print_response(is_verbose.then_some(&headers), &body)).await??;
+        ensure!(
+            !is_function_error,
+            "function {} returned an error, and that attempt committed nothing",
+            arguments.name
+        );
+        Ok(())
+    };
+    let interruption = listen_for_shutdown()?;
+    let result = interruption.run_until_cancelled(invoke_and_print).await;
+    let Err(error) = result.unwrap_or_else(|| Err(anyhow!("a signal ended the command"))) else {
+        return Ok(());
+    };
+    Err(match commit_state {
+        CommitState::Absent => error,
+        CommitState::Unknown => anyhow!(
             "{error}; an attempt may have committed, so the outcome is unknown: retry with --request-id {request_id}"
-        )),
-        result => result,
-    }
+        ),
+        CommitState::Acknowledged => anyhow!(
+            "{error}; the request is committed: print its response with --request-id {request_id}"
+        ),
+    })
 }
 
-fn print_response(arguments: &Arguments, headers: &HeaderMap, body: &[u8]) -> Result<()> {
-    if arguments.verbose {
-        for (name, value) in headers {
-            print_diagnostic!("{name}: {}", String::from_utf8_lossy(value.as_bytes()));
-        }
+fn print_response(headers: Option<&HeaderMap>, body: &[u8]) -> Result<()> {
+    for (name, value) in headers.into_iter().flatten() {
+        print_diagnostic!("{name}: {}", String::from_utf8_lossy(value.as_bytes()));
     }
     let terminator: &[u8] = if body.ends_with(b"\n") { b"" } else { b"\n" };
-    write_output(&[body, terminator].concat());
-    ensure!(
-        !headers.contains_key("x-amz-function-error"),
-        "function {} returned an error, and that attempt committed nothing",
-        arguments.name
-    );
-    Ok(())
+    try_write_output(&[body, terminator].concat()).map(drop)
 }
 
 fn read_payload(arguments: &Arguments) -> Result<Bytes> {
@@ -119,13 +137,14 @@ fn read_payload(arguments: &Arguments) -> Result<Bytes> {
     Ok(Bytes::copy_from_slice(text.as_bytes()))
 }
 
-/// Sets `is_commit_possible` once an attempt has an unknown outcome, which no later failure settles.
+/// `commit_state` is unknown during an attempt and after one with an unknown outcome, which no later
+/// failure settles.
 async fn invoke_with_retries(
     client: &GatewayClient,
     arguments: &Arguments,
     request_id: &str,
     payload: Bytes,
-    is_commit_possible: &mut bool,
+    commit_state: &mut CommitState,
 ) -> Result<(HeaderMap, Bytes)> {
     let mut path = format!("/2015-03-31/functions/{}/invocations", arguments.name);
     path.extend(
@@ -141,19 +160,21 @@ async fn invoke_with_retries(
             .header("idempotency-key", request_id)
             .body(payload.clone())
             .timeout(FIRST_ATTEMPT_TIMEOUT + start_time.elapsed());
-        let (error, min_delay) = match send_attempt(client, request).await {
+        let previous_state = std::mem::replace(commit_state, CommitState::Unknown);
+        let result = send_attempt(client, request, request_id).await;
+        if !matches!(result, Err(AttemptError::Unknown(_))) {
+            *commit_state = previous_state;
+        }
+        let (error, min_delay) = match result {
             Ok(response) => return Ok(response),
             Err(AttemptError::Rejected(error)) => return Err(error),
             Err(AttemptError::Refused(error, min_delay)) => (error, min_delay),
-            Err(AttemptError::Unknown(error)) => {
-                *is_commit_possible = true;
-                (error, Duration::ZERO)
-            }
+            Err(AttemptError::Unknown(error)) => (error, Duration::ZERO),
         };
         let delay = backoff.take_delay().max(min_delay);
         if start_time.elapsed() + delay > *arguments.retry_timeout {
             ensure!(
-                *is_commit_possible,
+                *commit_state == CommitState::Unknown,
                 "{error}; no attempt ran the handler, retry with --request-id {request_id}"
             );
             return Err(error);
@@ -167,6 +188,7 @@ async fn invoke_with_retries(
 async fn send_attempt(
     client: &GatewayClient,
     request: RequestBuilder,
+    request_id: &str,
 ) -> Result<(HeaderMap, Bytes), AttemptError> {
     let classify_error = |error: reqwest::Error| {
         if error.is_connect() {
@@ -177,9 +199,19 @@ async fn send_attempt(
     };
     let response = request.send().await.map_err(classify_error)?;
     let headers = response.headers().clone();
+    // A proxy can send any status, also after it has forwarded the request.
+    let has_request_id = headers
+        .get("clonesafe-request-id")
+        .is_some_and(|id| id == request_id);
+    let is_gateway_error = headers.contains_key("x-amzn-errortype");
     match response.status() {
-        StatusCode::OK => Ok((headers, response.bytes().await.map_err(classify_error)?)),
-        StatusCode::TOO_MANY_REQUESTS => {
+        StatusCode::OK if has_request_id => {
+            Ok((headers, response.bytes().await.map_err(classify_error)?))
+        }
+        status if status.is_success() => Err(AttemptError::Unknown(anyhow!(
+            "the response with HTTP {status} lacks the request ID, so it is not a gateway's"
+        ))),
+        StatusCode::TOO_MANY_REQUESTS if has_request_id => {
             let seconds = headers
                 .get(RETRY_AFTER)
                 .and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
@@ -187,9 +219,13 @@ async fn send_attempt(
             let error = read_error_response(response).await;
             Err(AttemptError::Refused(error, min_delay))
         }
-        status if status.is_server_error() => {
-            Err(AttemptError::Unknown(read_error_response(response).await))
+        status
+            if status.is_client_error()
+                && status != StatusCode::TOO_MANY_REQUESTS
+                && is_gateway_error =>
+        {
+            Err(AttemptError::Rejected(read_error_response(response).await))
         }
-        _ => Err(AttemptError::Rejected(read_error_response(response).await)),
+        _ => Err(AttemptError::Unknown(read_error_response(response).await)),
     }
 }

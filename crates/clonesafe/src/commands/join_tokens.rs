@@ -43,7 +43,7 @@ pub async fn run_command(command: Command) -> Result<()> {
             let client = cluster.connect_client().await?;
             let path = format!("/v1/join-tokens/{token_id}");
             let request = client.build_request(Method::DELETE, &path);
-            client.send_request(request).await?;
+            client.send_change(request).await?;
             print_line!("Revoked join token {token_id}");
             Ok(())
         }

@@ -25,8 +25,12 @@ pub async fn run_command(command: Command) -> Result<()> {
     let (Command::List(options) | Command::Rotate { options, .. }) = &command;
     let client = options.cluster.connect_client().await?;
     if let Command::Rotate { key, .. } = &command {
-        let request = client.build_request(Method::POST, &format!("/v1/keys/{key}/rotations"));
-        client.send_request(request).await?;
+        let request = client.build_long_request(Method::POST, &format!("/v1/keys/{key}/rotations"));
+        if key == "root" {
+            client.send_change(request).await?;
+        } else {
+            client.fetch_document::<KeyStatus>(request).await?;
+        }
         print_diagnostic!("Rotated the {key} key");
     }
     let request = client.build_request(Method::GET, "/v1/keys");

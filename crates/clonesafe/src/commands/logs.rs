@@ -32,7 +32,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     } = arguments;
     let client = options.cluster.connect_client().await?;
     let path = format!("/v1/functions/{function}/logs?lines={lines}&follow={follow}");
-    let response = client.send_request(client.build_request(Method::GET, &path));
+    let response = client.send_request(client.build_long_request(Method::GET, &path));
     let mut stream = JsonLines::new(response.await?);
     let mut is_empty = true;
     let advice = "the gateway stopped sending logs; run the command again";

@@ -40,7 +40,8 @@ pub(super) async fn send_migrations(
     name: &FunctionName,
     migrations: Vec<Migration>,
 ) -> Result<MigrationReport> {
-    let request = client.build_request(Method::POST, &format!("/v1/functions/{name}/migrations"));
+    let request =
+        client.build_long_request(Method::POST, &format!("/v1/functions/{name}/migrations"));
     let request = request.json(&MigrationRequest { migrations });
     client.fetch_document(request).await
 }

@@ -10,6 +10,7 @@ use reqwest::Method;
 
 use crate::client::OutputOptions;
 use crate::output::{format_time, print_json, print_line, print_table};
+use crate::secret_prompt::prompt_for_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -46,7 +47,7 @@ pub async fn run_command(command: Command) -> Result<()> {
 /// Drops what an editor or `echo` adds: a byte order mark and one final line break.
 fn read_value() -> Result<String> {
     if stdin().is_terminal() {
-        return rpassword::prompt_password("Value: ").context("cannot read the value");
+        return prompt_for_line("Value: ");
     }
     let mut bytes = Vec::new();
     let read = stdin()

@@ -87,7 +87,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let name = manifest.name.to_string();
     let path = format!("/v1/functions/{name}/deployments");
-    let request = client.build_request(Method::POST, &path).json(&request);
+    let request = client
+        .build_long_request(Method::POST, &path)
+        .json(&request);
     let rollout = events::follow_rollout(&client, request, name, &reporter).await?;
     let description = format!(
         "Deployed {} as version {}",

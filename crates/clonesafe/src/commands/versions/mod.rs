@@ -2,8 +2,6 @@
 
 mod text;
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use clonesafe_package::FunctionName;
 use clonesafe_protocol::rpc::FunctionTraffic;
@@ -17,9 +15,6 @@ use super::deploy::events::follow_rollout;
 use super::deploy::progress::ProgressReporter;
 use crate::client::OutputOptions;
 use crate::output::{print_json, print_line};
-
-/// Longer than the gateway waits for the database.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -158,9 +153,7 @@ impl OutputOptions {
         if let Some(body) = body {
             request = request.json(&body);
         }
-        let document = client
-            .fetch_document(request.timeout(REQUEST_TIMEOUT))
-            .await?;
+        let document = client.fetch_document(request).await?;
         if self.json {
             return print_json(&document);
         }
@@ -186,7 +179,7 @@ impl Function {
         let client = self.options.cluster.connect_client().await?;
         let name = &self.name;
         let path = format!("/v1/functions/{name}/traffic");
-        let request = client.build_request(Method::POST, &path).json(&body);
+        let request = client.build_long_request(Method::POST, &path).json(&body);
         let rollout =
             follow_rollout(&client, request, name.to_string(), &ProgressReporter::new()).await?;
         let version = rollout.version;
