@@ -7,7 +7,8 @@ use futures::future::join_all;
 use serde_json::Value;
 
 use crate::harness::{
-    Client, Cluster, Response, build_payment, find_files, run_command, wait_until,
+    Client, Cluster, Pause, Response, Signal, build_payment, find_files, is_running, run_command,
+    wait_until,
 };
 
 const KEY_NAMES: [&str; 5] = ["credential", "fingerprint", "response", "image", "secret"];
@@ -111,19 +112,133 @@ async fn root_key_is_rotated_and_can_come_from_a_command() {
     assert_eq!(find_files(cluster.get_data_directory(), &new_key).await, "");
 }
 
-#[tokio::test]
-async fn running_node_restores_a_ring_that_a_backup_lacks() {
-    let cluster = Cluster::start_default().await;
+async fn read_stored_ring(cluster: &Cluster) -> (i64, Vec<u8>) {
     let database = cluster.connect_database().await;
-    let backup = "CREATE TEMPORARY TABLE backup AS TABLE clonesafe.key_ring";
-    database.batch_execute(backup).await.unwrap();
-    let output = cluster.run_client(&["keys", "rotate", "image"]).await;
-    output.assert_success();
-    let restore = "DELETE FROM clonesafe.key_ring; INSERT INTO clonesafe.key_ring TABLE backup";
-    database.batch_execute(restore).await.unwrap();
-    let query = "SELECT revision FROM clonesafe.key_ring";
-    wait_until("the ring is back", async || {
-        cluster.query_count(query).await == 3
+    let query = "SELECT revision, encrypted_ring FROM clonesafe.key_ring";
+    let row = database.query_one(query, &[]).await.unwrap();
+    (row.get(0), row.get(1))
+}
+
+async fn restore_ring(cluster: &Cluster, (revision, encrypted_ring): &(i64, Vec<u8>)) {
+    let database = cluster.connect_database().await;
+    let statement = "UPDATE clonesafe.key_ring SET revision = $1, encrypted_ring = $2";
+    database
+        .execute(statement, &[revision, encrypted_ring])
+        .await
+        .unwrap();
+}
+
+async fn rotate_key(cluster: &Cluster, name: &str) {
+    cluster
+        .run_client(&["keys", "rotate", name])
+        .await
+        .assert_success();
+}
+
+#[tokio::test]
+async fn running_node_adds_its_rotations_to_a_restored_ring_under_the_backups_root_key() {
+    let mut cluster = Cluster::start_default().await;
+    let backup = read_stored_ring(&cluster).await;
+    let path = cluster.get_data_directory().join("secrets/root-key");
+    let old_key = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{}\n{old_key}", "5a".repeat(32))).unwrap();
+    cluster.restart_nodes().await;
+    rotate_key(&cluster, "image").await;
+    rotate_key(&cluster, "root").await;
+
+    restore_ring(&cluster, &backup).await;
+    // The gateway compares its ring with the stored one before it answers.
+    cluster.run_client(&["keys", "list"]).await.assert_success();
+    fs::write(&path, old_key).unwrap();
+    cluster.restart_nodes().await;
+    let keys: Vec<Value> = cluster.run_json_command("keys list").await;
+    let image_key = keys.iter().find(|key| key["name"] == "image").unwrap();
+    assert_eq!(image_key["version"], 2, "the restore undid the rotation");
+}
+
+#[tokio::test]
+async fn node_that_missed_a_restore_and_a_rotation_exits_and_leaves_the_ring_alone() {
+    let cluster = Cluster::start_default().await;
+    cluster.deploy_example(&[]).await;
+    let backup = read_stored_ring(&cluster).await;
+    for name in ["response", "image"] {
+        rotate_key(&cluster, name).await;
+    }
+    let stale_node = cluster.start_extra_node("lease", "stale", |_| {}).await;
+    wait_until("the node has loaded the ring", async || {
+        cluster
+            .read_log("extra-stale")
+            .contains("lease service is ready")
+    })
+    .await;
+    let pause = Pause::stop_process(stale_node.get_pid());
+    let node_names = ["lease-0", "ledger-0", "gateway-0"];
+    node_names
+        .iter()
+        .for_each(|name| cluster.signal_node(name, Signal::STOP));
+    restore_ring(&cluster, &backup).await;
+    for name in node_names {
+        cluster.kill_node(name).await;
+    }
+    wait_until("the response key is rotated again", async || {
+        cluster
+            .run_client(&["keys", "rotate", "response"])
+            .await
+            .exit_code
+            == Some(0)
+    })
+    .await;
+    let ring = read_stored_ring(&cluster).await;
+
+    let message = "version 2 of the response key in the database differs";
+    cluster.allow_error(message);
+    drop(pause);
+    wait_until("the stale node exits or changes the ring", async || {
+        !is_running(stale_node.get_pid()) || read_stored_ring(&cluster).await != ring
+    })
+    .await;
+    assert!(
+        read_stored_ring(&cluster).await == ring,
+        "the stale node replaced the ring"
+    );
+    let log = cluster.read_log("extra-stale");
+    assert!(
+        log.contains(message),
+        "the stale node did not name the cause: {log}"
+    );
+}
+
+#[tokio::test]
+async fn root_key_is_not_rotated_while_a_node_lacks_the_new_one() {
+    let cluster = Cluster::start_default().await;
+    let path = cluster.get_data_directory().join("secrets/root-key");
+    let old_key = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{}\n{old_key}", "5a".repeat(32))).unwrap();
+    let ring = read_stored_ring(&cluster).await;
+    for name in ["lease-0", "gateway-0"] {
+        cluster.kill_node(name).await;
+    }
+    let ledger_address = cluster.get_node("ledger-0").address.unwrap();
+    let try_rotation = async || cluster.run_client(&["keys", "rotate", "root"]).await;
+    wait_until("the refusal names only the ledger node", async || {
+        let output = try_rotation().await;
+        assert_eq!(
+            output.exit_code,
+            Some(1),
+            "the rotation was not refused: {output:?}"
+        );
+        output
+            .stderr
+            .contains(&format!("the nodes at {ledger_address} lack"))
+    })
+    .await;
+    assert!(
+        read_stored_ring(&cluster).await == ring,
+        "a refused rotation changed the ring"
+    );
+    cluster.kill_node("ledger-0").await;
+    wait_until("the rotation succeeds", async || {
+        try_rotation().await.exit_code == Some(0)
     })
     .await;
 }

@@ -213,6 +213,16 @@ impl Database {
 
     /// Equal states of the database give equal results.
     pub async fn load_catalog(&self) -> Result<Catalog, DatabaseError> {
+        let mut catalog = self.load_traffic().await?;
+        let sql = "SELECT version_id FROM clonesafe.revoked_versions ORDER BY version_id";
+        let rows = self.query_rows(sql, parameters![], READ_TIMEOUT).await?;
+        let version_ids = rows.iter().map(|row| row.get::<_, i64>(0).cast_unsigned());
+        catalog.revoked_version_ids = version_ids.collect();
+        Ok(catalog)
+    }
+
+    /// [`Self::load_catalog`] without `revoked_version_ids`.
+    pub async fn load_traffic(&self) -> Result<Catalog, DatabaseError> {
         // One statement, so that a function's traffic and its versions are of one snapshot.
         let sql = "SELECT function_name, is_paused, canary_percent,
                 (SELECT version_number FROM clonesafe.function_versions
@@ -243,10 +253,6 @@ impl Database {
                 is_paused: row.get("is_paused"),
             });
         }
-        let sql = "SELECT version_id FROM clonesafe.revoked_versions ORDER BY version_id";
-        let rows = self.query_rows(sql, parameters![], READ_TIMEOUT).await?;
-        let version_ids = rows.iter().map(|row| row.get::<_, i64>(0).cast_unsigned());
-        catalog.revoked_version_ids = version_ids.collect();
         Ok(catalog)
     }
 

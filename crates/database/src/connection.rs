@@ -74,6 +74,21 @@ impl Connection {
         sql: &str,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, DatabaseError> {
+        match self.run_prepared_statement(sql, parameters).await {
+            // A migration has changed the result type since the statement was prepared.
+            Err(error) if error.is_stale_statement() => {
+                self.statements.remove(sql);
+                self.run_prepared_statement(sql, parameters).await
+            }
+            result => result,
+        }
+    }
+
+    async fn run_prepared_statement(
+        &mut self,
+        sql: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<Row>, DatabaseError> {
         if !self.statements.contains_key(sql) {
             let statement = drive_request(&mut self.messages, self.client.prepare(sql)).await?;
             self.statements.insert(sql.to_owned(), statement);

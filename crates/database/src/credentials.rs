@@ -12,7 +12,8 @@ use crate::{Database, DatabaseError, Row, parameters};
 pub const MAX_CREDENTIAL_COUNT: u16 = 10_000;
 /// A credential stays known for 30 days after its expiry, so that a failed login can name it.
 const SELECT_CREDENTIALS: &str = "
-    SELECT * FROM clonesafe.credentials
+    SELECT access_key_id, name, scopes, function_names, encrypted_secret, expires_at_unix_ms, is_revoked
+    FROM clonesafe.credentials
     WHERE expires_at_unix_ms > (extract(epoch FROM now() - interval '30 days') * 1000)::bigint
     ORDER BY name, expires_at_unix_ms";
 

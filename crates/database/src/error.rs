@@ -43,6 +43,11 @@ impl DatabaseError {
         }
     }
 
+    /// PostgreSQL reports "cached plan must not change result type" as `feature_not_supported`.
+    pub(crate) fn is_stale_statement(&self) -> bool {
+        self.has_code(&["0A000"])
+    }
+
     /// Returns whether the URL names a wrong login or database, or a role without privileges.
     pub(crate) fn is_access_denied(&self) -> bool {
         self.has_code(&["28", "3D", "42501"])

@@ -6,7 +6,9 @@ use std::time::Duration;
 use clonesafe_protocol::keys::{KeyError, KeyPurpose, KeyRing, RootKeys};
 use clonesafe_transport::RepeatFilter;
 use parking_lot::RwLock;
+use tokio::sync::SetOnce;
 
+use crate::ring_copy::{LoadedRing, RingCopy, SELECT_RING};
 use crate::timeouts::FAILOVER_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
@@ -21,34 +23,51 @@ pub struct Keys(Arc<Follower>);
 
 struct Follower {
     database: Database,
-    root_keys: RootKeys,
-    loaded: RwLock<LoadedRing>,
-}
-
-#[derive(Clone)]
-struct LoadedRing {
-    revision: i64,
-    encrypted_ring: Vec<u8>,
-    root_key_index: usize,
-    ring: Arc<KeyRing>,
+    copy: Arc<RingCopy>,
 }
 
 impl Keys {
-    /// Loads the ring, or creates it in a new database, and then follows its changes.
+    /// Loads the ring, or creates it in a new database, and then follows its changes. From then on,
+    /// `database` uses only a primary whose ring has every key of this handle.
     pub async fn follow(database: Database, root_keys: RootKeys) -> Result<Self, DatabaseError> {
         let new_ring = root_keys.encrypt_ring(0, &KeyRing::generate());
-        let loaded = exchange_ring(&database, &root_keys, 1, new_ring, Duration::MAX).await?;
-        let follower = Arc::new(Follower {
-            database,
+        let stored = replace_ring(&database, None, Some(new_ring), Duration::MAX).await?;
+        let copy = Arc::new(RingCopy {
+            loaded: RwLock::new(LoadedRing::decrypt_ring(
+                &root_keys,
+                &stored.unwrap_or_default(),
+            )?),
             root_keys,
-            loaded: RwLock::new(loaded),
+            failure: SetOnce::new(),
         });
+        database
+            .tracker
+            .ring_copies
+            .lock()
+            .push(Arc::downgrade(&copy));
+        let follower = Arc::new(Follower { database, copy });
         tokio::spawn(poll_ring(Arc::downgrade(&follower)));
         Ok(Self(follower))
     }
 
     pub fn get_ring(&self) -> Arc<KeyRing> {
-        Arc::clone(&self.0.loaded.read().ring)
+        Arc::clone(&self.0.copy.loaded.read().ring)
+    }
+
+    /// Returns a ring with every rotation that was acknowledged before the call.
+    pub async fn load_current_ring(&self) -> Result<Arc<KeyRing>, DatabaseError> {
+        self.0.refresh_ring(&self.0.database.with_barrier()).await?;
+        Ok(self.get_ring())
+    }
+
+    /// Completes when this node cannot use the stored ring. The node must then exit.
+    pub async fn wait_for_failure(&self) -> DatabaseError {
+        self.0.copy.failure.wait().await.clone().into()
+    }
+
+    /// See [`RootKeys::list_key_ids`].
+    pub fn list_root_key_ids(&self) -> Vec<Vec<u8>> {
+        self.0.copy.root_keys.list_key_ids()
     }
 
     /// Replaces the current key for `purpose`, and returns the new version. If the future is
@@ -70,8 +89,8 @@ impl Keys {
 
     /// Encrypts the ring with this node's first root key. Returns false if it already was.
     pub async fn rotate_root_key(&self) -> Result<bool, DatabaseError> {
-        self.0.refresh_ring().await?;
-        if self.0.loaded.read().root_key_index == 0 {
+        self.load_current_ring().await?;
+        if self.0.copy.loaded.read().root_key_index == 0 {
             return Ok(false);
         }
         self.0.update_ring(Some(0), |_| Ok(true)).await
@@ -87,63 +106,58 @@ impl Follower {
         update: impl Fn(&mut KeyRing) -> Result<T, KeyError>,
     ) -> Result<T, DatabaseError> {
         loop {
-            let loaded = self.loaded.read().clone();
+            let loaded = self.copy.loaded.read().clone();
             let mut ring = KeyRing::clone(&loaded.ring);
             let result = update(&mut ring)?;
             let root_key_index = root_key_index.unwrap_or(loaded.root_key_index);
-            let encrypted_ring = self.root_keys.encrypt_ring(root_key_index, &ring);
-            let offer = self.offer_ring(loaded.revision + 1, encrypted_ring.clone());
-            if offer.await? == encrypted_ring {
+            let new_ring = Some(self.copy.root_keys.encrypt_ring(root_key_index, &ring));
+            let offer = self.offer_ring(Some(loaded.encrypted_ring), new_ring.clone());
+            if offer.await? == new_ring {
                 return Ok(result);
             }
         }
     }
 
-    /// Loads a newer ring. After a restore from a backup, it stores this node's newer one instead.
-    async fn refresh_ring(&self) -> Result<(), DatabaseError> {
-        let sql = "SELECT max(revision) FROM clonesafe.key_ring";
-        let rows = self
-            .database
-            .query_rows(sql, parameters![], FAILOVER_TIMEOUT);
-        let stored_revision: Option<i64> = rows.await?[0].get(0);
-        let loaded = self.loaded.read().clone();
-        if stored_revision != Some(loaded.revision) {
-            self.offer_ring(loaded.revision, loaded.encrypted_ring)
-                .await?;
+    async fn refresh_ring(&self, database: &Database) -> Result<(), DatabaseError> {
+        let rows = database.query_rows(SELECT_RING, parameters![], FAILOVER_TIMEOUT);
+        let stored: Option<Vec<u8>> = rows.await?[0].get(0);
+        if stored.as_ref() != Some(&self.copy.loaded.read().encrypted_ring) {
+            self.offer_ring(None, None).await?;
         }
         Ok(())
     }
 
-    /// Returns the encrypted ring that the database holds afterwards, and loads it.
-    async fn offer_ring(&self, revision: i64, ring: Vec<u8>) -> Result<Vec<u8>, DatabaseError> {
-        let (database, root_keys) = (&self.database, &self.root_keys);
-        let stored = exchange_ring(database, root_keys, revision, ring, FAILOVER_TIMEOUT).await?;
-        let encrypted_ring = stored.encrypted_ring.clone();
-        let mut loaded = self.loaded.write();
-        if stored.revision > loaded.revision {
-            *loaded = stored;
+    /// Stores `new_ring` if the database has `expected_ring`. Returns the ring that the database has
+    /// afterwards, and loads it, with this node's rotations added if it lacks one.
+    async fn offer_ring(
+        &self,
+        expected_ring: Option<Vec<u8>>,
+        new_ring: Option<Vec<u8>>,
+    ) -> Result<Option<Vec<u8>>, DatabaseError> {
+        let replace = |expected, new| replace_ring(&self.database, expected, new, FAILOVER_TIMEOUT);
+        let mut stored = replace(expected_ring, new_ring).await?;
+        while stored
+            .as_deref()
+            .map(|ring| self.copy.load_ring(ring))
+            .transpose()?
+            != Some(true)
+        {
+            let repair = self.copy.build_repair(stored.as_deref())?;
+            stored = replace(stored, repair).await?;
         }
-        Ok(encrypted_ring)
+        Ok(stored)
     }
 }
 
-async fn exchange_ring(
+async fn replace_ring(
     database: &Database,
-    root_keys: &RootKeys,
-    revision: i64,
-    encrypted_ring: Vec<u8>,
+    expected_ring: Option<Vec<u8>>,
+    new_ring: Option<Vec<u8>>,
     timeout: Duration,
-) -> Result<LoadedRing, DatabaseError> {
-    let parameters = parameters![revision, encrypted_ring];
-    let call = database.call_procedure("clonesafe.exchange_key_ring", parameters, timeout);
-    let row = call.await?;
-    let (ring, root_key_index) = root_keys.decrypt_ring(row.get("encrypted_ring"))?;
-    Ok(LoadedRing {
-        revision: row.get("revision"),
-        encrypted_ring: row.get("encrypted_ring"),
-        root_key_index,
-        ring: Arc::new(ring),
-    })
+) -> Result<Option<Vec<u8>>, DatabaseError> {
+    let parameters = parameters![expected_ring, new_ring];
+    let call = database.call_procedure("clonesafe.replace_key_ring", parameters, timeout);
+    Ok(call.await?.get("stored_ring"))
 }
 
 async fn poll_ring(follower: Weak<Follower>) {
@@ -153,10 +167,9 @@ async fn poll_ring(follower: Weak<Follower>) {
         let Some(follower) = follower.upgrade() else {
             return;
         };
-        match errors.filter_error(follower.refresh_ring().await.err()) {
-            Some(DatabaseError::Key(error)) => tracing::error!(%error, "cannot load the key ring"),
-            Some(error) => tracing::warn!(%error, "cannot refresh the key ring"),
-            None => {}
+        let result = follower.refresh_ring(&follower.database).await;
+        if let Some(error) = errors.filter_error(result.err()) {
+            tracing::warn!(%error, "cannot refresh the key ring");
         }
     }
 }

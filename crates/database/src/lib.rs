@@ -25,6 +25,7 @@ mod pool;
 mod primary;
 mod request_history;
 mod retention;
+mod ring_copy;
 mod role_credentials;
 mod role_sessions;
 mod secrets;

@@ -30,8 +30,16 @@ pub type Parameters = Vec<Box<dyn ToSql + Send + Sync>>;
 struct Statement {
     sql: String,
     parameters: Parameters,
-    /// Whether `$1` is a commit marker, which the connection supplies.
-    has_marker: bool,
+    kind: StatementKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum StatementKind {
+    Query,
+    /// A commit marker follows on the same connection, and so on the same primary.
+    QueryWithBarrier,
+    /// `$1` is a commit marker, which the connection supplies.
+    Procedure,
 }
 
 struct Job {
@@ -44,6 +52,7 @@ struct Job {
 pub struct Database {
     jobs: Arc<JobQueue<Job>>,
     pub(crate) tracker: Arc<PrimaryTracker>,
+    query_kind: StatementKind,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -86,6 +95,7 @@ impl Database {
         let database = Self {
             jobs,
             tracker,
+            query_kind: StatementKind::Query,
             _tasks: Arc::new(tasks),
         };
         database
@@ -110,12 +120,23 @@ impl Database {
         let statement = Statement {
             sql: format!("CALL {procedure_name}({})", placeholders.join(", ")),
             parameters,
-            has_marker: true,
+            kind: StatementKind::Procedure,
         };
         Ok(self.execute_statement(statement, timeout).await?.remove(0))
     }
 
-    /// Runs a query on the primary. Its rows may not be replicated yet.
+    /// Returns a handle whose queries end with a replication barrier. Their rows survive a failover,
+    /// and reflect every commit that was acknowledged before the call. On a deposed primary such a
+    /// query times out, and occupies its connection until the pool follows another primary.
+    pub fn with_barrier(&self) -> Self {
+        Self {
+            query_kind: StatementKind::QueryWithBarrier,
+            ..self.clone()
+        }
+    }
+
+    /// Runs a query on the primary. Without [`Self::with_barrier`], its rows may not be replicated
+    /// yet, and the primary may be deposed.
     pub async fn query_rows(
         &self,
         sql: &str,
@@ -125,7 +146,7 @@ impl Database {
         let statement = Statement {
             sql: sql.to_owned(),
             parameters,
-            has_marker: false,
+            kind: self.query_kind,
         };
         self.execute_statement(statement, timeout).await
     }
@@ -214,7 +235,7 @@ impl Writer {
         let marker = history.build_marker(self.writer_index, self.sequence);
         let marker = marker.as_slice();
         let mut parameters: Vec<&(dyn ToSql + Sync)> = Vec::new();
-        if statement.has_marker {
+        if statement.kind == StatementKind::Procedure {
             parameters.push(&marker);
         }
         parameters.extend(
@@ -224,8 +245,17 @@ impl Writer {
                 .map(|value| &**value as &(dyn ToSql + Sync)),
         );
         let rows = connection.query_rows(&statement.sql, &parameters).await?;
-        // A procedure that wrote no marker returns NULL in its place.
-        if statement.has_marker && rows[0].get::<_, Option<Vec<i64>>>("marker").is_some() {
+        let is_marker_committed = match statement.kind {
+            StatementKind::Query => false,
+            StatementKind::QueryWithBarrier => {
+                let barrier = "CALL clonesafe.commit_with_marker($1)";
+                connection.query_rows(barrier, &[&marker]).await?;
+                true
+            }
+            // A procedure that wrote no marker returns NULL in its place.
+            StatementKind::Procedure => rows[0].get::<_, Option<Vec<i64>>>("marker").is_some(),
+        };
+        if is_marker_committed {
             history.record_commit(self.writer_index, self.sequence);
         }
         Ok(rows)

@@ -1,7 +1,7 @@
 //! Polls every member, and selects the primary that the pool uses.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use crate::connection::Connection;
 use crate::history::History;
 use crate::members::Member;
 use crate::migrations::apply_migrations;
+use crate::ring_copy::RingCopy;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -44,6 +45,7 @@ type Report = Result<Option<Primary>, DatabaseError>;
 pub(crate) struct PrimaryTracker {
     pub(crate) members: Vec<Member>,
     pub(crate) history: History,
+    pub(crate) ring_copies: Mutex<Vec<Weak<RingCopy>>>,
     pub(crate) selection: watch::Sender<Option<Primary>>,
     reports: Mutex<Vec<Report>>,
 }
@@ -53,6 +55,7 @@ impl PrimaryTracker {
         Self {
             reports: Mutex::new(vec![Ok(None); members.len()]),
             selection: watch::Sender::new(None),
+            ring_copies: Mutex::default(),
             members,
             history,
         }
@@ -91,7 +94,16 @@ impl PrimaryTracker {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
         self.history.check_primary(&mut connection).await?;
+        self.check_key_ring(&mut connection).await?;
         Ok(connection)
+    }
+
+    async fn check_key_ring(&self, connection: &mut Connection) -> Result<(), DatabaseError> {
+        let copies = Vec::from_iter(self.ring_copies.lock().iter().filter_map(Weak::upgrade));
+        for copy in copies {
+            copy.check_primary(connection).await?;
+        }
+        Ok(())
     }
 
     async fn poll_until_failure(&self, member_index: usize) -> Result<Infallible, DatabaseError> {
@@ -108,6 +120,10 @@ impl PrimaryTracker {
                 match limit_poll(self.history.check_primary(&mut connection)).await {
                     Err(DatabaseError::LostHistory) => report = Err(DatabaseError::LostHistory),
                     result => result?,
+                }
+                // Functions' SQL uses a selected primary without a connection of the pool.
+                if report.is_ok() && primary != *self.selection.borrow() {
+                    limit_poll(self.check_key_ring(&mut connection)).await?;
                 }
             }
             self.record_report(member_index, report);

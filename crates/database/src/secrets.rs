@@ -10,8 +10,9 @@ use crate::timeouts::{FAILOVER_TIMEOUT, READ_TIMEOUT};
 use crate::{Database, DatabaseError, Row, parameters};
 
 const SELECT_LIVE_SECRETS: &str = "
-    SELECT *, (extract(epoch FROM set_at) * 1000)::bigint AS set_at_ms FROM clonesafe.secrets
-    WHERE encrypted_value IS NOT NULL";
+    SELECT function_name, secret_name, version, encrypted_value,
+        (extract(epoch FROM set_at) * 1000)::bigint AS set_at_ms
+    FROM clonesafe.secrets WHERE encrypted_value IS NOT NULL";
 
 impl Database {
     /// Deletes the secret if `value` is `None`. Returns the new version, or `None` if there is

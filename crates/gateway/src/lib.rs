@@ -45,8 +45,11 @@ use crate::versions::VersionDirectory;
 /// Enough for 5,000 requests a second to wait for their whole timeout.
 const MAX_REQUEST_COUNT: usize = 40_000;
 const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
+const MAX_UNVERIFIED_BYTES: usize = 128 * 1024 * 1024;
 /// How long a gateway that stops may take to record its last failed logins.
 const FINAL_WRITE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+/// For the routes and the credentials. Invocations wait for both, so no management call may delay them.
+const POLLING_CONNECTION_COUNT: usize = 2;
 const MAX_DEPLOYMENT_COUNT: usize = 64;
 const MAX_LOG_READER_COUNT: usize = 16;
 
@@ -91,6 +94,8 @@ struct Gateway {
     credentials: CredentialDirectory,
     failed_logins: FailedLogins,
     admission: Admission,
+    /// For the bodies of signed management requests, until their signatures are verified.
+    unverified_uploads: Admission,
     health: Health,
     routing: Arc<RoutingTable>,
     versions: VersionDirectory,
@@ -110,6 +115,7 @@ struct Gateway {
     request_events: RequestEvents,
     request_search_lock: Mutex<()>,
     log_permits: Arc<Semaphore>,
+    shutdown: CancellationToken,
 }
 
 /// Serves until `shutdown`. An unavailable dependency fails requests, never this function.
@@ -134,6 +140,7 @@ pub async fn run_gateway(
         credentials: CredentialDirectory::new(api_token),
         failed_logins: FailedLogins::default(),
         admission: Admission::new(MAX_REQUEST_COUNT, MAX_BUFFERED_BYTES),
+        unverified_uploads: Admission::new(MAX_REQUEST_COUNT, MAX_UNVERIFIED_BYTES),
         health: Health::new(Arc::clone(&routing), ledger.clone()),
         routing,
         versions: VersionDirectory::default(),
@@ -150,6 +157,7 @@ pub async fn run_gateway(
         request_events,
         request_search_lock: Mutex::new(()),
         log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
+        shutdown: shutdown.clone(),
     });
     let peers = LiveHosts(Arc::clone(&gateway.routing));
     let store_server = build_server()
@@ -160,15 +168,19 @@ pub async fn run_gateway(
         .serve_with_incoming(accept_connections(&config.identity, config.store_listener));
     let router = http::build_router(Arc::clone(&gateway));
     let follow_database = async {
-        let database = Database::connect(&config.database_url).await?;
+        let (database, polling_database) = tokio::try_join!(
+            Database::connect(&config.database_url),
+            Database::connect_pool(&config.database_url, POLLING_CONNECTION_COUNT),
+        )?;
         let keys = Keys::follow(database.clone(), config.root_keys).await?;
         gateway.store.set_index(database.clone(), keys.clone());
         let _ = gateway.keys.set(keys.clone());
         let _ = gateway.database.set(database.clone());
         let routing = &gateway.routing;
         tokio::select! {
-            () = routing.run_refreshes(&database, &config.identity) => Ok(()),
-            never = gateway.credentials.follow_database(&database, &keys) => match never {},
+            () = routing.run_refreshes(&polling_database, &config.identity) => Ok(()),
+            never = gateway.credentials.follow_database(&polling_database, &keys) => match never {},
+            error = keys.wait_for_failure() => Err(error.into()),
             never = gateway.failed_logins.write_continuously(&database) => match never {},
             never = gateway.versions.maintain_retentions(&database) => match never {},
         }

@@ -67,7 +67,12 @@ pub async fn run_service(
         let service = service::LeaseService {
             secrets: secrets::Secrets::new(database.clone(), keys.clone()),
             grants: grants::Grants::start_batcher(database.clone(), keys.clone()).await?,
-            hosts: hosts::Hosts::new(database.clone(), keys, catalog.clone(), config.lease_ttl),
+            hosts: hosts::Hosts::new(
+                database.clone(),
+                keys.clone(),
+                catalog.clone(),
+                config.lease_ttl,
+            ),
         };
         let server = build_server()
             .add_service(LeaseServer::new(service))
@@ -79,6 +84,7 @@ pub async fn run_service(
         tracing::info!("lease service is ready");
         tokio::select! {
             result = server => Ok(result?),
+            error = keys.wait_for_failure() => Err(error.into()),
             never = catalog.follow_database(&database) => match never {},
             never = expiry::expire_hosts(&database) => match never {},
         }

@@ -90,7 +90,7 @@ pub async fn run_service(
             commits,
             lookups,
             database,
-            keys,
+            keys: keys.clone(),
         };
         let service = LedgerServer::new(service).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
         let server = build_server()
@@ -104,6 +104,7 @@ pub async fn run_service(
         tracing::info!("ledger service is ready");
         tokio::select! {
             result = server => Ok(result?),
+            error = keys.wait_for_failure() => Err(error.into()),
             never = lock_monitor => match never {},
             never = retention.expire_requests() => match never {},
         }

@@ -85,6 +85,7 @@ impl ServiceMember {
         };
         tokio::select! {
             result = serve_hosts => result,
+            error = keys.wait_for_failure() => Err(error.into()),
             never = self.follow_registry(Registry::new(database, keys.clone())) => Ok(never),
         }
     }

@@ -135,9 +135,10 @@ pub fn verify_credential(
     if !bool::from(Key(secret).compute_mac(&[&proof]).ct_eq(&credential.mac)) {
         return Err(CredentialError::Forged);
     }
-    let overlap_end_ms = keys.get_rotation_time_ms(KeyPurpose::Credential) + ROTATION_OVERLAP_MS;
-    if credential.key_version < keys.get_current_version(KeyPurpose::Credential)
-        && credential.expires_at_unix_ms > overlap_end_ms
+    let replacement_time =
+        keys.get_replacement_time_ms(KeyPurpose::Credential, credential.key_version);
+    if replacement_time
+        .is_some_and(|time| credential.expires_at_unix_ms > time + ROTATION_OVERLAP_MS)
     {
         return Err(CredentialError::UnacceptedKey);
     }

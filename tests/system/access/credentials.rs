@@ -276,12 +276,14 @@ async fn database_outage_refuses_no_valid_credential() {
     };
     assert_eq!(get_status(&cluster.get_client().gateway_url).await, 404);
     let pause = Pause::stop_process_tree(cluster.get_node("database-0").pid);
+    // A younger copy of the credentials is current.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let running_status = get_status(&cluster.get_client().gateway_url).await;
     let new_gateway = cluster.start_extra_node("gateway", "new", |_| {}).await;
     let new_url = format!("http://{}", new_gateway.get_address());
     let new_status = get_status(&new_url).await;
     drop(pause);
-    assert_eq!((running_status, new_status), (404, 503));
+    assert_eq!((running_status, new_status), (503, 503));
     wait_until("the new gateway knows the credential", async || {
         get_status(&new_url).await == 404
     })

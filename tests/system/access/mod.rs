@@ -4,6 +4,7 @@ mod aws_clients;
 mod credentials;
 mod refusals;
 mod rpc_refusals;
+mod stale_state;
 mod tls;
 
 use clonesafe_protocol::access::{LoggedEvent, NewCredential};

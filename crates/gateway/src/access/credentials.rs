@@ -11,18 +11,16 @@ use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_transport::RepeatFilter;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// The principal of the cluster's API token, and its access key ID.
 pub const API_TOKEN_NAME: &str = "api-token";
-/// A change returns this long after its commit. A younger copy therefore has every credential that
-/// a client can hold.
+/// A change returns this long after its commit. A younger copy therefore has every creation and
+/// revocation that has returned, and no request is checked against an older one.
 pub const PROPAGATION_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Bounds how long a gateway without the database accepts a revoked credential. It outlasts a failover.
+/// Bounds how long a stream continues on a gateway without the database. It outlasts a failover.
 const MAX_COPY_AGE: Duration = Duration::from_secs(15);
-/// How long a request waits for a newer copy. It is part of an invocation's deadline.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 const KEY_ID_PREFIX: &str = "CS";
 const KEY_ID_BYTES: usize = 9;
 
@@ -86,13 +84,8 @@ struct Snapshot {
 }
 
 impl Snapshot {
-    fn find_credential(&self, key_id: &str) -> Result<Option<Arc<Credential>>, StaleCopy> {
-        let age = self.polled_at.ok_or(StaleCopy)?.elapsed();
-        match self.by_key_id.get(key_id) {
-            Some(credential) if age < MAX_COPY_AGE => Ok(Some(Arc::clone(credential))),
-            None if age < PROPAGATION_DELAY => Ok(None),
-            _ => Err(StaleCopy),
-        }
+    fn is_recent(&self, time: Instant, max_age: Duration) -> bool {
+        (self.polled_at).is_some_and(|polled_at| polled_at + max_age > time)
     }
 }
 
@@ -118,10 +111,11 @@ impl CredentialDirectory {
         }
     }
 
-    /// Also returns expired and revoked credentials. It never calls the database.
+    /// Also returns expired and revoked credentials. It waits for a current copy until `deadline`.
     pub async fn find_credential(
         &self,
         key_id: &str,
+        deadline: Instant,
     ) -> Result<Option<Arc<Credential>>, StaleCopy> {
         if key_id == API_TOKEN_NAME {
             return Ok(Some(Arc::clone(&self.api_token)));
@@ -129,23 +123,24 @@ impl CredentialDirectory {
         if key_id.strip_prefix(KEY_ID_PREFIX).map(str::len) != Some(2 * KEY_ID_BYTES) {
             return Ok(None);
         }
-        let mut result = self.snapshot.borrow().find_credential(key_id);
-        if result.is_err() {
+        let now = Instant::now();
+        let is_current = |snapshot: &Snapshot| snapshot.is_recent(now, PROPAGATION_DELAY);
+        if !is_current(&self.snapshot.borrow()) {
             let mut receiver = self.snapshot.subscribe();
-            let refresh = receiver.wait_for(|snapshot| {
-                result = snapshot.find_credential(key_id);
-                result.is_ok()
-            });
-            let _ = timeout(REFRESH_TIMEOUT, refresh).await;
+            let refresh = timeout_at(deadline, receiver.wait_for(is_current)).await;
+            refresh.map(drop).map_err(|_| StaleCopy)?;
         }
-        result
+        Ok(self.snapshot.borrow().by_key_id.get(key_id).cloned())
     }
 
-    /// Returns whether `credential` has expired or has been revoked since its request began.
+    /// Returns whether a stream of `credential` must end, because the credential has expired, is
+    /// revoked or cannot be checked.
     pub fn has_ended(&self, credential: &Credential) -> bool {
+        let key_id = &credential.status.access_key_id;
         let snapshot = self.snapshot.borrow();
-        let current = snapshot.by_key_id.get(&credential.status.access_key_id);
-        credential.has_expired() || current.is_some_and(|current| current.status.is_revoked)
+        let is_valid = snapshot.is_recent(Instant::now(), MAX_COPY_AGE)
+            && (snapshot.by_key_id.get(key_id)).is_some_and(|current| !current.status.is_revoked);
+        key_id != API_TOKEN_NAME && (credential.has_expired() || !is_valid)
     }
 
     pub async fn follow_database(&self, database: &Database, keys: &Keys) -> Infallible {
@@ -165,6 +160,7 @@ impl CredentialDirectory {
         keys: &Keys,
     ) -> Result<(), DatabaseError> {
         let polled_at = Some(Instant::now());
+        let database = database.with_barrier();
         let revision = database.get_credential_revision().await?;
         if revision == self.snapshot.borrow().revision {
             (self.snapshot).send_modify(|snapshot| snapshot.polled_at = polled_at);
@@ -191,22 +187,40 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn old_copy_never_refuses_a_credential_and_is_not_trusted_for_ever() {
+    async fn old_copy_neither_accepts_nor_refuses_a_credential_and_ends_its_streams() {
         let directory = CredentialDirectory::new(b"token");
         let (known_id, unknown_id) = (generate_key_pair().0, generate_key_pair().0);
-        let is_known = async |key_id| Some(directory.find_credential(key_id).await.ok()?.is_some());
+        let is_known = async |key_id| {
+            let credential = directory.find_credential(key_id, Instant::now()).await;
+            Some(credential.ok()?.is_some())
+        };
         assert_eq!(is_known(&known_id).await, None);
+        let mut status = directory.api_token.status.clone();
+        status.access_key_id.clone_from(&known_id);
+        let credential = Credential::new(status, Vec::new());
         directory.snapshot.send_replace(Snapshot {
-            by_key_id: [(known_id.clone(), Arc::clone(&directory.api_token))].into(),
+            by_key_id: [(known_id.clone(), Arc::clone(&credential))].into(),
             polled_at: Some(Instant::now()),
             ..Snapshot::default()
         });
         assert_eq!(is_known(&unknown_id).await, Some(false));
+        assert_eq!(is_known(&known_id).await, Some(true));
         sleep(PROPAGATION_DELAY).await;
         assert_eq!(is_known(&unknown_id).await, None);
-        assert_eq!(is_known(&known_id).await, Some(true));
-        sleep(MAX_COPY_AGE).await;
         assert_eq!(is_known(&known_id).await, None);
+        assert!(
+            !directory.has_ended(&credential),
+            "a failover ended a stream"
+        );
+        sleep(MAX_COPY_AGE).await;
+        assert!(
+            directory.has_ended(&credential),
+            "a stream continues unchecked"
+        );
         assert_eq!(is_known(API_TOKEN_NAME).await, Some(true));
+        assert!(
+            !directory.has_ended(&directory.api_token),
+            "the API token needs the database"
+        );
     }
 }

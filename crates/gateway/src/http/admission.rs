@@ -148,7 +148,17 @@ impl Admission {
         body: Body,
         max_bytes: usize,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
-        let permit = self.create_permit(MANAGEMENT_NAME);
+        self.read_upload_in_share(MANAGEMENT_NAME, body, max_bytes)
+            .await
+    }
+
+    pub async fn read_upload_in_share(
+        &self,
+        share_name: &str,
+        body: Body,
+        max_bytes: usize,
+    ) -> Result<(Bytes, AdmissionPermit), ApiError> {
+        let permit = self.create_permit(share_name);
         read_body(permit, body, max_bytes, UPLOAD_TIMEOUT).await
     }
 

@@ -2,9 +2,10 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::digest::{Context, SHA256};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, RawPathParams, Request, State};
 use axum::http::header::AUTHORIZATION;
@@ -24,10 +25,14 @@ use super::document::MAX_DOCUMENT_BYTES;
 use super::error::ApiError;
 use super::qualifier::split_function_reference;
 use super::route::Access;
-use super::server::PeerAddress;
+use super::server::{PeerAddress, ReceiptTime};
 use super::stream::is_stream;
 use crate::Gateway;
 use crate::access::{Credential, LoginFailure, SIGNATURE_SCHEME, Signature};
+
+/// How long after its receipt a request waits for a current copy of the credentials. It outlasts a
+/// failover, and is part of an invocation's deadline.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The extension of every authorized request.
 #[derive(Clone)]
@@ -36,6 +41,41 @@ pub(super) struct Caller {
     pub address: IpAddr,
     /// Verifying a signature reads the body, and that counts toward an invocation's duration.
     pub arrival_time: Instant,
+    is_signed: bool,
+}
+
+impl Caller {
+    /// Fails if the credential has expired or has been revoked since the request began.
+    pub async fn confirm_credential(
+        &self,
+        gateway: &Gateway,
+        start_time: Instant,
+    ) -> Result<(), ApiError> {
+        let login = Login {
+            gateway,
+            address: self.address,
+            is_signed: self.is_signed,
+            deadline: start_time + LOGIN_TIMEOUT,
+        };
+        let key_id = &self.credential.status.access_key_id;
+        login.check_validity(&*login.find_credential(key_id).await?)
+    }
+}
+
+/// The innermost layer of a management route. A client can delay its body for minutes, and the
+/// event log can wait for a failover, so the credential is checked again after both.
+pub(super) async fn reauthorize_request(
+    State((gateway, max_body_bytes)): State<(Arc<Gateway>, usize)>,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (parts, body) = request.into_parts();
+    let (content, permit) = gateway.admission.read_upload(body, max_body_bytes).await?;
+    caller.confirm_credential(&gateway, Instant::now()).await?;
+    // A handler that uses the body counts it again.
+    drop(permit);
+    Ok(next.run(Request::from_parts(parts, content.into())).await)
 }
 
 pub(super) async fn authorize_request(
@@ -46,6 +86,7 @@ pub(super) async fn authorize_request(
     let arrival_time = Instant::now();
     let (mut parts, mut body) = request.into_parts();
     let PeerAddress(address) = *parts.extensions.get().expect("the server adds the address");
+    let ReceiptTime(receipt_time) = *parts.extensions.get().expect("the server adds the time");
     let header = parts
         .headers
         .get(AUTHORIZATION)
@@ -57,6 +98,7 @@ pub(super) async fn authorize_request(
         gateway: &gateway,
         address,
         is_signed: scheme == SIGNATURE_SCHEME,
+        deadline: receipt_time + LOGIN_TIMEOUT,
     };
     let credential = if login.is_signed {
         login
@@ -67,12 +109,7 @@ pub(super) async fn authorize_request(
     } else {
         return Err(login.refuse_login(None, LoginFailure::Missing));
     };
-    if credential.status.is_revoked {
-        return Err(login.refuse_login(Some(&credential), LoginFailure::Revoked));
-    }
-    if credential.has_expired() {
-        return Err(login.refuse_login(Some(&credential), LoginFailure::Expired));
-    }
+    login.check_validity(&credential)?;
     if let Err(requirement) = check_access(&credential, access, &mut parts).await
         && !is_injected("skip_scope_check")
     {
@@ -90,6 +127,7 @@ pub(super) async fn authorize_request(
         credential: Arc::clone(&credential),
         address,
         arrival_time,
+        is_signed: login.is_signed,
     });
     let response = next.run(Request::from_parts(parts, body)).await;
     if !is_stream(&response) {
@@ -133,9 +171,21 @@ struct Login<'a> {
     gateway: &'a Gateway,
     address: IpAddr,
     is_signed: bool,
+    /// For the wait for a current copy of the credentials.
+    deadline: Instant,
 }
 
 impl Login<'_> {
+    fn check_validity(&self, credential: &Credential) -> Result<(), ApiError> {
+        if credential.status.is_revoked {
+            return Err(self.refuse_login(Some(credential), LoginFailure::Revoked));
+        }
+        if credential.has_expired() {
+            return Err(self.refuse_login(Some(credential), LoginFailure::Expired));
+        }
+        Ok(())
+    }
+
     /// A token is the API token, or an access key ID, a dot and the secret.
     async fn verify_token(&self, token: &str) -> Result<Arc<Credential>, ApiError> {
         let api_token = &self.gateway.credentials.api_token;
@@ -174,16 +224,15 @@ impl Login<'_> {
                 .lock()
                 .update(frame.data_ref().map_or(&[], |data| data));
         }));
-        let admission = &self.gateway.admission;
+        // No function has this name, so unverified bodies use no function's share.
+        let share_name = format!("/{}", signature.access_key_id);
         let (payload, _permit) = if access == Access::Function(Scope::Invoke) {
-            // No function has this name, so unverified bodies use no function's share.
-            let share_name = format!("/{}", signature.access_key_id);
-            admission
+            (self.gateway.admission)
                 .read_payload(&share_name, unread_body, MAX_PAYLOAD_BYTES)
                 .await?
         } else {
-            admission
-                .read_upload(unread_body, MAX_DOCUMENT_BYTES)
+            (self.gateway.unverified_uploads)
+                .read_upload_in_share(&share_name, unread_body, MAX_DOCUMENT_BYTES)
                 .await?
         };
         let payload_hash = hasher.lock().clone().finish();
@@ -195,7 +244,11 @@ impl Login<'_> {
     }
 
     async fn find_credential(&self, key_id: &str) -> Result<Arc<Credential>, ApiError> {
-        let credential = self.gateway.credentials.find_credential(key_id).await;
+        let credential = self
+            .gateway
+            .credentials
+            .find_credential(key_id, self.deadline)
+            .await;
         let credential = credential.map_err(|_| {
             let message = "the database is unavailable, so the credential cannot be checked; retry";
             ApiError::Unavailable(message.to_owned())

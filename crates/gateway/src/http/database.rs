@@ -5,8 +5,10 @@ use clonesafe_database::{Database, Keys};
 use super::error::ApiError;
 use crate::Gateway;
 
+/// Its reads end with a replication barrier, so no answer comes from a deposed primary.
 pub(super) fn get_database(gateway: &Gateway) -> Result<Database, ApiError> {
-    gateway.database.get().cloned().ok_or_else(describe_outage)
+    let database = gateway.database.get().ok_or_else(describe_outage)?;
+    Ok(database.with_barrier())
 }
 
 pub(super) fn get_keys(gateway: &Gateway) -> Result<&Keys, ApiError> {

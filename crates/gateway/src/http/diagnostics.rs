@@ -50,9 +50,12 @@ pub(super) async fn read_logs(
     let permit = permit.map_err(|_| ApiError::Refused("too many clients read logs".to_owned()))?;
     let reader = LogReader::new(Arc::clone(&gateway.routing), function_name);
     Ok(stream_events(async move |sender| {
-        reader
-            .send_lines(lines.unwrap_or(100), follow, sender)
-            .await;
+        let transfer = reader.send_lines(lines.unwrap_or(100), follow, sender);
+        // A gateway that stops waits for its responses, and this one has no end of its own.
+        tokio::select! {
+            () = transfer => {}
+            () = gateway.shutdown.cancelled(), if follow => {}
+        }
         drop(permit);
     }))
 }

@@ -84,7 +84,7 @@ fn parse_name(path: NameInPath) -> Result<String, ApiError> {
     }
 }
 
-fn open_registry(gateway: &Gateway) -> Result<Registry, ApiError> {
+pub(super) fn open_registry(gateway: &Gateway) -> Result<Registry, ApiError> {
     Ok(Registry::new(
         get_database(gateway)?,
         get_keys(gateway)?.clone(),

@@ -116,6 +116,7 @@ pub(super) async fn invoke_function(
         (gateway.monitoring).observe_request(request.headers(), caller.arrival_time);
     let response = run_invocation(
         &gateway,
+        &caller,
         target,
         &options,
         receipt_time,
@@ -221,6 +222,7 @@ fn parse_request_id(headers: &HeaderMap) -> Result<Option<(&'static str, String)
 
 async fn run_invocation(
     gateway: &Gateway,
+    caller: &Caller,
     target: Target<'_>,
     options: &Options,
     receipt_time: Instant,
@@ -250,6 +252,7 @@ async fn run_invocation(
             "the request was not routed within {MAX_ROUTING_DELAY:?}"
         ))
     })?;
+    caller.confirm_credential(gateway, receipt_time).await?;
     let outcome = match destination? {
         Destination::Route(_) if options.is_dry_run => {
             return Ok(StatusCode::NO_CONTENT.into_response());

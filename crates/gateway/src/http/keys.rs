@@ -3,19 +3,19 @@
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use clonesafe_database::Keys;
 use clonesafe_protocol::api::KeyStatus;
-use clonesafe_protocol::keys::KeyPurpose;
+use clonesafe_protocol::keys::{KeyPurpose, KeyRing};
 
 use super::GatewayState;
 use super::database::{get_database, get_keys};
 use super::error::ApiError;
+use super::hosts::open_registry;
 
 pub(super) async fn list_keys(
     State(gateway): GatewayState,
 ) -> Result<Json<Vec<KeyStatus>>, ApiError> {
-    let keys = get_keys(&gateway)?;
-    let statuses = KeyPurpose::ALL.map(|purpose| describe_key(keys, purpose));
+    let ring = get_keys(&gateway)?.load_current_ring().await?;
+    let statuses = KeyPurpose::ALL.map(|purpose| describe_key(&ring, purpose));
     Ok(Json(statuses.into()))
 }
 
@@ -35,10 +35,20 @@ pub(super) async fn rotate_key(
         database.reencrypt_credentials(&ring).await?;
         database.reencrypt_role_credentials(&ring).await?;
     }
-    Ok(Json(describe_key(keys, purpose)))
+    Ok(Json(describe_key(&keys.get_ring(), purpose)))
 }
 
 pub(super) async fn rotate_root_key(State(gateway): GatewayState) -> Result<(), ApiError> {
+    let addresses = open_registry(&gateway)?
+        .list_nodes_without_root_key()
+        .await?;
+    if !addresses.is_empty() {
+        return Err(ApiError::InvalidRequest(format!(
+            "the nodes at {} lack this gateway's first root key, so nothing was changed; give them \
+             the key and restart them. A retired node is forgotten after a minute",
+            addresses.join(", ")
+        )));
+    }
     if !get_keys(&gateway)?.rotate_root_key().await? {
         return Err(ApiError::InvalidRequest(
             "the key ring already uses this gateway's first root key; put a new key on the line \
@@ -49,8 +59,7 @@ pub(super) async fn rotate_root_key(State(gateway): GatewayState) -> Result<(), 
     Ok(())
 }
 
-fn describe_key(keys: &Keys, purpose: KeyPurpose) -> KeyStatus {
-    let ring = keys.get_ring();
+fn describe_key(ring: &KeyRing, purpose: KeyPurpose) -> KeyStatus {
     KeyStatus {
         name: purpose.to_string(),
         version: ring.get_current_version(purpose),

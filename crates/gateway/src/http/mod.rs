@@ -35,10 +35,11 @@ use axum::handler::Handler;
 use axum::http::request::Parts;
 use axum::middleware::from_fn_with_state;
 use axum::{Json, Router};
+use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 
 pub use self::admission::{Admission, AdmissionPermit};
-use self::authorization::authorize_request;
+use self::authorization::{authorize_request, reauthorize_request};
 use self::error::ApiError;
 use self::route::{Access, Logging};
 pub use self::server::serve_connections;
@@ -52,6 +53,14 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
     let mut router = Router::new();
     for route in routes::list_routes() {
         let mut handler = route.handler;
+        // An invocation reads its payload in its function's share, and then checks the credential.
+        if !matches!(
+            route.access,
+            Access::Public | Access::Function(Scope::Invoke)
+        ) {
+            let state = (Arc::clone(&gateway), route.max_body_bytes);
+            handler = handler.route_layer(from_fn_with_state(state, reauthorize_request));
+        }
         if !matches!(route.logging, Logging::Off) {
             let state = (Arc::clone(&gateway), route.operation_id, route.logging);
             handler = handler.route_layer(from_fn_with_state(state, events::log_change));

@@ -6,7 +6,6 @@ use std::time::Duration;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use tokio::time::timeout;
 
-use super::database::get_database;
 use super::error::ApiError;
 use crate::Gateway;
 use crate::routing::{Route, RouteError, Selection, Target};
@@ -69,10 +68,11 @@ pub(super) async fn find_destination(
         Err(RouteError::DatabaseUnavailable) => return Err(create_outage_error()),
     };
     if matches!(selection, Selection::InactiveVersion) {
-        let database = get_database(gateway)?;
+        // The snapshot's barrier has just confirmed the primary.
+        let database = gateway.database.get().ok_or_else(create_outage_error)?;
         let activation = gateway
             .versions
-            .activate_version(&database, &gateway.routing, target);
+            .activate_version(database, &gateway.routing, target);
         match timeout(ACTIVATION_TIMEOUT, activation).await {
             Ok(Ok(())) => {
                 selection = gateway

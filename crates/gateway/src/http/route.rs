@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use super::document::MAX_DOCUMENT_BYTES;
 use crate::Gateway;
 
 pub(super) const JSON: &str = "application/json";
@@ -56,6 +57,8 @@ pub(super) struct Route {
     pub operation_id: &'static str,
     pub handler: MethodRouter<Arc<Gateway>>,
     pub logging: Logging,
+    /// For a management route.
+    pub max_body_bytes: usize,
     pub create_query_schema: Option<CreateSchema>,
     pub header_names: &'static [&'static str],
     pub request: Option<Content>,
@@ -87,6 +90,7 @@ impl Route {
             access,
             operation_id: handler_name.unwrap_or_default(),
             handler: on(filter, handler),
+            max_body_bytes: MAX_DOCUMENT_BYTES,
             create_query_schema: None,
             header_names: &[],
             request: None,
@@ -115,6 +119,11 @@ impl Route {
             media_type,
             create_schema: None,
         });
+        self
+    }
+
+    pub fn with_body_limit(mut self, max_body_bytes: usize) -> Self {
+        self.max_body_bytes = max_body_bytes;
         self
     }
 

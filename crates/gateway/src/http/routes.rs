@@ -2,6 +2,7 @@
 //! and the test of refusals all follow from this table.
 
 use axum::http::StatusCode;
+use clonesafe_image::MAX_OBJECT_BYTES;
 use clonesafe_protocol::access::Scope::{Admin, Deploy, Invoke, ReadOnly};
 use clonesafe_protocol::access::{CredentialRequest, CredentialStatus, LoggedEvent, NewCredential};
 use clonesafe_protocol::api::{
@@ -11,6 +12,7 @@ use clonesafe_protocol::api::{
 };
 use clonesafe_protocol::diagnostics::{LogLine, RequestReport};
 use clonesafe_protocol::images::ImageReport;
+use clonesafe_protocol::limits::MAX_SECRET_BYTES;
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, NodeStatus, ScrapeTarget};
 use clonesafe_protocol::versions::{Revocation, RevocationRequest, TrafficRequest, VersionList};
@@ -52,8 +54,8 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("POST /v1/objects/missing", AnyFunction(Deploy), objects::find_missing_objects)
             .with_request::<ObjectIdList>().with_response::<ObjectIdList>().disable_logging(),
         Route::new("PUT /v1/objects/{object_id}", AnyFunction(Deploy), objects::put_object)
-            .with_raw_request("application/octet-stream").with_empty_response(StatusCode::NO_CONTENT)
-            .disable_logging(),
+            .with_raw_request("application/octet-stream").with_body_limit(MAX_OBJECT_BYTES)
+            .with_empty_response(StatusCode::NO_CONTENT).disable_logging(),
         Route::new("POST /v1/functions/{name}/deployments", Function(Deploy), deployments::deploy_function)
             .with_request::<DeployRequest>().with_logged_fields::<deployments::DeploySummary>()
             .with_response_lines::<DeployEvent>(),
@@ -66,7 +68,7 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("DELETE /v1/functions/{name}/pause", Function(Deploy), versions::unpause_function)
             .with_response::<FunctionTraffic>(),
         Route::new("PUT /v1/functions/{name}/secrets/{secret}", Function(Deploy), secrets::set_secret)
-            .with_raw_request("text/plain").with_response::<SecretVersion>(),
+            .with_raw_request("text/plain").with_body_limit(MAX_SECRET_BYTES).with_response::<SecretVersion>(),
         Route::new("DELETE /v1/functions/{name}/secrets/{secret}", Function(Deploy), secrets::delete_secret)
             .with_response::<SecretVersion>(),
 

@@ -15,13 +15,14 @@ use super::host::Host;
 use super::route::Route;
 use super::snapshot::Snapshot;
 
-/// While the database is reachable, no request is routed by an older snapshot. A deploy waits
-/// this long after publishing, so gateways need not know of each other.
+/// No request is routed by a snapshot that was older at its arrival. A deploy waits this long
+/// after publishing, so gateways need not know of each other.
 pub const MAX_SNAPSHOT_AGE: Duration = Duration::from_millis(600);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the rate of the refreshes that requests for unknown functions force.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for a newer snapshot. It outlasts a failover.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub enum RouteError {
@@ -29,38 +30,40 @@ pub enum RouteError {
     DatabaseUnavailable,
 }
 
-#[derive(Clone, Copy)]
-struct Refresh {
-    start_time: Instant,
-    is_successful: bool,
-}
-
 #[derive(Default)]
 pub struct RoutingTable {
     snapshot: RwLock<Option<Snapshot>>,
-    last_refresh: watch::Sender<Option<Refresh>>,
+    /// When the last finished refresh started.
+    last_refresh_time: watch::Sender<Option<Instant>>,
     /// When the last successful refresh started.
-    snapshot_time: RwLock<Option<Instant>>,
+    snapshot_time: watch::Sender<Option<Instant>>,
     refresh_request: Notify,
 }
 
 impl RoutingTable {
     pub async fn find_route(&self, target: Target<'_>) -> Result<Selection, RouteError> {
-        // A refresh updates the snapshot before it announces itself, hence this order of reads.
-        let last_refresh = *self.last_refresh.borrow();
-        let needs_refresh = last_refresh.is_none_or(|refresh| {
-            refresh.is_successful && refresh.start_time.elapsed() >= MAX_SNAPSHOT_AGE
-        });
-        let refresh_timeout = match self.get_cached_route(target) {
-            Some(route) if !needs_refresh => return Ok(route),
-            Some(_) => MAX_SNAPSHOT_AGE,
-            None => REFRESH_TIMEOUT,
+        let arrival_time = Instant::now();
+        let find_current_route = async {
+            self.wait_for_snapshot(arrival_time, MAX_SNAPSHOT_AGE).await;
+            if let Some(route) = self.get_cached_route(target) {
+                return Ok(route);
+            }
+            self.wait_for_snapshot(arrival_time, Duration::ZERO).await;
+            (self.get_cached_route(target)).ok_or(RouteError::FunctionNotFound)
         };
-        let error = match timeout(refresh_timeout, self.request_refresh()).await {
-            Ok(true) => RouteError::FunctionNotFound,
-            _ => RouteError::DatabaseUnavailable,
+        let result = timeout(REFRESH_TIMEOUT, find_current_route).await;
+        result.unwrap_or(Err(RouteError::DatabaseUnavailable))
+    }
+
+    /// Waits for a snapshot that was read at most `max_age` before `time`.
+    async fn wait_for_snapshot(&self, time: Instant, max_age: Duration) {
+        let is_recent = |start_time: &Option<Instant>| {
+            start_time.is_some_and(|start_time| start_time + max_age >= time)
         };
-        self.get_cached_route(target).ok_or(error)
+        if !is_recent(&self.snapshot_time.borrow()) {
+            self.refresh_request.notify_one();
+            let _ = self.snapshot_time.subscribe().wait_for(is_recent).await;
+        }
     }
 
     pub fn get_cached_route(&self, target: Target<'_>) -> Option<Selection> {
@@ -89,7 +92,7 @@ impl RoutingTable {
     }
 
     pub fn get_snapshot_age(&self) -> Option<Duration> {
-        self.snapshot_time.read().map(|time| time.elapsed())
+        self.snapshot_time.borrow().map(|time| time.elapsed())
     }
 
     pub fn list_live_hosts(&self) -> Vec<Arc<Host>> {
@@ -110,14 +113,12 @@ impl RoutingTable {
         hosts.cloned().collect()
     }
 
-    /// Waits for a refresh that starts after this call, and returns whether it succeeded.
-    pub async fn request_refresh(&self) -> bool {
-        let request_time = Instant::now();
-        let mut receiver = self.last_refresh.subscribe();
+    /// Waits for the end of a refresh that starts after this call. The refresh may fail.
+    pub async fn request_refresh(&self) {
+        let request_time = Some(Instant::now());
+        let mut receiver = self.last_refresh_time.subscribe();
         self.refresh_request.notify_one();
-        let is_recent = |refresh: Refresh| refresh.start_time >= request_time;
-        let refresh = receiver.wait_for(|refresh| refresh.is_some_and(is_recent));
-        matches!(refresh.await.as_deref(), Ok(Some(refresh)) if refresh.is_successful)
+        let _ = receiver.wait_for(|time| *time >= request_time).await;
     }
 
     /// Refreshes the snapshot until the future is dropped, and keeps the last one after a failure.
@@ -125,20 +126,13 @@ impl RoutingTable {
         let mut errors = RepeatFilter::default();
         loop {
             let start_time = Instant::now();
-            let refresh = self.refresh_snapshot(database, identity);
-            let result = match timeout(REFRESH_TIMEOUT, refresh).await {
-                Ok(result) => result.map_err(|error| error.to_string()),
-                Err(_) => Err(format!("no answer within {REFRESH_TIMEOUT:?}")),
-            };
+            let result = self.refresh_snapshot(database, identity).await;
             if result.is_ok() {
-                *self.snapshot_time.write() = Some(start_time);
+                self.snapshot_time.send_replace(Some(start_time));
             }
-            self.last_refresh.send_replace(Some(Refresh {
-                start_time,
-                is_successful: result.is_ok(),
-            }));
-            if let Some(cause) = errors.filter_error(result.err()) {
-                tracing::warn!(cause, "cannot load the routing table from the database");
+            self.last_refresh_time.send_replace(Some(start_time));
+            if let Some(error) = errors.filter_error(result.err()) {
+                tracing::warn!(%error, "cannot load the routing table from the database");
             }
             sleep(MIN_REFRESH_INTERVAL).await;
             let remaining_interval = REFRESH_INTERVAL - MIN_REFRESH_INTERVAL;
@@ -152,7 +146,7 @@ impl RoutingTable {
         identity: &NodeIdentity,
     ) -> Result<(), DatabaseError> {
         // In this order, the hosts that were ready at a version's publication are known with it.
-        let catalog = database.load_catalog().await?;
+        let catalog = database.with_barrier().load_traffic().await?;
         let known_digests = self.snapshot.read().as_ref().map(Snapshot::list_digests);
         let changes = database
             .load_host_changes(known_digests.unwrap_or_default())

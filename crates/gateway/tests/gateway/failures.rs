@@ -126,7 +126,7 @@ async fn no_handler_runs_until_the_ledger_answers() -> TestResult {
 }
 
 #[tokio::test]
-async fn database_outage_keeps_routes_and_never_gives_404() -> TestResult {
+async fn database_outage_uses_no_old_route_and_never_gives_404() -> TestResult {
     let mut cluster = Cluster::start_nodes(1).await?;
     cluster.postgres.kill_server();
     let new_gateway = cluster.add_gateway().await?;
@@ -137,10 +137,8 @@ async fn database_outage_keeps_routes_and_never_gives_404() -> TestResult {
     );
     assert_error(unknown?, 503, "database").await;
     assert_error(before_snapshot, 503, "database").await;
-    assert_eq!(
-        cluster.gateway.invoke_function("b", "1").await.status(),
-        200
-    );
+    let with_old_route = cluster.gateway.invoke_function("b", "1").await;
+    assert_error(with_old_route, 503, "database").await;
 
     cluster.postgres.restart_server().await?;
     POLLER

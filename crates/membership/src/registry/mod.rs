@@ -77,6 +77,19 @@ impl Registry {
         })
     }
 
+    /// Returns an address of each gateway, lease or ledger node that has not announced this node's
+    /// first root key.
+    pub async fn list_nodes_without_root_key(&self) -> Result<Vec<String>, MembershipError> {
+        let sql = "SELECT DISTINCT address FROM clonesafe.service_addresses
+            WHERE ($1 = ANY (root_key_ids)) IS NOT TRUE ORDER BY address";
+        let parameters = parameters![self.keys.list_root_key_ids().swap_remove(0)];
+        let rows = self
+            .database
+            .query_rows(sql, parameters, CALL_TIMEOUT)
+            .await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
     pub(crate) async fn announce_service(
         &self,
         service: Service,
@@ -88,9 +101,13 @@ impl Registry {
             address.to_owned(),
             authority_version.cast_signed(),
             ADDRESS_EXPIRY_MS,
+            self.keys.list_root_key_ids(),
         ];
-        let call =
-            (self.database).call_procedure("clonesafe.announce_service", parameters, CALL_TIMEOUT);
+        let call = (self.database).call_procedure(
+            "clonesafe.announce_service_with_keys",
+            parameters,
+            CALL_TIMEOUT,
+        );
         call.await?;
         Ok(())
     }

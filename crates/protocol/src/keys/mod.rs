@@ -25,11 +25,16 @@ pub enum KeyError {
     WrongRootKey,
     #[error("this node's key ring lacks version {version} of the {purpose} key")]
     UnknownVersion { purpose: KeyPurpose, version: u32 },
+    #[error(
+        "version {version} of the {purpose} key in the database differs from this node's, because \
+         the database was restored and the key rotated again; restart this node"
+    )]
+    Diverged { purpose: KeyPurpose, version: u32 },
     #[error("a stored value is corrupt, or was written with another cluster's key ring")]
     Corrupt,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub(crate) struct Key(#[serde(with = "hex")] pub(crate) [u8; 32]);
 

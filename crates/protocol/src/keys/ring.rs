@@ -3,6 +3,7 @@
 //! Everything made with a key records its version. No version is ever removed, so every stored
 //! value and every backup stays readable.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -47,17 +48,20 @@ impl fmt::Display for KeyPurpose {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct KeyVersions {
     /// Version N is at index N - 1. Versions above `current_version` are accepted but not yet used.
     keys: Vec<Key>,
     current_version: u32,
     /// By the database's clock.
     activated_at_unix_ms: u64,
+    /// When each version below `current_version` was replaced. Earlier releases do not record it.
+    #[serde(default)]
+    replaced_at_unix_ms: BTreeMap<u32, u64>,
 }
 
 /// The versions of each key, in the order of [`KeyPurpose::ALL`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct KeyRing([KeyVersions; KeyPurpose::ALL.len()]);
 
 impl KeyRing {
@@ -66,6 +70,7 @@ impl KeyRing {
             keys: vec![Key::generate()],
             current_version: 1,
             activated_at_unix_ms: 0,
+            replaced_at_unix_ms: BTreeMap::new(),
         }))
     }
 
@@ -86,10 +91,43 @@ impl KeyRing {
         self.get_key(purpose, version)?;
         let versions = &mut self.0[purpose as usize];
         if version > versions.current_version {
+            let replacements = (versions.current_version..version).map(|old| (old, now_unix_ms));
+            versions.replaced_at_unix_ms.extend(replacements);
             versions.current_version = version;
             versions.activated_at_unix_ms = now_unix_ms;
         }
         Ok(())
+    }
+
+    /// Returns a ring with the keys and the activations of both. Each key's versions in one ring must
+    /// be a prefix of those in the other.
+    pub fn merge_ring(&self, other: &Self) -> Result<Self, KeyError> {
+        let mut merged = self.clone();
+        for purpose in KeyPurpose::ALL {
+            let (own, other) = (&mut merged.0[purpose as usize], &other.0[purpose as usize]);
+            let mut pairs = (1..).zip(own.keys.iter().zip(&other.keys));
+            if let Some((version, _)) = pairs.find(|(_, (own, other))| own != other) {
+                return Err(KeyError::Diverged { purpose, version });
+            }
+            let mut keys = own.keys.clone();
+            keys.extend(other.keys.iter().skip(keys.len()).cloned());
+            if other.current_version > own.current_version {
+                own.clone_from(other);
+            }
+            own.keys = keys;
+        }
+        Ok(merged)
+    }
+
+    /// Returns when `version` was replaced, or `None` unless a later one is current.
+    pub(crate) fn get_replacement_time_ms(&self, purpose: KeyPurpose, version: u32) -> Option<u64> {
+        let versions = &self.0[purpose as usize];
+        let recorded_time = versions.replaced_at_unix_ms.get(&version).copied();
+        match versions.current_version.saturating_sub(version) {
+            0 => None,
+            1 => recorded_time.or(Some(versions.activated_at_unix_ms)),
+            _ => recorded_time.or(Some(0)),
+        }
     }
 
     pub fn get_current_version(&self, purpose: KeyPurpose) -> u32 {
@@ -244,6 +282,61 @@ mod tests {
         let result = original.matches_fingerprint(&request, &rotated.compute_fingerprint(&request));
         let message = result.unwrap_err().to_string();
         assert!(message.contains("version 2 of the fingerprint key"));
+    }
+
+    #[test]
+    fn merge_keeps_the_rotations_of_both_rings_and_refuses_two_keys_for_one_version() {
+        let backup = KeyRing::generate();
+        let rotate_key = |purpose| {
+            let mut ring = backup.clone();
+            let version = ring.add_key(purpose);
+            ring.activate_key(purpose, version, 5).unwrap();
+            ring
+        };
+        let purposes = [KeyPurpose::Image, KeyPurpose::Response];
+        let rings = purposes.map(rotate_key);
+        let merged = rings[0].merge_ring(&rings[1]).unwrap();
+        for (purpose, ring) in purposes.into_iter().zip(&rings) {
+            let encrypted = ring.encrypt_value(purpose, &[], b"value");
+            assert_eq!(
+                merged.decrypt_value(purpose, &[], &encrypted).unwrap(),
+                b"value"
+            );
+            assert_eq!(merged.get_current_version(purpose), 2);
+            assert!(
+                merged.merge_ring(ring).unwrap() == merged,
+                "an older ring changed the result"
+            );
+            let error = merged.merge_ring(&rotate_key(purpose)).err();
+            assert_eq!(
+                error,
+                Some(KeyError::Diverged {
+                    purpose,
+                    version: 2
+                })
+            );
+        }
+    }
+
+    #[test]
+    fn rotation_keeps_the_replacement_times_of_earlier_versions() {
+        let (mut ring, purpose) = (KeyRing::generate(), KeyPurpose::Credential);
+        for now_unix_ms in [100, 200] {
+            let version = ring.add_key(purpose);
+            ring.activate_key(purpose, version, now_unix_ms).unwrap();
+        }
+        let list_times = |ring: &KeyRing| {
+            [1, 2, 3].map(|version| ring.get_replacement_time_ms(purpose, version))
+        };
+        assert_eq!(list_times(&ring), [Some(100), Some(200), None]);
+
+        let mut document = serde_json::to_value(&ring).unwrap();
+        document[0]
+            .as_object_mut()
+            .unwrap()
+            .remove("replaced_at_unix_ms");
+        let released_ring = serde_json::from_value(document).unwrap();
+        assert_eq!(list_times(&released_ring), [Some(0), Some(200), None]);
     }
 
     #[test]

@@ -24,6 +24,13 @@ impl RootKeys {
         }
     }
 
+    /// Returns a value for each key, in order, that identifies it and reveals nothing about it.
+    pub fn list_key_ids(&self) -> Vec<Vec<u8>> {
+        // The field is shorter than a salt, so no ID equals a message key.
+        let compute_id = |key: &Key| key.compute_mac(&[b"root key ID"]).to_vec();
+        self.0.iter().map(compute_id).collect()
+    }
+
     /// Encrypts `ring` with the key at `key_index`, which is 0 or comes from `decrypt_ring`.
     pub fn encrypt_ring(&self, key_index: usize, ring: &KeyRing) -> Vec<u8> {
         let document = serde_json::to_vec(ring).expect("a key ring is serializable");

@@ -1,0 +1,92 @@
+//! A pool on a database whose key ring or tables change under it.
+
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError, Keys, parameters};
+use clonesafe_postgres::TemporaryServer;
+use clonesafe_protocol::keys::{KeyError, KeyRing, RootKeys};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+#[tokio::test]
+async fn pool_runs_no_statement_on_a_database_whose_ring_lacks_its_keys() {
+    let server = TemporaryServer::start().await.unwrap();
+    let administrator = Database::connect(server.get_url()).await.unwrap();
+    let database = Database::connect_pool(server.get_url(), 1).await.unwrap();
+    let root_keys = RootKeys::generate();
+    let keys = Keys::follow(database.clone(), root_keys.clone())
+        .await
+        .unwrap();
+    let rows = database.query_rows("SELECT pg_backend_pid()", parameters![], TIMEOUT);
+    let backend_pid: i32 = rows.await.unwrap()[0].get(0);
+
+    let sql = "UPDATE clonesafe.key_ring SET encrypted_ring = $1";
+    let other_ring = root_keys.encrypt_ring(0, &KeyRing::generate());
+    administrator
+        .query_rows(sql, parameters![other_ring], TIMEOUT)
+        .await
+        .unwrap();
+    // A restore ends every connection.
+    let sql = "SELECT pg_terminate_backend($1, 60000)";
+    administrator
+        .query_rows(sql, parameters![backend_pid], TIMEOUT)
+        .await
+        .unwrap();
+
+    let error = keys.wait_for_failure().await;
+    assert!(
+        matches!(error, DatabaseError::Key(KeyError::Diverged { .. })),
+        "the cause is wrong: {error}"
+    );
+    let result = database
+        .query_rows("SELECT", parameters![], Duration::from_secs(1))
+        .await;
+    assert_eq!(
+        result.err(),
+        Some(DatabaseError::Timeout),
+        "the pool used the database"
+    );
+}
+
+#[tokio::test]
+async fn earlier_release_cannot_replace_the_ring_of_a_restored_database() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let offer_ring = async |revision: i64| {
+        let parameters = parameters![revision, revision.to_be_bytes().to_vec()];
+        let call = database.call_procedure("clonesafe.exchange_key_ring", parameters, TIMEOUT);
+        call.await.map(|row| row.get::<_, i64>("revision"))
+    };
+    assert_eq!(offer_ring(1).await, Ok(1));
+    assert_eq!(offer_ring(2).await, Ok(2));
+    let sql = "UPDATE clonesafe.history SET restored_at_us = 1";
+    database
+        .query_rows(sql, parameters![], TIMEOUT)
+        .await
+        .unwrap();
+    assert!(
+        offer_ring(5).await.is_err(),
+        "a ring with a higher revision was accepted"
+    );
+    assert_eq!(
+        offer_ring(1).await,
+        Ok(2),
+        "a starting node did not get the stored ring"
+    );
+}
+
+#[tokio::test]
+async fn prepared_statement_outlasts_a_change_of_its_result_type() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect_pool(server.get_url(), 1).await.unwrap();
+    let run_statement = async |sql| {
+        database
+            .query_rows(sql, parameters![], TIMEOUT)
+            .await
+            .unwrap()
+    };
+    run_statement("CREATE TABLE sample AS SELECT 1 AS first").await;
+    assert_eq!(run_statement("TABLE sample").await[0].len(), 1);
+    run_statement("ALTER TABLE sample ADD COLUMN second integer").await;
+    assert_eq!(run_statement("TABLE sample").await[0].len(), 2);
+}
