@@ -3,7 +3,7 @@
 use clonesafe_protocol::api::AuditReport;
 
 use crate::harness::Cluster;
-use crate::invoke_api::{deploy_echo, start_echo_cluster};
+use crate::invoke_api::deploy_echo;
 
 async fn run_audit(cluster: &Cluster, expected_violation_count: u64) -> AuditReport {
     let output = cluster.run_client(&["audit", "--json"]).await;
@@ -19,7 +19,8 @@ async fn run_audit(cluster: &Cluster, expected_violation_count: u64) -> AuditRep
 
 #[tokio::test]
 async fn audit_finds_a_repeated_value_and_damaged_entries() {
-    let cluster = start_echo_cluster().await;
+    let cluster = Cluster::start_with_faults(&["skip_unique_values"]).await;
+    deploy_echo(&cluster, "echo").await;
     let client = cluster.get_client();
     let payload = r#"{"id": "4111111111111111"}"#;
     client

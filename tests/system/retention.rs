@@ -47,6 +47,11 @@ async fn request_id_replays_for_the_configured_period_and_its_entries_stay() {
     assert_eq!(invoke().await.body, second_response.body);
     let query = "SELECT count(*) FROM clonesafe.ledger_entries WHERE request_id = 'order-1'";
     assert_eq!(cluster.query_count(query).await, 4);
+    let report = cluster.run_client(&["request", "order-1"]).await.stdout;
+    let counts = ["entry ", "(of an expired commit)"].map(|text| report.matches(text).count());
+    assert_eq!(counts, [4, 2], "the report omits a payment: {report}");
+    let output = cluster.run_client(&["request", "order-2"]).await;
+    output.assert_failure("within the retention period of 7days");
     let output = cluster.run_client(&["audit"]).await.assert_success();
     assert!(output.stdout.contains("1 requests and 2 ledger entries"));
 }

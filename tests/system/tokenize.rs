@@ -182,7 +182,7 @@ async fn no_output_repeats_under_load_unless_reseeding_is_removed() {
     assert_eq!(cluster.query_count(host_count_query).await, 3);
     cluster.run_client(&["audit"]).await.assert_success();
 
-    cluster.set_faults(&["skip_reseed"]);
+    cluster.set_faults(&["skip_reseed", "skip_unique_values"]);
     cluster.restart_nodes().await;
     let report = send_payments(&cluster, &names, create_traffic(50)).await;
     for field in ["payment_id", "token", "nonce", "random"] {

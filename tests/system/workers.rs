@@ -65,11 +65,13 @@ impl Function {
                 function_name: self.name.clone(),
                 request_id: format!("request-{index}"),
                 payload_digest: vec![0; 32].into(),
+                ..RequestKey::default()
             }),
             version_id: self.version_id,
             payload: action.to_owned().into(),
             timeout_ms: 30_000,
             requires_new_worker: false,
+            deadline_unix_ms: None,
         };
         let response = self.host.clone().invoke(request).await.unwrap();
         response.into_inner().outcome.unwrap()

@@ -18,6 +18,7 @@ mod full_repeats;
 mod partial_repeats;
 pub mod pointer;
 mod unique_fields;
+pub mod unique_values;
 
 use std::collections::BTreeSet;
 

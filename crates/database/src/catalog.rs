@@ -191,6 +191,11 @@ impl Database {
         Ok(query.await?.pop())
     }
 
+    /// Includes the versions of deleted functions.
+    pub async fn list_all_versions(&self) -> Result<Vec<StoredVersion>, DatabaseError> {
+        self.query_versions("true", parameters![]).await
+    }
+
     pub async fn find_version(
         &self,
         function_name: &str,

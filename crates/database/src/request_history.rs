@@ -11,7 +11,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const TIME_COLUMN: &str = "(extract(epoch FROM committed_at) * 1000)::bigint AS unix_time_ms";
 
 impl Database {
-    /// Without a commit, the entries are those of a request ID that has expired.
+    /// The entries include those of earlier commits of the request ID, which have expired.
     pub async fn load_request_history(
         &self,
         function_name: &str,
@@ -32,14 +32,8 @@ impl Database {
             .await?
             .first()
             .map(read_commit);
-        // The join takes two index probes. The table alone reads its whole Bloom index.
-        let source = match commit {
-            Some(_) => {
-                "clonesafe.requests
-                JOIN clonesafe.ledger_entries USING (function_name, request_id, committed_at)"
-            }
-            None => "clonesafe.ledger_entries",
-        };
+        // A join with the commit would be faster, but omit the entries of an expired commit.
+        let source = "clonesafe.ledger_entries";
         let order = "ORDER BY 1, entry_index";
         let rows = query("entry_index, entry::text", source, order).await?;
         let entries = rows.iter().map(|row| EntryReport {

@@ -181,6 +181,7 @@ pub async fn run_gateway(
             () = routing.run_refreshes(&polling_database, &config.identity) => Ok(()),
             never = gateway.credentials.follow_database(&polling_database, &keys) => match never {},
             error = keys.wait_for_failure() => Err(error.into()),
+            never = gateway.invoker.database_clock.follow_database(&polling_database) => match never {},
             never = gateway.failed_logins.write_continuously(&database) => match never {},
             never = gateway.versions.maintain_retentions(&database) => match never {},
         }

@@ -37,12 +37,14 @@ pub enum CommitOutcome {
     Replayed(StoredResponse),
     Conflict,
     InvalidEntry(String),
+    /// Another request has committed the value at this pointer of `unique_fields`.
+    RepeatedValue(String),
     /// The invocation's SQL transaction is rolled back.
     SqlFailure {
         failure: SqlFailure,
         is_worker_outdated: bool,
     },
-    /// No copy of the item has committed, and none can.
+    /// No copy of the item has committed.
     Rejected(Rejection),
     /// The deadline passed while a copy of the item had no result.
     Unknown,
@@ -56,6 +58,14 @@ pub enum Rejection {
     InvalidCredential,
     #[error("the commit did not finish before the request's deadline")]
     Deadline,
+}
+
+impl Rejection {
+    /// Returns whether no copy of the item can commit later. A deadline or a credential that has
+    /// expired is valid again if the database's clock steps back.
+    pub fn is_final(self) -> bool {
+        self == Self::Fenced || is_injected("trust_database_clock")
+    }
 }
 
 pub struct CommitClient {
@@ -120,6 +130,7 @@ impl From<CommitResult> for CommitOutcome {
             CommitStatus::Duplicate => result.stored_response.map_or(Self::Unknown, Self::Replayed),
             CommitStatus::Conflict => Self::Conflict,
             CommitStatus::InvalidEntry => Self::InvalidEntry(result.message),
+            CommitStatus::RepeatedValue => Self::RepeatedValue(result.message),
             CommitStatus::Fenced => Self::Rejected(Rejection::Fenced),
             CommitStatus::InvalidCredential => Self::Rejected(Rejection::InvalidCredential),
             CommitStatus::DeadlineExceeded => Self::Rejected(Rejection::Deadline),

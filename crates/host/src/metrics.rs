@@ -32,7 +32,7 @@ pub fn record_dispatch(outcome: &Outcome) {
         Outcome::FunctionError(_) => DispatchOutcome::FunctionError,
         Outcome::Conflict(_) => DispatchOutcome::Conflict,
         Outcome::Refused(_) => DispatchOutcome::Refused,
-        Outcome::Aborted(_) => DispatchOutcome::Aborted,
+        Outcome::Aborted(_) | Outcome::RepeatedField(_) => DispatchOutcome::Aborted,
         Outcome::Unknown(_) => DispatchOutcome::Unknown,
     });
 }

@@ -67,6 +67,7 @@ impl HostService {
                     log_tail: log_tail.clone(),
                     received_at,
                     timeout: Duration::from_millis(message.timeout_ms.into()),
+                    deadline_unix_ms: message.deadline_unix_ms,
                 };
                 self.pool.run_request(request).await
             }

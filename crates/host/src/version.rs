@@ -73,6 +73,7 @@ pub struct Version {
     pub limits: LifecycleLimits,
     pub log: Arc<FunctionLog>,
     pub routes: Routes,
+    pub unique_fields: Vec<String>,
     pub secrets: Arc<FunctionSecrets>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
     pub is_retired: AtomicBool,
@@ -103,6 +104,7 @@ impl Version {
                 .await?,
             guest,
             routes,
+            unique_fields: config.unique_fields.clone(),
             limits: create_lifecycle_limits(config),
             log: Arc::new(FunctionLog::new(function_name, secrets.clone())),
             secrets,

@@ -17,6 +17,7 @@ use tonic::Status;
 use crate::CALL_TIMEOUT;
 use crate::commit_batch::{CommitRow, Outcome};
 use crate::lookup::{Lookups, Record};
+use crate::unique_values::backfill::Backfill;
 use crate::validation::{ValidCommit, build_result, validate_item};
 
 /// An item that is undecided after this many sends has an unknown outcome.
@@ -36,6 +37,7 @@ pub(crate) struct Commits {
     pub(crate) keys: Keys,
     pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
     pub(crate) lookups: Arc<Lookups>,
+    pub(crate) backfill: Arc<Backfill>,
 }
 
 impl Commits {
@@ -52,6 +54,11 @@ impl Commits {
                 Ok(commit) => pending.push((index, Arc::new(commit))),
                 Err(result) => results[index] = result,
             }
+        }
+        let has_values = |(_, commit): &Pending| !commit.unique_values.is_empty();
+        if pending.iter().any(has_values) && !self.backfill.index_requests().await {
+            // The host resends these items.
+            pending.retain(|item| !has_values(item));
         }
         if is_injected("acknowledge_before_commit") {
             for (index, _) in &pending {
@@ -142,22 +149,28 @@ pub(crate) fn decide_result(
                 response,
                 deadline_ms,
             },
-        ) if response == commit.response && deadline_ms == commit.deadline_ms => {
-            CommitStatus::Committed
-        }
+        ) if commit.is_stored_as(&response, deadline_ms) => CommitStatus::Committed,
         (Outcome::Committed, _) => CommitStatus::Committed,
         (_, Record::Deferred)
         | (Outcome::LeaseExpired, _)
         | (Outcome::Duplicate, Record::Absent) => {
             return None;
         }
-        (Outcome::Duplicate, Record::Stored { response, .. }) => {
+        (Outcome::RepeatedValue(index), Record::Absent) => {
+            return Some(CommitResult {
+                message: commit.unique_values.get(index)?.pointer.clone(),
+                ..build_result(CommitStatus::RepeatedValue)
+            });
+        }
+        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Stored { response, .. }) => {
             return Some(CommitResult {
                 stored_response: Some(response),
                 ..build_result(CommitStatus::Duplicate)
             });
         }
-        (Outcome::Duplicate, Record::Conflict) => CommitStatus::Conflict,
+        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Conflict) => {
+            CommitStatus::Conflict
+        }
         (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,
         (Outcome::DeadlineExceeded, _) => CommitStatus::DeadlineExceeded,
         (Outcome::Fenced, _) => {

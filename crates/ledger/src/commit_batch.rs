@@ -1,4 +1,4 @@
-//! One call of the `commit_requests` procedure for each batch.
+//! One call of the `commit_requests_v2` procedure for each batch.
 
 use std::sync::Arc;
 
@@ -25,7 +25,12 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 /// Approximates the bytes of a request's or an entry's row besides its content.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-const MUTATIONS: [Mutation; 8] = [
+const MUTATIONS: [Mutation; 9] = [
+    Mutation {
+        fault_name: "skip_unique_values",
+        original: "cardinality(value_items) > 0",
+        replacement: "false",
+    },
     Mutation {
         fault_name: "skip_version_check",
         original: "AND version_id = version_ids[index]",
@@ -73,7 +78,8 @@ const MUTATIONS: [Mutation; 8] = [
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
     Committed,
-    /// The request key was taken, possibly by an item of the same batch that was then rejected.
+    /// The request key was taken, possibly by an item of the same batch that was then rejected. Or
+    /// such an item held one of the unique values.
     Duplicate,
     Fenced,
     /// The slot still holds the generation. A renewal may be about to commit.
@@ -81,6 +87,8 @@ pub(crate) enum Outcome {
     CredentialExpired,
     DeadlineExceeded,
     InvalidEntry(String),
+    /// The index in `ValidCommit::unique_values`.
+    RepeatedValue(usize),
 }
 
 impl Outcome {
@@ -93,6 +101,7 @@ impl Outcome {
             "credential_expired" => Self::CredentialExpired,
             "deadline_exceeded" => Self::DeadlineExceeded,
             "invalid_entry" => Self::InvalidEntry(error.unwrap_or_default()),
+            "repeated_value" => Self::RepeatedValue(error?.parse().ok()?),
             _ => return None,
         })
     }
@@ -102,14 +111,17 @@ impl Outcome {
 pub(crate) struct CommitRow {
     commit: Arc<ValidCommit>,
     fingerprint: Vec<u8>,
+    canonical_fingerprint: Vec<u8>,
     encrypted_response: Vec<u8>,
 }
 
 impl CommitRow {
     pub(crate) fn build_row(keys: &KeyRing, commit: Arc<ValidCommit>) -> Self {
         let (key, body) = (&commit.key, &commit.response.body);
+        let [fingerprint, canonical_fingerprint] = keys.compute_fingerprints(key);
         Self {
-            fingerprint: keys.compute_fingerprint(key),
+            fingerprint,
+            canonical_fingerprint,
             encrypted_response: keys.encrypt_response(&key.function_name, &key.request_id, body),
             commit,
         }
@@ -126,7 +138,7 @@ pub(crate) async fn start_batcher(
     database: Database,
 ) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
     let procedure = database
-        .resolve_procedure("commit_requests", &MUTATIONS)
+        .resolve_procedure("commit_requests_v2", &MUTATIONS)
         .await?;
     Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
         commit_batch(database.clone(), procedure.clone(), rows)
@@ -154,12 +166,18 @@ async fn commit_batch(
         .collect()
 }
 
-/// `clonesafe.authorize_commit` takes the same parameters.
+/// `clonesafe_api.authorize_request` takes the same parameters.
 pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
-    let (commits, fingerprints, encrypted_responses): (Vec<_>, Vec<_>, Vec<_>) = rows
-        .into_iter()
-        .map(|row| (row.commit, row.fingerprint, row.encrypted_response))
-        .collect();
+    let split_row = |row: CommitRow| {
+        let fingerprints = (row.fingerprint, row.canonical_fingerprint);
+        (row.commit, fingerprints, row.encrypted_response)
+    };
+    let (commits, (fingerprints, canonical_fingerprints), encrypted_responses): (
+        Vec<_>,
+        (Vec<_>, Vec<_>),
+        Vec<_>,
+    ) = rows.into_iter().map(split_row).collect();
+    let (mut value_items, mut value_hashes) = (vec![], vec![]);
     let (mut entry_items, mut entry_indexes, mut entry_texts) = (vec![], vec![], vec![]);
     let mut entry_counts = Vec::with_capacity(commits.len());
     for (item_number, commit) in (1_i32..).zip(&commits) {
@@ -171,6 +189,8 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
             entry_count += 1;
         }
         entry_counts.push(entry_count);
+        value_hashes.extend(commit.unique_values.iter().map(|value| value.hash));
+        value_items.resize(value_hashes.len(), item_number);
     }
     let commits = || commits.iter();
     parameters![
@@ -189,5 +209,9 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
         entry_items,
         entry_indexes,
         entry_texts,
+        Vec::from_iter(commits().map(|commit| commit.key.attempt_id.cast_signed())),
+        canonical_fingerprints,
+        value_items,
+        value_hashes,
     ]
 }

@@ -10,6 +10,7 @@ mod scan;
 mod service;
 mod sql;
 mod sql_drain;
+mod unique_values;
 mod validation;
 
 use std::num::NonZero;
@@ -27,11 +28,13 @@ use clonesafe_transport::{NodeIdentity, accept_connections, build_server, limit_
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::unique_values::backfill::Backfill;
+
 /// Long enough for a call to outlast a database failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Commits and lookups have separate limits, so neither can starve the other. One connection is
-/// for scans and lease expiry, and one for retention.
+/// for scans and lease expiry, and one for retention and the backfill.
 const CONNECTION_COUNT: usize = commit_batch::BATCH_LIMITS.get_max_concurrency()
     + lookup::BATCH_LIMITS.get_max_concurrency()
     + 2;
@@ -69,7 +72,9 @@ pub async fn run_service(
         let keys = Keys::follow(database.clone(), config.root_keys).await?;
         let lookups =
             Arc::new(lookup::Lookups::start_batcher(database.clone(), keys.clone()).await?);
+        let backfill = Arc::new(Backfill::start_batcher(database.clone(), keys.clone()));
         let commits = commit::Commits {
+            backfill: Arc::clone(&backfill),
             batcher: commit_batch::start_batcher(database.clone()).await?,
             database: database.clone(),
             keys: keys.clone(),
@@ -105,6 +110,7 @@ pub async fn run_service(
         tokio::select! {
             result = server => Ok(result?),
             error = keys.wait_for_failure() => Err(error.into()),
+            never = backfill.run_continuously() => match never {},
             never = lock_monitor => match never {},
             never = retention.expire_requests() => match never {},
         }

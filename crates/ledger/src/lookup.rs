@@ -1,4 +1,5 @@
-//! Finds committed requests, in batches. A record is returned only once it is replicated.
+//! Finds committed requests, in batches. A record is returned only once it is replicated, and
+//! never from a deposed primary.
 
 use std::sync::Arc;
 
@@ -27,14 +28,6 @@ const MAX_SMALL_RESPONSE_BYTES: i64 =
 /// A batch returns large responses until it has this many bytes, so its answer fits into one message.
 const MAX_LARGE_RESPONSE_BYTES: i64 = (MAX_RPC_MESSAGE_BYTES / 2).cast_signed() as i64;
 
-/// Returns a row if any key is stored. Most batches have only new keys, and need neither the
-/// procedure, which costs twice as much, nor its replication barrier.
-const PROBE_SQL: &str = "
-    SELECT FROM ROWS FROM (unnest($1::text[]), unnest($2::text[])) AS key (name, id), LATERAL (
-        SELECT FROM clonesafe.requests
-        WHERE function_name = key.name AND request_id = key.id OFFSET 0
-    ) AS request LIMIT 1";
-
 /// Rows never change, and a generation and a deadline identify an execution. So this query reads only
 /// rows whose replication the procedure has awaited, also if the primary has changed since.
 const LARGE_RESPONSES_SQL: &str = "
@@ -50,16 +43,21 @@ const LARGE_RESPONSES_SQL: &str = "
         ) AS request
     ) AS measured WHERE preceding_bytes < $5";
 
-const MUTATIONS: [Mutation; 2] = [
+const MUTATIONS: [Mutation; 3] = [
     Mutation {
         fault_name: "skip_deduplication",
-        original: "IF items IS NULL THEN",
-        replacement: "items := NULL; IF items IS NULL THEN",
+        original: "IF items IS NULL",
+        replacement: "items := NULL; IF items IS NULL",
     },
     Mutation {
         fault_name: "skip_replication_barrier",
-        original: "IF items IS NULL THEN",
-        replacement: "IF true THEN",
+        original: "IF items IS NULL",
+        replacement: "IF true OR items IS NULL",
+    },
+    Mutation {
+        fault_name: "trust_lookup_miss",
+        original: "AND current_setting('synchronous_standby_names') = ''",
+        replacement: "",
     },
 ];
 
@@ -85,7 +83,7 @@ impl Lookups {
         keys: Keys,
     ) -> Result<Self, DatabaseError> {
         let procedure = database
-            .resolve_procedure("lookup_requests", &MUTATIONS)
+            .resolve_procedure("lookup_requests_v2", &MUTATIONS)
             .await?;
         Ok(Self(GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
             look_up_batch(
@@ -118,19 +116,12 @@ async fn look_up_batch(
     procedure: String,
     requests: Vec<RequestKey>,
 ) -> Result<Vec<Record>, Status> {
-    let build_parameters = || {
-        parameters![
-            Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
-            Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
-        ]
-    };
     let mut records = vec![Record::Absent; requests.len()];
-    let probe = database.query_rows(PROBE_SQL, build_parameters(), CALL_TIMEOUT);
-    if probe.await?.is_empty() {
-        return Ok(records);
-    }
-    let mut parameters = build_parameters();
-    parameters.push(Box::new(MAX_SMALL_RESPONSE_BYTES));
+    let parameters = parameters![
+        Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
+        Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
+        MAX_SMALL_RESPONSE_BYTES,
+    ];
     let row = database
         .call_procedure(&procedure, parameters, CALL_TIMEOUT)
         .await?;
@@ -142,6 +133,8 @@ async fn look_up_batch(
     let deadlines_ms: Vec<i64> = row.get("deadlines_ms");
     let cold_starts: Vec<bool> = row.get("cold_starts");
     let fingerprints: Vec<&[u8]> = row.get("fingerprints");
+    let canonical_fingerprints: Vec<&[u8]> = row.get("canonical_fingerprints");
+    let attempt_ids: Vec<i64> = row.get("attempt_ids");
     let mut encrypted_responses: Vec<Option<&[u8]>> = row.get("encrypted_responses");
     let get_request_index = |index: usize| item_numbers[index].cast_unsigned() as usize - 1;
 
@@ -173,7 +166,8 @@ async fn look_up_batch(
         };
         // Decryption comes first: with a wrong key ring, the fingerprint would report a conflict.
         let body = keys.decrypt_response(&request.function_name, &request.request_id, encrypted)?;
-        if !keys.matches_fingerprint(request, fingerprints[index])? {
+        let stored_fingerprints = [fingerprints[index], canonical_fingerprints[index]];
+        if !keys.matches_fingerprints(request, &stored_fingerprints)? {
             return Ok(Record::Conflict);
         }
         Ok(Record::Stored {
@@ -182,6 +176,7 @@ async fn look_up_batch(
                 version_id: version_ids[index].cast_unsigned(),
                 is_cold_start: cold_starts[index],
                 body: body.into(),
+                attempt_id: attempt_ids[index].cast_unsigned(),
             },
             deadline_ms: deadlines_ms[index],
         })

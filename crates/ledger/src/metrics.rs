@@ -15,6 +15,7 @@ define_label! {
         DeadlineExceeded = "deadline_exceeded",
         InvalidCredential = "invalid_credential",
         InvalidEntry = "invalid_entry",
+        RepeatedValue = "repeated_value",
         Unknown = "unknown",
     }
 }
@@ -39,6 +40,7 @@ pub(crate) fn record_commit(result: &CommitResult) {
         CommitStatus::DeadlineExceeded => Status::DeadlineExceeded,
         CommitStatus::InvalidCredential => Status::InvalidCredential,
         CommitStatus::InvalidEntry => Status::InvalidEntry,
+        CommitStatus::RepeatedValue => Status::RepeatedValue,
         CommitStatus::Unspecified => Status::Unknown,
     });
 }

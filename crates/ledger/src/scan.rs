@@ -79,6 +79,7 @@ fn decode_request(keys: &KeyRing, row: &Row) -> Result<CommittedRequest, Status>
             version_id: row.get::<_, i64>("version_id").cast_unsigned(),
             is_cold_start: row.get("is_cold_start"),
             body: body.into(),
+            ..StoredResponse::default()
         }),
         entry_count: row.get::<_, i32>("entry_count").cast_unsigned(),
         entries: entry_indexes

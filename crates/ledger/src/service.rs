@@ -64,7 +64,7 @@ impl Ledger for LedgerService {
         request: Request<ScanRequestsRequest>,
     ) -> Result<Response<Pages>, Status> {
         authorize_peer(&request, Role::Gateway)?;
-        let pages = scan_requests(self.database.clone(), self.keys.clone());
+        let pages = scan_requests(self.database.with_barrier(), self.keys.clone());
         pages.await.map(Response::new)
     }
 }

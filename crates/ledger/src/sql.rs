@@ -170,6 +170,9 @@ impl SqlService {
             Ok(commit) => Arc::new(commit),
             Err(result) => return report_result(result),
         };
+        if !commit.unique_values.is_empty() && !self.commits.backfill.index_requests().await {
+            return report_failure(SqlError::IncompleteIndex);
+        }
         let arguments = build_parameters(vec![CommitRow::build_row(&keys, commit.clone())]);
         let outcome = match transaction.commit_request(statements, arguments).await {
             CommitVerdict::Unconfirmed if is_injected("skip_sql_confirmation") => {

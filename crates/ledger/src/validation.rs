@@ -10,6 +10,8 @@ use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_PAYLOAD_BYTES};
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
+use crate::unique_values::{UniqueValue, hash_unique_values};
+
 /// A commit that is authentic and that cannot fail the statement of its batch.
 pub(crate) struct ValidCommit {
     pub(crate) host_id: String,
@@ -19,6 +21,20 @@ pub(crate) struct ValidCommit {
     pub(crate) key: RequestKey,
     pub(crate) response: StoredResponse,
     pub(crate) entries: Vec<String>,
+    pub(crate) unique_values: Vec<UniqueValue>,
+}
+
+impl ValidCommit {
+    /// Returns whether a stored row is that of this execution. A node of release 0.1.0 stores no
+    /// attempt ID.
+    pub(crate) fn is_stored_as(&self, stored: &StoredResponse, deadline_ms: i64) -> bool {
+        let is_same_attempt = [0, self.key.attempt_id].contains(&stored.attempt_id);
+        (is_same_attempt || is_injected("ignore_attempt_id"))
+            && deadline_ms == self.deadline_ms
+            && stored.generation == self.response.generation
+            && stored.is_cold_start == self.response.is_cold_start
+            && stored.body == self.response.body
+    }
 }
 
 pub(crate) fn is_valid_key(key: &RequestKey) -> bool {
@@ -42,9 +58,15 @@ pub(crate) fn validate_item(
             build_result(status)
         },
     )?;
-    check_content(&key, &response, &item.entries).map_err(|message| CommitResult {
+    let reject = |message| CommitResult {
         message,
         ..build_result(CommitStatus::InvalidEntry)
+    };
+    check_content(&key, &response, &item.entries).map_err(reject)?;
+    let pointers = &item.unique_fields;
+    let unique_values = hash_unique_values(keys, &key.function_name, pointers, &response.body);
+    let unique_values = unique_values.ok_or_else(|| {
+        reject("the response is not valid JSON, so its unique_fields cannot be checked".into())
     })?;
     Ok(ValidCommit {
         host_id: credential.claims.host_id,
@@ -54,6 +76,7 @@ pub(crate) fn validate_item(
         key,
         response,
         entries: item.entries,
+        unique_values,
     })
 }
 

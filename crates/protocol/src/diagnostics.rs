@@ -22,7 +22,11 @@ pub struct RequestReport {
     pub request_id: String,
     /// Absent if the request ID is not committed, or has expired.
     pub commit: Option<CommitReport>,
+    /// Those with another time than `commit` belong to an earlier commit, which has expired.
     pub entries: Vec<EntryReport>,
+    /// An older commit is not reported, unless it has entries.
+    #[serde(default)]
+    pub retention_period_s: Option<u32>,
     /// The failed dispatches, and every answer but a first acknowledgement, as far as the gateways
     /// remember them.
     pub events: Vec<EventReport>,

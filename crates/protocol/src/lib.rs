@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod api;
+pub mod canonical_json;
 pub mod credential;
 pub mod diagnostics;
 pub mod identifiers;

@@ -28,6 +28,8 @@ pub enum SqlError {
     QueueFull,
     #[error("the ledger node is shutting down")]
     ShuttingDown,
+    #[error("the index of unique_fields does not have the values of all earlier requests yet")]
+    IncompleteIndex,
     #[error("the database's primary has changed")]
     PrimaryChanged,
     #[error("the database connection failed: {0}")]

@@ -30,8 +30,8 @@ const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
 const SERVER_TIMEOUT_MARGIN_MS: u128 = 100;
 
-/// The types of the parameters of `clonesafe_api.authorize_commit`.
-const AUTHORIZATION_TYPES: [Type; 16] = [
+/// The types of the parameters of `clonesafe_api.authorize_request`.
+const AUTHORIZATION_TYPES: [Type; 20] = [
     Type::BYTEA,
     Type::TEXT_ARRAY,
     Type::INT4_ARRAY,
@@ -48,9 +48,13 @@ const AUTHORIZATION_TYPES: [Type; 16] = [
     Type::INT4_ARRAY,
     Type::INT4_ARRAY,
     Type::TEXT_ARRAY,
+    Type::INT8_ARRAY,
+    Type::BYTEA_ARRAY,
+    Type::INT4_ARRAY,
+    Type::UUID_ARRAY,
 ];
-const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_commit(\
-    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)";
+const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request(\
+    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20)";
 
 pub enum CommitVerdict {
     /// The transaction has committed, or may have. A function can cancel the replication wait of

@@ -173,14 +173,18 @@ fn format_mutation(routine_name: &str, original: &str, replacement: &str) -> Str
 fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
     let script = [
         "ALTER TABLE fn_history_sql.executions SET UNLOGGED;".to_owned(),
-        format_mutation("commit_requests", "AND generation = generations[index]", ""),
         format_mutation(
-            "commit_requests",
+            "commit_requests_v2",
+            "AND generation = generations[index]",
+            "",
+        ),
+        format_mutation(
+            "commit_requests_v2",
             "expires_at <= clock_timestamp()",
             "false",
         ),
         format_mutation(
-            "commit_requests",
+            "commit_requests_v2",
             "credential_expiries_ms[index] <= now_ms",
             "false",
         ),

@@ -297,6 +297,37 @@ async fn aws_clients_invoke_and_their_retries_commit_once() {
 }
 
 #[tokio::test]
+async fn signed_invocation_without_a_request_id_is_refused() {
+    let (cluster, credential) = start_cluster(Cluster::create_builder()).await;
+    // Renames the header, which is not signed, as if the client were too old to send it.
+    let url = start_proxy(&cluster, async |mut client, mut gateway| {
+        let mut request = Vec::new();
+        while !request.ends_with(b"amz-sdk-invocation-id") {
+            request.push(client.read_u8().await.unwrap());
+        }
+        request.push(b'x');
+        gateway.write_all(&request).await.unwrap();
+        let _ = copy_bidirectional(&mut client, &mut gateway).await;
+    });
+    let calls = json!([
+        {"FunctionName": "logging", "Payload": "{}"},
+        {"FunctionName": "logging", "Payload": "{}", "InvocationType": "DryRun"},
+        {"FunctionName": "logging", "Payload": "{}", "DurableExecutionName": "order-1"},
+    ]);
+    let clients = AwsClients::new(&url.await, &credential);
+    let responses = clients.call_boto3(calls).await;
+    let message = responses[0]["Error"]["Message"].as_str().unwrap_or("");
+    assert!(
+        message.contains("needs a request ID"),
+        "not refused: {responses}"
+    );
+    assert_eq!(responses[0]["ResponseMetadata"]["HTTPStatusCode"], 400);
+    assert_eq!(responses[1]["StatusCode"], 204, "{responses}");
+    assert_eq!(responses[2]["StatusCode"], 200, "{responses}");
+    assert_eq!(cluster.count_committed_requests().await, 1);
+}
+
+#[tokio::test]
 async fn negative_control_without_the_sdk_invocation_id() {
     let (cluster, credential) =
         start_cluster(Cluster::create_builder().inject_faults(&["ignore_sdk_invocation_id"])).await;

@@ -100,6 +100,7 @@ impl Dispatcher {
             payload: action.to_owned().into(),
             timeout_ms: TIMEOUT.as_millis().try_into().unwrap(),
             requires_new_worker: false,
+            deadline_unix_ms: None,
         };
         let mut host = self.host.clone();
         tokio::spawn(async move { Ok(host.invoke(request).await?.into_inner().outcome.unwrap()) })
@@ -111,5 +112,6 @@ pub fn build_request_key(function_name: &str, request_id: &str) -> RequestKey {
         function_name: function_name.to_owned(),
         request_id: request_id.to_owned(),
         payload_digest: vec![0; 32].into(),
+        ..RequestKey::default()
     }
 }

@@ -4,6 +4,7 @@
 //! same scenario with a protection removed, and expects a specific violation.
 
 mod attempt_deadline;
+mod commit_deadline;
 mod crashes;
 mod dead_worker;
 mod exactly_once;
@@ -14,6 +15,7 @@ mod hooks;
 mod image_state;
 mod lease_outage;
 mod paused_worker;
+mod unique_values;
 mod versions;
 
 /// The error describes a broken promise.

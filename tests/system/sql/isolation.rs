@@ -141,7 +141,10 @@ async fn check_privileges(cluster: &Cluster) {
         WHERE prosecdef AND has_function_privilege(oid, 'EXECUTE')";
     assert_eq!(
         run_steps(cluster, json!([accessible_tables, privileged_routines])).await,
-        json!([0, "authorize_commit begin_invocation lock_request"])
+        json!([
+            0,
+            "authorize_commit authorize_request begin_invocation lock_request"
+        ])
     );
 
     // PostgreSQL has no privilege that hides a name from some of the roles that read a catalog.

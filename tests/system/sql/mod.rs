@@ -88,7 +88,7 @@ async fn execute_script(cluster: &Cluster, script: &str) {
 }
 
 /// Replaces `original` in a routine of the runner, and returns the script that restores it.
-async fn mutate_routine(
+pub async fn mutate_routine(
     cluster: &Cluster,
     name: &str,
     original: &str,

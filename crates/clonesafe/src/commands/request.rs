@@ -1,8 +1,10 @@
 //! `clonesafe request`
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use clonesafe_package::FunctionName;
-use clonesafe_protocol::diagnostics::RequestReport;
+use clonesafe_protocol::diagnostics::{EntryReport, RequestReport};
 use clonesafe_protocol::rpc::FunctionTraffic;
 use reqwest::Method;
 
@@ -28,11 +30,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         None => list_function_names(&client).await?,
     };
     let (mut reports, mut unreachable_gateways) = (Vec::new(), Vec::new());
+    let mut retention_period_s = None;
     for name in function_names {
         let request = client.build_request(Method::GET, &format!("/v1/functions/{name}/request"));
         let request = request.query(&[("id", &arguments.request_id)]);
         let report: RequestReport = client.fetch_document(request).await?;
         unreachable_gateways.clone_from(&report.unreachable_gateways);
+        retention_period_s = report.retention_period_s;
         if report.commit.is_some() || !report.entries.is_empty() || !report.events.is_empty() {
             reports.push(report);
         }
@@ -53,8 +57,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     );
     ensure!(
         !reports.is_empty(),
-        "the request is not committed to {scope}, and no gateway remembers an attempt; it is safe \
-         to send it with the same ID"
+        "the request is not committed to {scope} within {}, and no gateway remembers a finished \
+         attempt. A retry with the same ID commits at most once, unless the request was first sent \
+         before that period: an expired commit without ledger entries leaves no record",
+        describe_retention_period(retention_period_s)
     );
     Ok(())
 }
@@ -68,11 +74,27 @@ async fn list_function_names(client: &GatewayClient) -> Result<Vec<String>> {
         .collect())
 }
 
+fn describe_retention_period(period_s: Option<u32>) -> String {
+    let period = period_s.map(|period_s| Duration::from_secs(period_s.into()));
+    let length = period.map(|period| format!(" of {}", humantime::format_duration(period)));
+    format!("the retention period{}", length.unwrap_or_default())
+}
+
 fn print_report(report: &RequestReport) {
-    let state = match (&report.commit, report.entries.is_empty()) {
-        (Some(_), _) => "committed",
-        (None, false) => "committed, but the ID has expired, so a retry would execute again",
-        (None, true) => "not committed",
+    let commit_time_ms = report.commit.as_ref().map(|commit| commit.unix_time_ms);
+    let is_expired = |entry: &EntryReport| Some(entry.unix_time_ms) != commit_time_ms;
+    let state = match (&report.commit, report.entries.iter().any(is_expired)) {
+        (Some(_), false) => "committed".to_owned(),
+        (Some(_), true) => {
+            "committed again, after an earlier commit of the ID had expired".to_owned()
+        }
+        (None, true) => {
+            "committed, but the ID has expired, so a retry would execute again".to_owned()
+        }
+        (None, false) => format!(
+            "not committed within {}; an attempt that is still running can commit",
+            describe_retention_period(report.retention_period_s)
+        ),
     };
     print_line!(
         "Request {} to {}: {state}",
@@ -92,10 +114,13 @@ fn print_report(report: &RequestReport) {
     }));
     let entries = report.entries.iter();
     lines.extend(entries.map(|item| {
-        (
-            item.unix_time_ms,
-            format!("entry {}: {}", item.index, item.entry),
-        )
+        let origin = if is_expired(item) {
+            " (of an expired commit)"
+        } else {
+            ""
+        };
+        let text = format!("entry {}: {}{origin}", item.index, item.entry);
+        (item.unix_time_ms, text)
     }));
     lines.sort_by_key(|(unix_time_ms, _)| *unix_time_ms);
     for (unix_time_ms, text) in lines {

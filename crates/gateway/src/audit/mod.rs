@@ -39,7 +39,7 @@ pub async fn run_audit(
     let mut collector = ValueCollector::default();
     scan_requests(database, ledger, |request, version| {
         checker.check_request(request, version, &mut report);
-        collector.collect_values(request, version);
+        collector.collect_values(request, version, &mut report);
     })
     .await?;
     report.worker_count = checker.into_worker_count();

@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
-use clonesafe_clone_check::pointer::{find_value, parse_document, split_pointer};
+use clonesafe_clone_check::unique_values::list_unique_values;
 use clonesafe_protocol::api::AuditReport;
 use clonesafe_protocol::rpc::{CommittedRequest, FunctionVersion};
 
@@ -33,8 +33,16 @@ impl ValueCollector {
         &mut self,
         request: &CommittedRequest,
         version: Option<&FunctionVersion>,
+        report: &mut AuditReport,
     ) {
-        let digests = hash_unique_values(request, version);
+        let Some(digests) = hash_unique_values(request, version) else {
+            let description = format!(
+                "request {:?} of function {} has a response that is not valid JSON, so its \
+                 unique_fields cannot be checked",
+                request.request_id, request.function_name
+            );
+            return add_violation(report, description);
+        };
         self.prefixes
             .extend(digests.map(|(_, digest)| get_prefix(&digest)));
     }
@@ -63,7 +71,7 @@ impl RepeatFinder {
         version: Option<&FunctionVersion>,
         report: &mut AuditReport,
     ) {
-        for (pointer, digest) in hash_unique_values(request, version) {
+        for (pointer, digest) in hash_unique_values(request, version).into_iter().flatten() {
             if !self.repeated_prefixes.contains(&get_prefix(&digest)) {
                 continue;
             }
@@ -71,8 +79,6 @@ impl RepeatFinder {
                 Entry::Vacant(entry) => {
                     entry.insert(request.request_id.clone());
                 }
-                // The manifest lists the pointer twice.
-                Entry::Occupied(entry) if *entry.get() == request.request_id => {}
                 Entry::Occupied(entry) => {
                     let description = format!(
                         "requests {:?} and {:?} of function {} have the same value at {pointer}",
@@ -92,24 +98,19 @@ impl RepeatFinder {
 }
 
 /// Returns each pointer at which the response has a value other than null, with a digest of the
-/// function name, the pointer and the value.
+/// function name, the pointer and the value. Returns `None` if the response is malformed JSON.
 fn hash_unique_values<'a>(
     request: &'a CommittedRequest,
     version: Option<&'a FunctionVersion>,
-) -> impl Iterator<Item = (&'a String, blake3::Hash)> {
+) -> Option<impl Iterator<Item = (&'a str, blake3::Hash)>> {
     let config = version.and_then(|version| version.config.as_ref());
     let pointers = config.map_or(&[][..], |config| &config.unique_fields);
-    let response = request.response.as_ref().filter(|_| !pointers.is_empty());
-    let document = response.and_then(|response| parse_document(&response.body));
-    pointers.iter().filter_map(move |pointer| {
-        let value = find_value(document?, &split_pointer(pointer))?.get();
-        let mut hasher = blake3::Hasher::new();
-        for part in [&request.function_name, pointer, value] {
-            hasher.update(&part.len().to_le_bytes());
-            hasher.update(part.as_bytes());
-        }
-        (value != "null").then(|| (pointer, hasher.finalize()))
-    })
+    let body = (request.response.as_ref()).map_or(&[][..], |response| &response.body);
+    let values = list_unique_values(body, pointers)?.into_iter();
+    Some(values.map(|value| {
+        let digest = blake3::keyed_hash(value.digest.as_bytes(), request.function_name.as_bytes());
+        (value.pointer, digest)
+    }))
 }
 
 fn get_prefix(digest: &blake3::Hash) -> DigestPrefix {

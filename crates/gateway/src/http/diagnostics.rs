@@ -91,6 +91,7 @@ pub(super) async fn describe_request(
         request_id: query.request_id,
         commit,
         entries,
+        retention_period_s: Some(database.get_retention_period_s().await?.cast_unsigned()),
         events: events.collect(),
         unreachable_gateways,
     }))

@@ -31,10 +31,23 @@ pub enum ApiError {
     UnknownOperation,
     #[error("the request body exceeds the limit of {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
-    #[error("the Idempotency-Key is already committed with another payload; use a new key")]
+    #[error(
+        "the Idempotency-Key is already committed with another payload; `clonesafe request` shows \
+         that commit, and a new key would commit in addition to it"
+    )]
     Conflict,
-    #[error("the DurableExecutionName is already committed with another payload; use a new name")]
+    #[error(
+        "the DurableExecutionName is already committed with another payload; `clonesafe request` \
+         shows that commit, and a new name would commit in addition to it"
+    )]
     ExecutionNameConflict,
+    #[error(
+        "another attempt has committed this Amz-Sdk-Invocation-Id, and this attempt committed \
+         nothing. Either another caller generated the same ID, or a proxy resent this call and the \
+         commit is your own. Check with `clonesafe request` before you call again, and send an \
+         Idempotency-Key to prevent this"
+    )]
+    InvocationIdConflict,
     #[error("{0}; retry later")]
     Refused(String),
     #[error("{0}; the outcome is unknown, so retry with the same Idempotency-Key")]
@@ -62,7 +75,9 @@ impl ApiError {
                 StatusCode::CONFLICT,
                 "DurableExecutionAlreadyStartedException",
             ),
-            Self::Superseded(_) => (StatusCode::CONFLICT, "ResourceConflictException"),
+            Self::Superseded(_) | Self::InvocationIdConflict => {
+                (StatusCode::CONFLICT, "ResourceConflictException")
+            }
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
             Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
             Self::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "RequestTooLargeException"),

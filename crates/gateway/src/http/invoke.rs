@@ -14,19 +14,22 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use clonesafe_faults::is_injected;
-use clonesafe_protocol::identifiers::{format_worker_id, is_valid_request_id};
+use clonesafe_protocol::canonical_json::hash_canonical_json;
+use clonesafe_protocol::identifiers::format_worker_id;
+use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::{PhaseTiming, RequestKey};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
-use uuid::Uuid;
 
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::qualifier::{
     Destination, find_destination, find_version_number, parse_qualifier, split_function_reference,
+};
+use super::request_id::{
+    EXECUTION_NAME, IDEMPOTENCY_KEY, ParsedRequestId, RequestId, SDK_INVOCATION_ID,
 };
 use super::server::ReceiptTime;
 use super::{GatewayState, create_function_name_error};
@@ -40,22 +43,20 @@ const MAX_READ_DELAY: Duration = Duration::from_millis(5500);
 /// Also from the receipt. Loading a route can wait twice for the database.
 const MAX_ROUTING_DELAY: Duration = Duration::from_secs(6);
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(7);
+/// How long a refusal waits for the lookup that can replace it with a stored response.
+const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Hashing a larger payload would delay the other requests of the thread.
+const MAX_INLINE_HASH_BYTES: usize = 64 * 1024;
 
-const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
-const EXECUTION_NAME: &str = "X-Amz-Durable-Execution-Name";
-/// AWS SDKs generate it for each call, and repeat it in each retry.
-const SDK_INVOCATION_ID: &str = "Amz-Sdk-Invocation-Id";
 const INVOCATION_TYPE: &str = "X-Amz-Invocation-Type";
 const LOG_TYPE: &str = "X-Amz-Log-Type";
 const UNSUPPORTED_HEADERS: [&str; 2] = ["X-Amz-Client-Context", "X-Amz-Tenant-Id"];
 
-const AWS_REQUEST_ID: HeaderName = HeaderName::from_static("x-amzn-requestid");
 const EXECUTED_VERSION: HeaderName = HeaderName::from_static("x-amz-executed-version");
 const FUNCTION_ERROR: HeaderName = HeaderName::from_static("x-amz-function-error");
 const GENERATION: HeaderName = HeaderName::from_static("clonesafe-generation");
 const LOG_RESULT: HeaderName = HeaderName::from_static("x-amz-log-result");
 const REPLAYED: HeaderName = HeaderName::from_static("clonesafe-replayed");
-const REQUEST_ID: HeaderName = HeaderName::from_static("clonesafe-request-id");
 const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 const START: HeaderName = HeaderName::from_static("clonesafe-start");
 const WORKER_ID: HeaderName = HeaderName::from_static("clonesafe-worker-id");
@@ -78,8 +79,7 @@ pub(super) struct InvokeQuery {
 
 /// What a request's headers select.
 struct Options {
-    /// The header that holds the request ID, and the ID.
-    request_id: Option<(&'static str, String)>,
+    request_id: RequestId,
     is_dry_run: bool,
     requests_log_tail: bool,
 }
@@ -88,6 +88,7 @@ pub(super) async fn invoke_function(
     State(gateway): GatewayState,
     Extension(caller): Extension<Caller>,
     Extension(ReceiptTime(receipt_time)): Extension<ReceiptTime>,
+    Extension(request_id): Extension<ParsedRequestId>,
     path: Result<Path<String>, PathRejection>,
     query: Result<Query<InvokeQuery>, QueryRejection>,
     request: Request,
@@ -101,15 +102,11 @@ pub(super) async fn invoke_function(
         ApiError::InvalidRequest("the only supported query parameter is Qualifier".to_owned())
     })?;
     let qualifier = parse_qualifier(qualifier, query.qualifier.as_deref())?;
-    let options = parse_options(request.headers())?;
-    let request_id = match &options.request_id {
-        Some((_, request_id)) => request_id.clone(),
-        None => Uuid::now_v7().to_string(),
-    };
-    let request_id_headers = [REQUEST_ID, AWS_REQUEST_ID].map(|name| (name, request_id.clone()));
+    let options = parse_options(request.headers(), request_id)?;
+    let request_id = &options.request_id.text;
     let target = Target {
         function_name,
-        request_id: &request_id,
+        request_id,
         qualifier,
     };
     let mut observation =
@@ -123,12 +120,17 @@ pub(super) async fn invoke_function(
         &mut observation,
         request.into_body(),
     )
-    .await;
+    .await
+    .map_err(|error| options.request_id.convert_refusal(error));
     observation.outcome = classify_response(&response);
     if let Some(description) = describe_unusual_response(&response, observation.outcome) {
-        (gateway.request_events).record_event(function_name, &request_id, description);
+        (gateway.request_events).record_event(function_name, request_id, description);
     }
-    Ok((request_id_headers, response).into_response())
+    response
+}
+
+fn is_replay(headers: &HeaderMap) -> bool {
+    headers.get(REPLAYED).is_some_and(|value| value == "true")
 }
 
 fn classify_response(response: &Result<Response, ApiError>) -> RequestOutcome {
@@ -136,9 +138,7 @@ fn classify_response(response: &Result<Response, ApiError>) -> RequestOutcome {
         Ok(response) if response.status() == StatusCode::NO_CONTENT => RequestOutcome::DryRun,
         Ok(response) => match response.headers() {
             headers if headers.contains_key(FUNCTION_ERROR) => RequestOutcome::FunctionError,
-            headers if headers.get(REPLAYED).is_some_and(|value| value == "true") => {
-                RequestOutcome::Replayed
-            }
+            headers if is_replay(headers) => RequestOutcome::Replayed,
             _ => RequestOutcome::Committed,
         },
         Err(error) => match error.get_status_and_type().0 {
@@ -169,7 +169,7 @@ fn describe_unusual_response(
 }
 
 /// Refuses the options of Lambda's API that are not supported, since ignoring one could do harm.
-fn parse_options(headers: &HeaderMap) -> Result<Options, ApiError> {
+fn parse_options(headers: &HeaderMap, request_id: ParsedRequestId) -> Result<Options, ApiError> {
     let refuse = |message: &str| Err(ApiError::InvalidRequest(message.to_owned()));
     if let Some(name) = UNSUPPORTED_HEADERS
         .iter()
@@ -193,30 +193,33 @@ fn parse_options(headers: &HeaderMap) -> Result<Options, ApiError> {
         Some(b"Tail") => true,
         _ => return refuse("X-Amz-Log-Type must be None or Tail"),
     };
+    let request_id = request_id.map_err(ApiError::InvalidRequest)?;
+    if !is_dry_run {
+        request_id.check_retry_safety()?;
+    }
     Ok(Options {
         requests_log_tail,
-        request_id: parse_request_id(headers)?,
+        request_id,
         is_dry_run,
     })
 }
 
-fn parse_request_id(headers: &HeaderMap) -> Result<Option<(&'static str, String)>, ApiError> {
-    let is_present = |name: &&str| {
-        headers.contains_key(*name)
-            && !(*name == SDK_INVOCATION_ID && is_injected("ignore_sdk_invocation_id"))
+async fn create_request_key(target: Target<'_>, payload: Bytes) -> RequestKey {
+    let is_large = payload.len() > MAX_INLINE_HASH_BYTES;
+    let hash_payload = move || {
+        let digests = [Some(blake3::hash(&payload)), hash_canonical_json(&payload)];
+        digests.map(|digest| digest.map_or_else(Bytes::new, |hash| hash.as_bytes().to_vec().into()))
     };
-    let Some(name) = [IDEMPOTENCY_KEY, EXECUTION_NAME, SDK_INVOCATION_ID]
-        .into_iter()
-        .find(is_present)
-    else {
-        return Ok(None);
+    let [payload_digest, canonical_digest] = match is_large {
+        true => (tokio::task::spawn_blocking(hash_payload).await).expect("hashing cannot panic"),
+        false => hash_payload(),
     };
-    let mut values = headers.get_all(name).into_iter();
-    match (values.next().map(HeaderValue::to_str), values.next()) {
-        (Some(Ok(text)), None) if is_valid_request_id(text) => Ok(Some((name, text.to_owned()))),
-        _ => Err(ApiError::InvalidRequest(format!(
-            "{name} must appear once, with 1 to 255 visible ASCII characters"
-        ))),
+    RequestKey {
+        function_name: target.function_name.to_owned(),
+        request_id: target.request_id.to_owned(),
+        payload_digest,
+        canonical_digest,
+        attempt_id: u64::from_ne_bytes(generate_random_bytes()).max(1),
     }
 }
 
@@ -229,7 +232,8 @@ async fn run_invocation(
     observation: &mut Observation<'_>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let is_request_id_new = options.request_id.is_none();
+    let is_request_id_new = options.request_id.is_generated();
+    let requires_own_response = options.request_id.requires_own_response();
     let (payload, mut admission_permit) = gateway
         .admission
         .read_payload(target.function_name, body, MAX_PAYLOAD_BYTES)
@@ -238,11 +242,7 @@ async fn run_invocation(
         let cause = format!("the gateway did not read the request within {MAX_READ_DELAY:?}");
         return Err(ApiError::Refused(cause));
     }
-    let key = RequestKey {
-        function_name: target.function_name.to_owned(),
-        request_id: target.request_id.to_owned(),
-        payload_digest: Bytes::copy_from_slice(blake3::hash(&payload).as_bytes()),
-    };
+    let key = create_request_key(target, payload.clone()).await;
     let destination = timeout_at(
         receipt_time + MAX_ROUTING_DELAY,
         find_destination(gateway, target),
@@ -253,32 +253,44 @@ async fn run_invocation(
         ))
     })?;
     caller.confirm_credential(gateway, receipt_time).await?;
+    let find_replay = async |key, deadline| match gateway.invoker.find_replay(key, deadline).await {
+        Some(Outcome::Acknowledged(_)) if requires_own_response => Some(Outcome::ForeignCommit),
+        outcome => outcome,
+    };
     let outcome = match destination? {
         Destination::Route(_) if options.is_dry_run => {
             return Ok(StatusCode::NO_CONTENT.into_response());
         }
         Destination::Route(route) => {
             observation.route = Some(Arc::clone(&route));
-            admission_permit.start_invocation(route.get_max_concurrent_requests())?;
-            let invocation = Invocation {
-                key,
-                is_request_id_new,
-                qualifier: target.qualifier,
-                payload,
-                requests_log_tail: options.requests_log_tail,
-                _admission_permit: admission_permit,
-                deadline: receipt_time + route.get_attempt_timeout(),
-                route,
-            };
-            gateway.invoker.run_invocation(invocation).await
+            match admission_permit.start_invocation(route.get_max_concurrent_requests()) {
+                Ok(()) => {
+                    let invocation = Invocation {
+                        key,
+                        is_request_id_new,
+                        requires_own_response,
+                        qualifier: target.qualifier,
+                        payload,
+                        requests_log_tail: options.requests_log_tail,
+                        _admission_permit: admission_permit,
+                        deadline: receipt_time + route.get_attempt_timeout(),
+                        route,
+                    };
+                    gateway.invoker.run_invocation(invocation).await
+                }
+                Err(refusal) if is_request_id_new => return Err(refusal),
+                // A replay needs no worker.
+                Err(refusal) => find_replay(key, Instant::now() + REFUSAL_LOOKUP_TIMEOUT)
+                    .await
+                    .filter(|outcome| !matches!(outcome, Outcome::Unavailable(_)))
+                    .ok_or(refusal)?,
+            }
         }
         Destination::ReplayOnly(error) if is_request_id_new || options.is_dry_run => {
             return Err(error);
         }
         Destination::ReplayOnly(error) => {
-            let replay = gateway
-                .invoker
-                .find_replay(key, receipt_time + REPLAY_TIMEOUT);
+            let replay = find_replay(key, receipt_time + REPLAY_TIMEOUT);
             replay.await.ok_or(error)?
         }
     };
@@ -309,10 +321,8 @@ async fn run_invocation(
                 ([(FUNCTION_ERROR, "Unhandled")], response).into_response(),
             )
         }
-        Outcome::Conflict if matches!(options.request_id, Some((EXECUTION_NAME, _))) => {
-            return Err(ApiError::ExecutionNameConflict);
-        }
-        Outcome::Conflict => return Err(ApiError::Conflict),
+        Outcome::Conflict => return Err(options.request_id.describe_conflict()),
+        Outcome::ForeignCommit => return Err(ApiError::InvocationIdConflict),
         Outcome::Refused(cause) => return Err(ApiError::Refused(cause)),
         Outcome::Unavailable(cause) => return Err(ApiError::OutcomeUnknown(cause)),
         Outcome::TimedOut => return Err(ApiError::TimedOut),
@@ -322,6 +332,12 @@ async fn run_invocation(
             .headers_mut()
             .insert(EXECUTED_VERSION, number.into());
     }
+    // The output would be that of another attempt, or of an execution that was discarded.
+    let log_tail = if is_replay(response.headers()) {
+        ""
+    } else {
+        &log_tail
+    };
     let log_result = options
         .requests_log_tail
         .then(|| [(LOG_RESULT, BASE64_STANDARD.encode(log_tail))]);

@@ -19,6 +19,7 @@ mod monitoring;
 mod objects;
 mod openapi;
 mod qualifier;
+mod request_id;
 mod retention;
 mod route;
 mod routes;
@@ -33,7 +34,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::handler::Handler;
 use axum::http::request::Parts;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::{Json, Router};
 use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::identifiers::is_valid_function_name;
@@ -67,6 +68,9 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
         }
         if route.access != Access::Public {
             handler = handler.route_layer(authorize(route.access));
+        }
+        if route.access == Access::Function(Scope::Invoke) {
+            handler = handler.route_layer(from_fn(request_id::identify_request));
         }
         router = router.route(route.path, handler);
     }

@@ -87,6 +87,8 @@ pub struct Attempt {
     /// The committed response or the conflict, and the time at which to send it.
     answer: Option<(Outcome, Duration)>,
     function_error: Option<ErrorDocument>,
+    /// Unlike a function error, it does not end the attempt.
+    repeated_value_error: Option<ErrorDocument>,
     /// Whether a finished dispatch may have committed, or may still commit.
     is_commit_possible: bool,
     refusal_count: usize,
@@ -115,6 +117,7 @@ impl Attempt {
             },
             answer: None,
             function_error: None,
+            repeated_value_error: None,
             is_commit_possible: false,
             refusal_count: 0,
             abort_count: 0,
@@ -236,6 +239,10 @@ impl Attempt {
                 self.abort_count += 1;
                 (cause, Purpose::Retry, token_deadline + ABORT_TOKEN_TIMEOUT)
             }
+            DispatchResult::RepeatedValue { cause, document } => {
+                self.repeated_value_error = Some(document);
+                (cause, Purpose::Retry, token_deadline + ABORT_TOKEN_TIMEOUT)
+            }
             DispatchResult::NotSent(cause) => (cause, Purpose::Primary, self.deadline),
             DispatchResult::Unknown(cause) => {
                 self.record_possible_commit();
@@ -296,7 +303,8 @@ impl Attempt {
         if is_running {
             return Outcome::TimedOut;
         }
-        if let (Some(document), false) = (&self.function_error, self.is_commit_possible) {
+        let error = (self.function_error.as_ref()).or(self.repeated_value_error.as_ref());
+        if let (Some(document), false) = (error, self.is_commit_possible) {
             return Outcome::FunctionError {
                 document: document.clone(),
                 is_replayed: false,

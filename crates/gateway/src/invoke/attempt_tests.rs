@@ -9,7 +9,7 @@ use proptest::prelude::*;
 
 use super::attempt::{Action, Attempt, Conditions};
 use super::outcome::DispatchResult::{
-    Aborted, Disconnected, NotSent, Overloaded, Refused, Unknown,
+    Aborted, Disconnected, NotSent, Overloaded, Refused, RepeatedValue, Unknown,
 };
 use super::outcome::{Acknowledgement, DispatchResult, LookupResult, Outcome};
 use crate::routing::BudgetKind;
@@ -179,6 +179,13 @@ fn create_function_error() -> DispatchResult {
     DispatchResult::FunctionError(Default::default())
 }
 
+fn create_repeat() -> DispatchResult {
+    RepeatedValue {
+        cause: String::new(),
+        document: Default::default(),
+    }
+}
+
 fn generate_duration() -> impl Strategy<Value = u64> {
     prop_oneof![4 => 0..20_u64, 2 => 0..500_u64, 2 => 0..8000_u64, 1 => Just(NEVER_MS)]
 }
@@ -193,6 +200,7 @@ prop_compose! {
             8 => Just(Refused(String::new())),
             2 => Just(Overloaded(String::new())),
             3 => Just(Aborted(String::new())),
+            3 => Just(create_repeat()),
             2 => Just(Unknown(String::new())),
             3 => Just(NotSent(String::new())),
             2 => Just(Disconnected(String::new())),
@@ -231,7 +239,7 @@ proptest! {
         let is_unexecuted = |result: &_| matches!(result, &Some(Refused(_) | Overloaded(_) | NotSent(_)));
         let is_uncommitted = |result: &_| {
             is_unexecuted(result)
-                || matches!(result, Some(Aborted(_) | DispatchResult::FunctionError(_)))
+                || matches!(result, Some(Aborted(_) | RepeatedValue { .. } | DispatchResult::FunctionError(_)))
         };
         let is_answer = |result: &_| {
             matches!(result, &Some(DispatchResult::Acknowledged(_) | DispatchResult::Conflict))
@@ -245,6 +253,7 @@ proptest! {
             Outcome::Acknowledged(item) => item.is_replayed != dispatches.iter().any(is_original),
             Outcome::Unavailable(_) | Outcome::TimedOut => !dispatches.iter().any(is_answer),
             Outcome::Conflict => true,
+            Outcome::ForeignCommit => false,
         };
         prop_assert!(is_justified);
     }
@@ -343,4 +352,17 @@ fn committed_request_is_replayed_without_a_host() {
     assert!(
         matches!(script.run_attempt().outcome, Outcome::Acknowledged(item) if item.is_replayed)
     );
+}
+
+#[test]
+fn repeated_value_runs_again_and_ends_in_a_function_error() {
+    let script = Script::new([
+        (1, create_repeat()),
+        (1, create_repeat()),
+        (1, create_success()),
+    ]);
+    script.run_attempt().assert_acknowledged_within(100);
+    let history = Script::new([(1, create_repeat())]).run_attempt();
+    assert!(matches!(history.outcome, Outcome::FunctionError { .. }));
+    assert_eq!(history.dispatches.len(), 8);
 }

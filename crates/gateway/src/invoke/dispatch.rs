@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use clonesafe_protocol::rpc::invoke_response::Outcome as HostOutcome;
 use clonesafe_protocol::rpc::{self, InvokeRequest, InvokeResponse};
+use serde_json::json;
 use tokio::time::Instant;
 use tonic::{ConnectError, Status};
 
@@ -111,6 +112,21 @@ fn convert_outcome(
             version_id,
             log_tail,
         }),
+        Some(HostOutcome::RepeatedField(pointer)) => {
+            let cause = format!(
+                "response field {pointer} is listed in unique_fields, and another request has \
+                 committed the same value"
+            );
+            let body = json!({"errorType": "Function.RepeatedUniqueValue", "errorMessage": cause});
+            DispatchResult::RepeatedValue {
+                cause: describe(cause),
+                document: ErrorDocument {
+                    body: body.to_string().into(),
+                    version_id,
+                    log_tail,
+                },
+            }
+        }
         Some(HostOutcome::Conflict(_)) => DispatchResult::Conflict,
         Some(HostOutcome::Refused(cause)) => DispatchResult::Refused(describe(cause)),
         Some(HostOutcome::Aborted(cause)) => DispatchResult::Aborted(describe(cause)),

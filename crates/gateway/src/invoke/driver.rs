@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::attempt::{Action, Attempt, Conditions};
 use super::backlog_entry::BacklogEntry;
 use super::dispatch::send_dispatch;
-use super::outcome::{DispatchResult, Outcome};
+use super::outcome::{AttemptResult, DispatchResult};
 use super::{Invocation, Invoker};
 use crate::routing::{BudgetKind, Host, Route, Selection};
 
@@ -57,12 +57,13 @@ impl Conditions for AttemptView {
     }
 }
 
-pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> Outcome {
+pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptResult {
     let Invoker {
         routing,
         ledger,
         events,
         response_margin,
+        database_clock,
         ..
     } = invoker;
     let Invocation { key, deadline, .. } = invocation;
@@ -92,7 +93,11 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> Outcome 
                 }
                 view.backlog
                     .record_outcome(&view.route, &key.request_id, &outcome);
-                return outcome;
+                let has_dispatched = !view.hosts.is_empty();
+                return AttemptResult {
+                    outcome,
+                    has_dispatched,
+                };
             }
             Action::LookUp => lookup.set(ledger.look_up_request(key.clone(), *deadline).fuse()),
             Action::Dispatch {
@@ -115,6 +120,7 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> Outcome 
                     version_id: view.route.get_version_id(),
                     payload: invocation.payload.clone(),
                     timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
+                    deadline_unix_ms: database_clock.convert_to_unix_ms(dispatch_deadline),
                     requires_new_worker,
                     requests_log_tail: invocation.requests_log_tail,
                 };

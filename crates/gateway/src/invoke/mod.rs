@@ -5,6 +5,7 @@ mod attempt;
 mod attempt_tests;
 mod backlog;
 mod backlog_entry;
+mod database_clock;
 mod dispatch;
 mod driver;
 mod lookup;
@@ -23,9 +24,10 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::backlog::BacklogWindow;
+use self::database_clock::DatabaseClock;
 use self::lookup::LedgerLookup;
-use self::outcome::LookupResult;
 pub use self::outcome::{Acknowledgement, Outcome};
+use self::outcome::{AttemptResult, LookupResult};
 use self::response_margin::ResponseMargin;
 use crate::http::AdmissionPermit;
 use crate::request_events::RequestEvents;
@@ -36,6 +38,8 @@ pub struct Invocation {
     pub key: RequestKey,
     /// Whether the gateway generated the request ID for this attempt.
     pub is_request_id_new: bool,
+    /// Whether the response of another attempt may be that of another call.
+    pub requires_own_response: bool,
     pub qualifier: Option<u32>,
     pub payload: Bytes,
     pub requests_log_tail: bool,
@@ -45,7 +49,26 @@ pub struct Invocation {
     pub deadline: Instant,
 }
 
+/// Concurrent attempts with equal keys share one execution.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct CoalescingKey {
+    function_name: String,
+    request_id: String,
+    payload_digest: Bytes,
+    qualifier: Option<u32>,
+}
+
 impl Invocation {
+    fn create_coalescing_key(&self) -> CoalescingKey {
+        let digest = Some(&self.key.canonical_digest).filter(|digest| !digest.is_empty());
+        CoalescingKey {
+            function_name: self.key.function_name.clone(),
+            request_id: self.key.request_id.clone(),
+            payload_digest: digest.unwrap_or(&self.key.payload_digest).clone(),
+            qualifier: self.qualifier,
+        }
+    }
+
     fn get_target(&self) -> Target<'_> {
         Target {
             function_name: &self.key.function_name,
@@ -55,14 +78,15 @@ impl Invocation {
     }
 }
 
-type OutcomeReceiver = watch::Receiver<Option<Outcome>>;
+type OutcomeReceiver = watch::Receiver<Option<AttemptResult>>;
 
 pub struct Invoker {
     routing: Arc<RoutingTable>,
     ledger: LedgerLookup,
     events: RequestEvents,
     response_margin: ResponseMargin,
-    running_attempts: Mutex<HashMap<RequestKey, OutcomeReceiver>>,
+    pub database_clock: DatabaseClock,
+    running_attempts: Mutex<HashMap<CoalescingKey, OutcomeReceiver>>,
 }
 
 impl Invoker {
@@ -77,17 +101,36 @@ impl Invoker {
             ledger: LedgerLookup::spawn_batcher(ledger, max_request_count),
             events,
             response_margin: ResponseMargin::default(),
+            database_clock: DatabaseClock::default(),
             running_attempts: Mutex::default(),
         }
     }
 
     /// Returns the outcome by the invocation's deadline.
-    ///
+    pub async fn run_invocation(self: &Arc<Self>, invocation: Invocation) -> Outcome {
+        let (attempt_id, requires_own_response) =
+            (invocation.key.attempt_id, invocation.requires_own_response);
+        let result = self.run_or_follow_attempt(invocation).await;
+        match &result.outcome {
+            Outcome::Acknowledged(item) if item.is_replayed && requires_own_response => {
+                match item.response.attempt_id {
+                    stored_id if stored_id == attempt_id => result.outcome,
+                    // A node of release 0.1.0 stores no attempt ID.
+                    0 if result.has_dispatched => Outcome::Unavailable(
+                        "the request ID is committed, by this attempt or by another".to_owned(),
+                    ),
+                    _ => Outcome::ForeignCommit,
+                }
+            }
+            _ => result.outcome,
+        }
+    }
+
     /// The first of concurrent duplicates runs in its own task, so dropping this future cancels
     /// nothing that the others wait for.
-    pub async fn run_invocation(self: &Arc<Self>, invocation: Invocation) -> Outcome {
-        let deadline = invocation.deadline;
-        let (receiver, sender) = match self.running_attempts.lock().entry(invocation.key.clone()) {
+    async fn run_or_follow_attempt(self: &Arc<Self>, invocation: Invocation) -> AttemptResult {
+        let (key, deadline) = (invocation.create_coalescing_key(), invocation.deadline);
+        let (receiver, sender) = match self.running_attempts.lock().entry(key.clone()) {
             Entry::Occupied(entry) => (entry.get().clone(), None),
             Entry::Vacant(entry) => {
                 let (sender, receiver) = watch::channel(None);
@@ -97,19 +140,22 @@ impl Invoker {
         let Some(sender) = sender else {
             let outcome = self.follow_attempt(invocation, receiver);
             let outcome = self.response_margin.run_until_due(deadline, outcome).await;
-            return outcome.unwrap_or(Outcome::TimedOut);
+            return AttemptResult {
+                outcome: outcome.unwrap_or(Outcome::TimedOut),
+                has_dispatched: false,
+            };
         };
         let invoker = Arc::clone(self);
         tokio::spawn(async move {
-            let outcome = driver::run_attempt(&invoker, &invocation).await;
-            invoker.running_attempts.lock().remove(&invocation.key);
-            sender.send_replace(Some(outcome));
+            let result = driver::run_attempt(&invoker, &invocation).await;
+            invoker.running_attempts.lock().remove(&key);
+            sender.send_replace(Some(result));
         });
-        receive_outcome(receiver).await
+        receive_result(receiver).await
     }
 
     async fn follow_attempt(&self, invocation: Invocation, receiver: OutcomeReceiver) -> Outcome {
-        let outcome = match receive_outcome(receiver).await {
+        let outcome = match receive_result(receiver).await.outcome {
             Outcome::Acknowledged(acknowledgement) => {
                 return Outcome::Acknowledged(Acknowledgement {
                     is_replayed: true,
@@ -143,8 +189,11 @@ impl Invoker {
     }
 }
 
-async fn receive_outcome(mut receiver: OutcomeReceiver) -> Outcome {
-    let outcome = receiver.wait_for(Option::is_some).await;
-    let outcome = outcome.ok().and_then(|outcome| outcome.clone());
-    outcome.unwrap_or_else(|| Outcome::Unavailable("the gateway is stopping".to_owned()))
+async fn receive_result(mut receiver: OutcomeReceiver) -> AttemptResult {
+    let result = receiver.wait_for(Option::is_some).await;
+    let result = result.ok().and_then(|result| result.clone());
+    result.unwrap_or_else(|| AttemptResult {
+        outcome: Outcome::Unavailable("the gateway is stopping".to_owned()),
+        has_dispatched: true,
+    })
 }

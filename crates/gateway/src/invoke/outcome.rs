@@ -43,11 +43,19 @@ pub enum Outcome {
     },
     /// The request ID is committed with another payload.
     Conflict,
+    /// Another attempt has committed the request ID, and this one may not use its response.
+    ForeignCommit,
     /// No handler has run for the attempt, and none will.
     Refused(String),
     Unavailable(String),
     /// A dispatch was still running at the deadline.
     TimedOut,
+}
+
+#[derive(Clone)]
+pub struct AttemptResult {
+    pub outcome: Outcome,
+    pub has_dispatched: bool,
 }
 
 /// The result of a dispatch, which is one call of `Host.Invoke`. Texts name the cause.
@@ -62,6 +70,12 @@ pub enum DispatchResult {
     Overloaded(String),
     /// A handler started and commits nothing.
     Aborted(String),
+    /// The response repeated a committed value of `unique_fields`, and commits nothing.
+    RepeatedValue {
+        cause: String,
+        /// The answer if no other execution commits.
+        document: ErrorDocument,
+    },
     /// The dispatch may have committed, or may still commit.
     Unknown(String),
     /// No connection was established, so the host never received the dispatch.
@@ -77,7 +91,9 @@ impl DispatchResult {
             Self::Refused(cause) | Self::Overloaded(cause) | Self::NotSent(cause) => {
                 ("a dispatch ran no handler", cause)
             }
-            Self::Aborted(cause) => ("an execution was aborted", cause),
+            Self::Aborted(cause) | Self::RepeatedValue { cause, .. } => {
+                ("an execution was aborted", cause)
+            }
             Self::Unknown(cause) | Self::Disconnected(cause) => {
                 ("an execution has an unknown outcome", cause)
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
+use clonesafe_protocol::versions::compute_attempt_timeout;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -14,10 +15,6 @@ use super::selection::HostSelector;
 use crate::invoke::BacklogWindow;
 use crate::monitoring::VersionMetrics;
 
-/// Leaves half a second of the promised 8 s for the network and for scheduling delays.
-const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(7500);
-/// The time for lookup, queueing and commit, beyond the hook and handler timeouts.
-const ATTEMPT_OVERHEAD: Duration = Duration::from_millis(500);
 /// A host that refuses at once has few calls in flight, and would otherwise attract all traffic.
 const REFUSAL_PENALTY: Duration = Duration::from_millis(100);
 const STALL_PENALTY: Duration = Duration::from_millis(500);
@@ -41,16 +38,12 @@ pub struct Route {
 
 impl Route {
     pub fn new(version: &FunctionVersion) -> Self {
-        let execution_timeout = version.config.as_ref().map_or(Duration::ZERO, |config| {
-            Duration::from_millis(config.hook_timeout_ms.into())
-                + Duration::from_millis(config.handler_timeout_ms.into())
-        });
         let now = Instant::now();
         Self {
             backlog: BacklogWindow::default(),
             metrics: VersionMetrics::new(version),
             version_id: version.version_id,
-            attempt_timeout: MIN_ATTEMPT_TIMEOUT.max(execution_timeout + ATTEMPT_OVERHEAD),
+            attempt_timeout: compute_attempt_timeout(version),
             max_concurrent_requests: (version.config.as_ref())
                 .map_or(0, |config| config.max_concurrent_requests as usize),
             allows_hedging: (version.config.as_ref()).is_some_and(|config| config.allows_hedging),

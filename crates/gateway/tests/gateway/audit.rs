@@ -24,6 +24,7 @@ fn create_requests(version_ids: [u64; 2]) -> Vec<CommittedRequest> {
                 version_id: version_ids[usize::from(index >= 1000)],
                 is_cold_start: index.is_multiple_of(2),
                 body: format!(r#"{{"id": 4111{index:030}, "constant": 1}}"#).into(),
+                ..StoredResponse::default()
             }),
             entry_count: 2,
             entries: (0..2).map(create_entry).collect(),
@@ -54,7 +55,14 @@ async fn audit_finds_each_seeded_violation() -> TestResult {
     assert_eq!((report.worker_count, report.entry_count), (1250, 5000));
 
     type Change = fn(&mut CommittedRequest, &mut StoredResponse);
-    let cases: [(Change, &str); 8] = [
+    let cases: [(Change, &str); 10] = [
+        (
+            |_, response| {
+                response.body = format!(r#"{{"score": NaN, "\u0069d":4111{:030}}}"#, 3).into()
+            },
+            "have the same value at /id",
+        ),
+        (|_, response| response.body = "{,}".into(), "not valid JSON"),
         (
             |_, response| response.body = format!(r#"{{"id":4111{:030}}}"#, 3).into(),
             r#"requests "r3" and "r2499" of function echo have the same value at /id"#,

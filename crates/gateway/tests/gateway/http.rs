@@ -148,6 +148,7 @@ async fn retry_of_an_acknowledged_request_does_not_share_a_function_error() -> T
             function_name: "echo".to_owned(),
             request_id: "shared".to_owned(),
             payload_digest: blake3::hash(b"error").as_bytes().to_vec().into(),
+            ..RequestKey::default()
         };
         let response = StoredResponse {
             body: "committed elsewhere".into(),

@@ -2,11 +2,13 @@
 
 mod audit;
 mod cluster;
+mod deadlines;
 mod failures;
 mod fairness;
 mod http;
 mod isolation;
 mod management;
 mod peers;
+mod request_ids;
 mod stalls;
 mod versions;

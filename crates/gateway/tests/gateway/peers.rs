@@ -81,13 +81,18 @@ pub struct TestLedger {
     pub scanned_requests: Mutex<Vec<CommittedRequest>>,
 }
 
+fn is_same_payload(left: &RequestKey, right: &RequestKey) -> bool {
+    left.payload_digest == right.payload_digest
+        || (!left.canonical_digest.is_empty() && left.canonical_digest == right.canonical_digest)
+}
+
 impl TestLedger {
     pub fn commit_response(&self, key: RequestKey, response: StoredResponse) -> Outcome {
         let mut committed = self.committed.lock();
         let (stored_key, stored) = committed
             .entry((key.function_name.clone(), key.request_id.clone()))
             .or_insert((key.clone(), response.clone()));
-        if *stored_key != key {
+        if !is_same_payload(stored_key, &key) {
             return Outcome::Conflict(true);
         }
         Outcome::Acknowledgement(Acknowledgement {
@@ -117,7 +122,7 @@ impl ledger_server::Ledger for TestLedger {
         let committed = self.committed.lock();
         let look_up = |key: RequestKey| {
             let stored = committed.get(&(key.function_name.clone(), key.request_id.clone()));
-            let matching = stored.filter(|(stored_key, _)| *stored_key == key);
+            let matching = stored.filter(|(stored_key, _)| is_same_payload(stored_key, &key));
             let is_deferred = matching.is_some() && self.defers_once.swap(false, SeqCst);
             LookupResult {
                 is_deferred,
@@ -143,6 +148,7 @@ impl ledger_server::Ledger for TestLedger {
 }
 
 /// Echoes each payload, except `error`, `crash`, `refuse` and `overload`, which select those outcomes.
+/// `lose-result` commits with an unknown outcome, and `lose-attempt-id` also stores no attempt ID.
 #[derive(Clone)]
 pub struct TestHost {
     pub id: String,
@@ -154,6 +160,7 @@ pub struct TestHost {
 #[derive(Default)]
 pub struct HostState {
     pub dispatch_count: AtomicUsize,
+    pub last_deadline_ms: AtomicU64,
     /// Every handler waits while this is true.
     pub is_blocked: watch::Sender<bool>,
     pub are_idle_workers_paused: AtomicBool,
@@ -201,6 +208,7 @@ impl host_server::Host for TestHost {
         static NEXT_GENERATION: AtomicU64 = AtomicU64::new(1);
         let request = request.into_inner();
         self.state.dispatch_count.fetch_add(1, SeqCst);
+        (self.state.last_deadline_ms).store(request.deadline_unix_ms(), SeqCst);
         if self.state.are_idle_workers_paused.load(SeqCst) && !request.requires_new_worker {
             std::future::pending::<()>().await;
         }
@@ -214,20 +222,26 @@ impl host_server::Host for TestHost {
             b"crash" => Outcome::Aborted("the worker exited".to_owned()),
             b"refuse" | b"overload" => Outcome::Refused("the queue is full".to_owned()),
             _ => {
+                let key = request.key.unwrap_or_default();
+                let is_lost = request.payload.starts_with(b"lose-");
                 let response = StoredResponse {
                     generation: NEXT_GENERATION.fetch_add(1, SeqCst),
                     version_id: request.version_id,
                     is_cold_start: true,
+                    attempt_id: key.attempt_id * u64::from(request.payload != "lose-attempt-id"),
                     body: request.payload,
                 };
-                (self.ledger).commit_response(request.key.unwrap_or_default(), response)
+                match self.ledger.commit_response(key, response) {
+                    _ if is_lost => Outcome::Unknown("the result is lost".to_owned()),
+                    outcome => outcome,
+                }
             }
         };
         Ok(Response::new(InvokeResponse {
             outcome: Some(outcome),
             idle_worker_count: 0,
             is_overloaded,
-            log_tail: String::new(),
+            log_tail: "output".to_owned(),
             is_ledger_unreachable: self.state.is_ledger_unreachable.load(SeqCst),
         }))
     }

@@ -10,6 +10,7 @@ use clonesafe_protocol::rpc::invoke_response::Outcome;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::convert_to_unix_ms;
 use crate::version::{DISABLED_TIMEOUT, Version};
 
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(5);
@@ -23,6 +24,8 @@ pub struct Request {
     pub log_tail: Option<Arc<OnceLock<String>>>,
     pub received_at: Instant,
     pub timeout: Duration,
+    /// By the database's clock. A gateway of release 0.1.0 sends none.
+    pub deadline_unix_ms: Option<u64>,
 }
 
 impl Request {
@@ -34,6 +37,12 @@ impl Request {
     /// A handler that started later would rarely finish, and would turn a refusal into an abort.
     pub(super) fn get_resume_deadline(&self) -> Instant {
         self.get_deadline() - self.timeout / 10
+    }
+
+    pub(super) fn get_commit_deadline_ms(&self) -> u64 {
+        let is_ignored = is_injected("skip_local_fence") || is_injected("ignore_gateway_deadline");
+        (self.deadline_unix_ms.filter(|_| !is_ignored))
+            .unwrap_or_else(|| convert_to_unix_ms(self.get_deadline()))
     }
 
     pub(super) fn get_deadline(&self) -> Instant {

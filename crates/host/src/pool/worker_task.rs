@@ -19,7 +19,6 @@ use super::scheduler::Ticket;
 use super::sql_conclusion::{commit_transaction, roll_back_transaction};
 use super::{Pool, Slot};
 use crate::commit::{CommitOutcome, Rejection};
-use crate::convert_to_unix_ms;
 use crate::guest::{HandlerResult, encode_error_document};
 use crate::version::{DISABLED_TIMEOUT, Version};
 use crate::worker::{SQL_ERROR_TYPE, StartTimings, Worker, WorkerError};
@@ -210,6 +209,7 @@ impl WorkerTask {
             generation: worker.get_grant().claims.generation,
             version_id: self.version.id,
             is_cold_start,
+            attempt_id: request.key.attempt_id,
             body: match output.result {
                 HandlerResult::Response(body) => body,
                 HandlerResult::Error(document) => {
@@ -225,7 +225,8 @@ impl WorkerTask {
             response: Some(response.clone()),
             credential: worker.session.credentials.issue_credential().text.clone(),
             entries: output.entries,
-            deadline_unix_ms: convert_to_unix_ms(deadline),
+            deadline_unix_ms: request.get_commit_deadline_ms(),
+            unique_fields: self.version.unique_fields.clone(),
         };
         self.record_phase("handler", delivered_at.elapsed());
         let submitted_at = Instant::now();
@@ -293,6 +294,15 @@ impl WorkerTask {
                 let document = encode_error_document("Function.InvalidLedgerEntry", message);
                 return Outcome::FunctionError(document);
             }
+            CommitOutcome::RepeatedValue(pointer) => {
+                let (function, generation) = (&self.version.function_name, response.generation);
+                tracing::warn!(%function, generation, pointer, "a commit repeated a unique value");
+                let text = format!("request {request_id} repeated a committed value at {pointer}");
+                self.version.log.report_failure(Some(generation), text);
+                // Its later values are likely to repeat too.
+                self.worker = None;
+                return Outcome::RepeatedField(pointer);
+            }
             CommitOutcome::SqlFailure { failure, .. } if failure.is_function_fault => {
                 return Outcome::FunctionError(encode_error_document(
                     SQL_ERROR_TYPE,
@@ -308,7 +318,10 @@ impl WorkerTask {
                 self.worker.take_if(|_| is_worker_outdated);
                 return Outcome::Aborted(cause);
             }
-            CommitOutcome::Rejected(cause) => return Outcome::Aborted(cause.to_string()),
+            CommitOutcome::Rejected(cause) if cause.is_final() => {
+                return Outcome::Aborted(cause.to_string());
+            }
+            CommitOutcome::Rejected(cause) => return Outcome::Unknown(cause.to_string()),
             CommitOutcome::Unknown => return Outcome::Unknown(Rejection::Deadline.to_string()),
         };
         if is_injected("crash_before_response")

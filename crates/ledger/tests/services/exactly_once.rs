@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use clonesafe_database::Database;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
-use clonesafe_protocol::rpc::{CommitStatus, LookupResult, ScanRequestsRequest};
+use clonesafe_protocol::rpc::{CommitStatus, LookupResult, ScanRequestsRequest, StoredResponse};
 use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_transport::Role;
 use futures::future::join_all;
@@ -289,9 +289,14 @@ async fn overlapping_batches_and_takeovers_never_deadlock() {
         for ((_, _, items), results) in batches.into_iter().zip(results) {
             for (item, result) in items.into_iter().zip(results.unwrap()) {
                 if result.status() == CommitStatus::Committed {
+                    // The scan omits the attempt ID.
+                    let response = item.response.map(|response| StoredResponse {
+                        attempt_id: 0,
+                        ..response
+                    });
                     assert!(
                         acknowledged
-                            .insert(item.key.unwrap().request_id, item.response)
+                            .insert(item.key.unwrap().request_id, response)
                             .is_none()
                     );
                 }

@@ -2,6 +2,8 @@
 
 #![cfg(test)]
 
+mod attempts;
+mod backfill;
 mod credentials;
 mod exactly_once;
 mod failover;
@@ -13,3 +15,4 @@ mod negative_controls;
 mod retention;
 mod revocation;
 mod traffic;
+mod unique_values;

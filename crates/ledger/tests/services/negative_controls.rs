@@ -75,6 +75,22 @@ define_controls! {
     skip_tick_comparison, "retention clock ran fast": [
         retention::several_ledger_nodes_add_one_tick_a_second_at_most,
     ];
+    trust_lookup_miss, "deposed primary believed": [
+        attempts::deposed_primary_reports_no_request_as_absent,
+    ];
+    ignore_attempt_id, "two attempts committed": [
+        attempts::equal_execution_of_another_attempt_is_a_duplicate,
+    ];
+    ignore_attempt_timeout, "request ID expired early": [
+        retention::request_id_outlasts_the_longest_attempt,
+    ];
+    skip_unique_values, "repeated value accepted": [
+        unique_values::repeated_value_is_refused_and_its_item_stores_nothing,
+    ];
+    skip_backfill, "repeated value accepted": [
+        backfill::commit_waits_for_the_values_of_a_released_node,
+        backfill::commit_waits_for_the_values_from_before_the_migration,
+    ];
     skip_history_check, "primary with lost history used": [
         lost_history::promoted_standby_that_lacks_one_commit_is_refused,
         lost_history::primary_with_an_old_disk_is_refused_until_the_restore_is_accepted,

@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use clonesafe_database::Database;
-use clonesafe_protocol::rpc::{CommitItem, CommitStatus, ScanRequestsRequest};
+use clonesafe_protocol::rpc::{CommitItem, CommitStatus, FunctionConfig, ScanRequestsRequest};
 use clonesafe_transport::Role;
 
-use crate::harness::{LONG_TTL, Members, Services, Sql, start_all, wait_until};
+use crate::harness::{LONG_TTL, Members, Services, Sql, publish_version, start_all, wait_until};
 
 const DAY_S: i32 = 24 * 3600;
 
@@ -155,4 +155,27 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
     sql.execute_script("DELETE FROM clonesafe.requests WHERE request_id = 'recent-0'")
         .await;
     assert_eq!(count_orphans().await, 1);
+}
+
+#[tokio::test]
+async fn request_id_outlasts_the_longest_attempt() {
+    let (server, services, sql) = start_all().await;
+    let config = FunctionConfig {
+        handler_timeout_ms: 900_000,
+        ..FunctionConfig::default()
+    };
+    publish_version(server.get_url(), config).await;
+    sql.execute_script("UPDATE clonesafe.retention SET period_s = 60")
+        .await;
+    let host = services.start_host("host").await;
+    let items = [host.build_item(&host.start_worker(0, 1).await, "r")];
+    assert_eq!(host.commit_item(&items[0]).await, CommitStatus::Committed);
+    wait_for_expiry_pass(&sql).await;
+    add_ticks(&sql, 500).await;
+    wait_for_expiry_pass(&sql).await;
+    let replay_count = count_replays(&services, &items).await;
+    assert_eq!(replay_count, 1, "request ID expired early");
+    add_ticks(&sql, 420).await;
+    let has_expired = async || count_replays(&services, &items).await == 0;
+    wait_until("the request ID expires", has_expired).await;
 }

@@ -200,23 +200,36 @@ impl KeyRing {
         Ok(self.get_key(purpose, version)?.hash_fields(fields))
     }
 
-    /// Returns the value that is stored in place of the payload. It is keyed because payloads
-    /// hold card numbers, which a search would recover from a plain hash.
-    pub fn compute_fingerprint(&self, request: &RequestKey) -> Vec<u8> {
+    /// Returns the values that are stored in place of the payload: one for its bytes, and one for its
+    /// canonical JSON, which is empty if it has none. They are keyed because payloads hold card
+    /// numbers, which a search would recover from a plain hash.
+    pub fn compute_fingerprints(&self, request: &RequestKey) -> [Vec<u8>; 2] {
         let (version, key) = self.get_current_key(KeyPurpose::Fingerprint);
-        let mac = compute_payload_mac(key, request);
-        [&version.to_be_bytes(), &mac[..FINGERPRINT_BYTES]].concat()
+        list_digests(request).map(|digest| {
+            let mac = digest.map(|digest| compute_payload_mac(key, request, digest));
+            mac.map_or_else(Vec::new, |mac| {
+                [&version.to_be_bytes(), &mac[..FINGERPRINT_BYTES]].concat()
+            })
+        })
     }
 
-    /// Returns whether `fingerprint` was computed from the same payload as `request`.
-    pub fn matches_fingerprint(
+    /// Returns whether `fingerprints` were computed from the same payload as `request`.
+    pub fn matches_fingerprints(
         &self,
         request: &RequestKey,
-        fingerprint: &[u8],
+        fingerprints: &[impl AsRef<[u8]>; 2],
     ) -> Result<bool, KeyError> {
-        let (key, stored_mac) = self.split_key(KeyPurpose::Fingerprint, fingerprint)?;
-        let mac = compute_payload_mac(key, request);
-        Ok(mac[..FINGERPRINT_BYTES].ct_eq(stored_mac).into())
+        for (digest, fingerprint) in list_digests(request).into_iter().zip(fingerprints) {
+            let (Some(digest), fingerprint @ [_, ..]) = (digest, fingerprint.as_ref()) else {
+                continue;
+            };
+            let (key, stored_mac) = self.split_key(KeyPurpose::Fingerprint, fingerprint)?;
+            let mac = compute_payload_mac(key, request, digest);
+            if mac[..FINGERPRINT_BYTES].ct_eq(stored_mac).into() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Encrypts a response body so that it decrypts only for the same function and request ID.
@@ -236,11 +249,16 @@ impl KeyRing {
     }
 }
 
-fn compute_payload_mac(key: &Key, request: &RequestKey) -> [u8; 32] {
+fn list_digests(request: &RequestKey) -> [Option<&[u8]>; 2] {
+    let canonical_digest = Some(&*request.canonical_digest).filter(|digest| !digest.is_empty());
+    [Some(&request.payload_digest), canonical_digest]
+}
+
+fn compute_payload_mac(key: &Key, request: &RequestKey, digest: &[u8]) -> [u8; 32] {
     key.compute_mac(&[
         request.function_name.as_bytes(),
         request.request_id.as_bytes(),
-        &request.payload_digest,
+        digest,
     ])
 }
 
@@ -253,6 +271,7 @@ mod tests {
             function_name: "tokenize".into(),
             request_id: request_id.into(),
             payload_digest: payload.as_bytes().to_vec().into(),
+            ..RequestKey::default()
         }
     }
 
@@ -260,7 +279,7 @@ mod tests {
     fn stored_values_survive_rotation() {
         let original = KeyRing::generate();
         let request = build_request("r1", "payload");
-        let fingerprint = original.compute_fingerprint(&request);
+        let fingerprint = original.compute_fingerprints(&request);
         let encrypted_body = original.encrypt_response("tokenize", "r1", b"body");
 
         let mut rotated = original.clone();
@@ -272,14 +291,19 @@ mod tests {
             assert_eq!(rotated.get_current_version(purpose), 2);
         }
 
-        assert!(rotated.matches_fingerprint(&request, &fingerprint).unwrap());
+        assert!(
+            rotated
+                .matches_fingerprints(&request, &fingerprint)
+                .unwrap()
+        );
         let other = build_request("r1", "other payload");
-        assert!(!rotated.matches_fingerprint(&other, &fingerprint).unwrap());
+        assert!(!rotated.matches_fingerprints(&other, &fingerprint).unwrap());
         let body = rotated.decrypt_response("tokenize", "r1", &encrypted_body);
         assert_eq!(body.unwrap(), b"body");
 
         // An unknown version is an error, never a mismatch that a client would see as a conflict.
-        let result = original.matches_fingerprint(&request, &rotated.compute_fingerprint(&request));
+        let result =
+            original.matches_fingerprints(&request, &rotated.compute_fingerprints(&request));
         let message = result.unwrap_err().to_string();
         assert!(message.contains("version 2 of the fingerprint key"));
     }

@@ -43,6 +43,8 @@ pub struct Report {
     /// The index of a counter in the function's own table, and its new value.
     pub increment: Option<(i32, i64)>,
     pub id: String,
+    /// Repeats only if both the request ID and `id` do.
+    execution_key: String,
     nonce: String,
     random: String,
     library_random: String,
@@ -130,12 +132,14 @@ fn handle_request(state: &mut State, request: Request, context: &Context) -> Res
     let identity = get_identity()?;
     let mut random = [0; 16];
     fill_random(&mut random);
+    let id = generate_id()?.to_string();
     let mut report = Report {
         request_id: context.request_id.to_string(),
         variant: request.variant,
         release: state.release,
         increment: None,
-        id: generate_id()?.to_string(),
+        execution_key: format!("{}/{id}", context.request_id),
+        id,
         nonce: format_hex(&generate_nonce()?),
         random: format_hex(&random),
         library_random: format!("{:032x}", fastrand::u128(..)),

@@ -6,6 +6,7 @@ mod sql;
 
 use std::time::Duration;
 
+use clonesafe_database::Database;
 use clonesafe_lease::LeaseConfig;
 use clonesafe_ledger::LedgerConfig;
 use clonesafe_postgres::TemporaryServer;
@@ -55,6 +56,18 @@ pub async fn start_all_with_ttl(lease_ttl: Duration) -> (TemporaryServer, Servic
     let services = Services::start_nodes(server.get_url(), lease_ttl).await;
     let sql = Sql::open_connection(server.get_url()).await;
     (server, services, sql)
+}
+
+/// Publishes the version of every worker and item of this harness.
+pub async fn publish_version(database_url: &str, config: FunctionConfig) {
+    let version = FunctionVersion {
+        function_name: "tokenize".into(),
+        version_id: 1,
+        config: Some(config),
+        ..FunctionVersion::default()
+    };
+    let database = Database::connect(database_url).await.unwrap();
+    database.publish_version(&version).await.unwrap();
 }
 
 async fn bind_listener() -> (TcpListener, String) {
@@ -274,21 +287,26 @@ impl Host {
                 r#"{{"payment_id": "{payment_id:x}", "account": "a", "amount_minor": {amount}}}"#
             )
         };
+        let attempt_id = fastrand::u64(1..);
         CommitItem {
             key: Some(RequestKey {
                 function_name: "tokenize".into(),
                 request_id: request_id.into(),
                 payload_digest: vec![7; 32].into(),
+                attempt_id,
+                ..RequestKey::default()
             }),
             response: Some(StoredResponse {
                 generation: worker.claims.generation,
                 version_id: 1,
                 is_cold_start: true,
                 body: format!("plaintext body {}", fastrand::u64(..)).into(),
+                attempt_id,
             }),
             credential: derive_credential(&worker.claims, &worker.proof, credential_key),
             entries: vec![build_entry(-5), build_entry(5)],
             deadline_unix_ms: get_unix_time_ms() + 60_000,
+            unique_fields: Vec::new(),
         }
     }
 

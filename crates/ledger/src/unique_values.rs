@@ -1,0 +1,101 @@
+//! The keys of a response's unique values in the database's index. See journal/bug-10-unique-values.md.
+
+pub(crate) mod backfill;
+
+use clonesafe_clone_check::unique_values::list_unique_values;
+use clonesafe_protocol::keys::{KeyPurpose, KeyRing};
+use uuid::Uuid;
+
+/// A value must keep its hash for the whole retention period, so a rotation does not apply.
+const KEY_VERSION: u32 = 1;
+
+/// The hex digits of an SDK ID, and those of its generation and counter.
+const ID_DIGIT_COUNTS: (usize, usize) = (48, 32);
+const NONCE_DIGIT_COUNTS: (usize, usize) = (24, 24);
+/// Generations are close to the time in microseconds, so these digits change once a second.
+const GENERATION_PREFIX_DIGIT_COUNT: usize = 11;
+
+pub(crate) struct UniqueValue {
+    pub(crate) pointer: String,
+    pub(crate) hash: Uuid,
+}
+
+/// Returns `None` if `body` is malformed JSON.
+pub(crate) fn hash_unique_values(
+    keys: &KeyRing,
+    function_name: &str,
+    pointers: &[String],
+    body: &[u8],
+) -> Option<Vec<UniqueValue>> {
+    let fields = [b"unique values", function_name.as_bytes()];
+    let key = keys.compute_mac(KeyPurpose::Fingerprint, KEY_VERSION, &fields);
+    let key = key.expect("no key version is ever removed");
+    let values = list_unique_values(body, pointers)?.into_iter();
+    let values = values.map(|value| {
+        let mut hash = *blake3::keyed_hash(&key, value.digest.as_bytes()).as_bytes();
+        // A random key dirties a page of its own in a large index. With these prefixes, the SDK's
+        // values share pages: those of a second's new workers, and 256 consecutive ones of a worker.
+        if let Some(digits) = value.text.as_deref().and_then(find_generation_and_counter) {
+            // Apart from them, the other values fill fewer pages.
+            hash[0] = 0;
+            let time_digits = &digits[..GENERATION_PREFIX_DIGIT_COUNT];
+            for (range, prefix) in [(1..4, time_digits), (4..7, &digits[..digits.len() - 2])] {
+                hash[range].copy_from_slice(&blake3::keyed_hash(&key, prefix).as_bytes()[..3]);
+            }
+        }
+        UniqueValue {
+            pointer: value.pointer.to_owned(),
+            hash: Uuid::from_bytes(std::array::from_fn(|index| hash[index])),
+        }
+    });
+    Some(values.collect())
+}
+
+/// Returns those digits if `text` ends like an SDK ID or nonce. The result depends on nothing but
+/// the value, so equal values get equal hashes whichever worker commits them.
+fn find_generation_and_counter(text: &str) -> Option<&[u8]> {
+    let digit_count = text.bytes().rev().take_while(u8::is_ascii_hexdigit).count();
+    let mut formats = [ID_DIGIT_COUNTS, NONCE_DIGIT_COUNTS].into_iter();
+    let (total_count, prefix_count) = formats.find(|format| format.0 <= digit_count)?;
+    Some(&text.as_bytes()[text.len() - total_count..][..prefix_count])
+        .filter(|digits| digits.starts_with(b"00"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hash_value(keys: &KeyRing, function_name: &str, json: &str) -> [u8; 16] {
+        let body = format!(r#"{{"id": {json}}}"#);
+        let values = hash_unique_values(keys, function_name, &["/id".into()], body.as_bytes());
+        values.unwrap()[0].hash.into_bytes()
+    }
+
+    #[test]
+    fn hash_depends_on_the_cluster_and_the_function_but_not_on_a_rotation() {
+        let mut keys = KeyRing::generate();
+        let hash = hash_value(&keys, "f", r#""a""#);
+        assert_ne!(hash, hash_value(&keys, "g", r#""a""#));
+        assert_ne!(hash, hash_value(&KeyRing::generate(), "f", r#""a""#));
+        let version = keys.add_key(KeyPurpose::Fingerprint);
+        keys.activate_key(KeyPurpose::Fingerprint, version, 1)
+            .unwrap();
+        assert_eq!(hash, hash_value(&keys, "f", r#""\u0061""#));
+    }
+
+    #[test]
+    fn neighboring_sdk_ids_share_a_prefix() {
+        let keys = KeyRing::generate();
+        let hash_id = |generation: u64, index: u64| {
+            let id = format!(r#""pay_{generation:016x}{index:016x}{:016x}""#, !index);
+            hash_value(&keys, "f", &id)
+        };
+        let [first, next, of_next_worker] = [
+            hash_id(1 << 50, 0),
+            hash_id(1 << 50, 255),
+            hash_id((1 << 50) + 999, 0),
+        ];
+        assert!(first[..7] == next[..7] && first != next);
+        assert!(first[..4] == of_next_worker[..4] && first != of_next_worker);
+    }
+}

@@ -1,0 +1,46 @@
+# A repeated value of `unique_fields` was acknowledged
+
+**Found by** model testers with functions that use common ID libraries: 600 acknowledged payments had 437 distinct IDs.
+
+**Cause.** Only the clone check and the audit read `unique_fields`. A branch that no probe reaches was checked after the fact.
+
+**Fix.** The commit inserts a 128-bit keyed hash of each value into one B-tree, after the request key, so that a resent commit does not collide with itself.
+A rejected item stores nothing. The clock is read after those inserts, which can wait for a lock. The host ends the worker, and the gateway runs the request again.
+SQL invocations reach the same procedure. The hash's key derives from the first fingerprint key, so a rotation changes no hash.
+
+**Tests.** `ledger::unique_values`, `ledger::backfill` and `promises::unique_values`, with the controls `skip_unique_values` and `skip_backfill`.
+
+## Values of release 0.1.0
+
+Responses are encrypted, so a ledger node has to index them. A trigger queues each request that has no attempt ID, and a stored position walks
+through those from before the migration. A partial index instead would read all of `requests` under the migration's lock.
+
+The first design indexed them only in the background, and so accepted repeats until it had finished. Now a commit with values first waits until
+every request that preceded it is indexed. Waiting for an empty queue would never end while old nodes commit. Concurrent commits share one such check,
+which is one read once the queue is empty. The check and the commit are separate transactions, so a failover between them during an upgrade can miss an old node's last commit.
+An old node's own commits are not checked.
+
+## Rejected by reasoning
+
+| Option | Why not |
+|---|---|
+| 64-bit hashes | A false repeat every 9 hours at the target size |
+| No entry for SDK values | It needs a search of another generation's commits, and a lock against the race. |
+| A window of one hour | It needs a continuous audit as well, and still dirties a page for each value. |
+| An index on the age | It doubles each commit's cost. A sweep deletes expired values instead, and keeps its position: with fixed ranges for each tick, it never reached the end of the table under load. |
+
+## Cost
+
+These figures are from an earlier build of the same table and hashes, on one 32-core server with 216 million values, in a closed loop. They were not measured again.
+
+| Fields | Peak commits/s |
+|---|---|
+| None | 29,500 to 30,800 |
+| Three from the SDK | 24,700 to 29,200 |
+| Also three random ones | 7,400 to 10,300 |
+| The same, with `shared_buffers` and `max_wal_size` of 24 GiB | 23,400 |
+
+A random value costs a page image of 4.5 kB and a page write of 8 kB. The hashes of SDK values share prefixes, which saved about 6 kB of WAL for each commit.
+A small table of recent values that is merged in key order reached 16,400, but gains only while it has several values for each page of the large index.
+
+After an upgrade, functions with `unique_fields` are unavailable on new ledger nodes until the index is built. Migrations 12 and 13 add tables, and two columns to `requests`.

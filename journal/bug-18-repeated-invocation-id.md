@@ -1,0 +1,16 @@
+# A second payment got the first one's response
+
+**Found by** a model tester who restored AWS SDK callers from one snapshot, so that they generated equal invocation IDs.
+
+**Symptom.** The second call got 200 with the first call's body, and was never written.
+
+**Cause.** The gateway treated the SDK's ID like an explicit key, and could not attribute a commit to an attempt.
+
+**Fix.** Each commit stores its attempt's random ID. A first attempt whose request ID came from the SDK gets 409 if the stored ID is another, or if it has
+dispatched nothing. It gets its own commit also through a hedge or after a lost result. If an old node stored no ID and the attempt has dispatched, the answer is 503, and the SDK's retry replays.
+
+A proxy's resend is indistinguishable, so the message names `clonesafe request`. A collision on a later attempt remains undetectable, as the manual says.
+
+**Tests.** The three tests of first SDK attempts in `gateway::request_ids`.
+
+**Cost.** 8 bytes for each request. A caller behind a proxy that resends gets 409 where it got a replay.
