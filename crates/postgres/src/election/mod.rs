@@ -10,6 +10,7 @@
 //!   the old primary no standby, and includes an intact copy of every acknowledged commit.
 //! - A member that starts may have an old disk. It is *trusted* only after it has caught up with a
 //!   primary, and it follows none before both peers have told it their terms.
+//! - A standby receives WAL only once its own is known to be a prefix of the primary's.
 //!
 //! Safety does not depend on timing, on how stale a peer's status is, or on etcd and Patroni.
 

@@ -10,6 +10,7 @@ const EVENT_COUNT: usize = 30_000;
 const SAFEGUARDS: Safeguards = Safeguards {
     distrusts_restarted_member: true,
     rebuilds_after_stalled_replay: true,
+    verifies_history: true,
 };
 
 /// Each record is the timeline that wrote it, and its LSN is its index plus one.
@@ -19,6 +20,8 @@ type Wal = Vec<u32>;
 struct Disk {
     wal: Wal,
     newest_timeline: u32,
+    /// Whether the data was rewound, and accepts no connection until it has streamed.
+    is_incomplete: bool,
 }
 
 struct Member {
@@ -30,12 +33,18 @@ struct Member {
     streaming_timeline: Option<u32>,
     permitted_term: Option<u32>,
     is_primary: bool,
+    /// The highest LSN that a standby reported as flushed. Commits up to it wait for no standby.
+    reported_flush_lsn: usize,
+    /// How many more probes find the server replaying its local WAL, without a position.
+    replay_probe_count: u8,
 }
 
 struct Simulation {
     random: fastrand::Rng,
     safeguards: Safeguards,
     has_fence: bool,
+    /// Whether rewound data needs WAL from a primary before it has a position.
+    has_incomplete_rewinds: bool,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
@@ -45,10 +54,16 @@ struct Simulation {
 
 impl Member {
     fn probe_server(&self) -> ServerState {
-        let Some(Disk { wal, .. }) = &self.disk else {
+        let Some(disk @ Disk { wal, .. }) = &self.disk else {
             return ServerState::Empty;
         };
         let (timeline, lsn) = (wal[wal.len() - 1], wal.len() as u64);
+        if disk.is_incomplete {
+            return ServerState::Recovering {
+                segment: lsn,
+                is_incomplete: true,
+            };
+        }
         if self.is_primary {
             let forks = wal
                 .windows(2)
@@ -66,7 +81,7 @@ impl Member {
             replayed_lsn: lsn,
             upstream_index: self.upstream_index,
             streaming_timeline: self.streaming_timeline,
-            position: Some(Position {
+            position: (self.replay_probe_count == 0).then_some(Position {
                 timeline,
                 flushed_lsn: lsn,
                 replayed_lsn: lsn,
@@ -82,6 +97,8 @@ impl Member {
         self.streaming_timeline = None;
         self.permitted_term = None;
         self.is_primary = false;
+        self.reported_flush_lsn = 0;
+        self.replay_probe_count = 3;
     }
 
     /// Promotes the server if that is permitted, and appends a record if it is a primary.
@@ -115,11 +132,14 @@ impl Simulation {
             streaming_timeline: None,
             permitted_term: None,
             is_primary: false,
+            reported_flush_lsn: 0,
+            replay_probe_count: 0,
         };
         Self {
             random: fastrand::Rng::with_seed(seed),
             safeguards,
             has_fence,
+            has_incomplete_rewinds: false,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -134,6 +154,7 @@ impl Simulation {
             &member.peers,
             Duration::from_millis(100),
         );
+        member.replay_probe_count = member.replay_probe_count.saturating_sub(1);
         if member.elector.get_status().is_trusted && self.damaged_index == Some(index) {
             self.damaged_index = None;
         }
@@ -151,16 +172,31 @@ impl Simulation {
                 member.disk = Some(Disk {
                     wal: vec![1],
                     newest_timeline: 1,
+                    is_incomplete: false,
                 });
             }
-            Some(Action::Discard) => unreachable!("a simulated rebuild completes in one step"),
-            Some(Action::Copy { source } | Action::Rewind { source }) => {
+            Some(Action::Discard) => {
                 member.restart_server();
-                let source_member = &self.members[source.member_index];
-                if source_member.elector.get_status().incarnation == source {
-                    self.members[index].disk = source_member.disk.clone();
-                }
+                member.disk = None;
+                self.damaged_index.get_or_insert(index);
             }
+            Some(Action::Copy { source }) => self.rebuild_disk(index, source, false),
+            Some(Action::Rewind { source }) => self.rebuild_disk(index, source, true),
+        }
+    }
+
+    fn rebuild_disk(&mut self, index: usize, source: Incarnation, is_rewind: bool) {
+        self.members[index].restart_server();
+        let source_member = &self.members[source.member_index];
+        if source_member.elector.get_status().incarnation != source {
+            return;
+        }
+        self.members[index].disk = source_member.disk.clone().map(|disk| Disk {
+            is_incomplete: is_rewind && self.has_incomplete_rewinds,
+            ..disk
+        });
+        if is_rewind {
+            self.members[index].elector.record_rewind(source);
         }
     }
 
@@ -169,30 +205,47 @@ impl Simulation {
         self.members[index].peers[peer_index] = Some(status);
     }
 
-    /// Streams all WAL from the allowed upstream, which acknowledges it if it is a primary.
+    /// Connects to the allowed upstream, and streams all its WAL unless the two have diverged.
     fn replicate_wal(&mut self, index: usize) {
-        let Some(upstream) = self.members[index]
-            .upstream_index
-            .map(|index| &self.members[index])
-        else {
+        let Some(upstream_index) = self.members[index].upstream_index else {
             return;
         };
-        let (source, is_source_primary) = (upstream.disk.clone(), upstream.is_primary);
+        let source = self.members[upstream_index].disk.clone();
         let member = &mut self.members[index];
         member.streaming_timeline = None;
         let (Some(source), Some(disk), false) = (source, &mut member.disk, member.is_primary)
         else {
             return;
         };
-        if !source.wal.starts_with(&disk.wal) {
-            return;
+        if source.wal.starts_with(&disk.wal) {
+            disk.wal.clone_from(&source.wal);
+            disk.newest_timeline = disk.newest_timeline.max(source.newest_timeline);
+            disk.is_incomplete = false;
+            member.streaming_timeline = source.wal.last().copied();
         }
-        disk.wal.clone_from(&source.wal);
-        disk.newest_timeline = disk.newest_timeline.max(source.newest_timeline);
-        member.streaming_timeline = source.wal.last().copied();
-        if is_source_primary && !self.acknowledged_wal.starts_with(&source.wal) {
-            self.has_lost_commit |= !source.wal.starts_with(&self.acknowledged_wal);
-            self.acknowledged_wal = source.wal;
+        // A WAL receiver reports an LSN without a timeline, so a diverged one counts too.
+        let flush_lsn = disk.wal.len();
+        let upstream = &mut self.members[upstream_index];
+        if upstream.is_primary {
+            upstream.reported_flush_lsn = upstream.reported_flush_lsn.max(flush_lsn);
+            self.acknowledge_commits(upstream_index);
+        }
+    }
+
+    fn write_record(&mut self, index: usize) {
+        self.members[index].write_record();
+        self.acknowledge_commits(index);
+    }
+
+    fn acknowledge_commits(&mut self, index: usize) {
+        let member = &self.members[index];
+        let Some(Disk { wal, .. }) = &member.disk else {
+            return;
+        };
+        let wal = &wal[..wal.len().min(member.reported_flush_lsn)];
+        if !self.acknowledged_wal.starts_with(wal) {
+            self.has_lost_commit |= !wal.starts_with(&self.acknowledged_wal);
+            self.acknowledged_wal = wal.to_vec();
         }
     }
 
@@ -227,7 +280,7 @@ impl Simulation {
                 7..15 => is_paused[index] = self.random.u8(..4) == 0,
                 15..35 => is_cut[index][peer_index] = self.random.u8(..3) == 0,
                 // A server keeps working while its agent is paused.
-                35..100 => self.members[index].write_record(),
+                35..100 => self.write_record(index),
                 100..200 if can_stream => self.replicate_wal(index),
                 _ if is_paused[index] => {}
                 200..300 => self.members[index].peers[peer_index] = None,
@@ -257,7 +310,7 @@ impl Simulation {
             (0..MEMBER_COUNT).for_each(|peer_index| self.deliver_status(index, peer_index));
             self.run_step(index);
             if is_writing || !self.members[index].is_primary {
-                self.members[index].write_record();
+                self.write_record(index);
             }
         }
         (0..MEMBER_COUNT).for_each(|index| self.replicate_wal(index));
@@ -314,6 +367,27 @@ fn no_commit_is_lost_and_the_cluster_recovers_when_faults_end() {
         term_count > 5 * SEED_COUNT,
         "only {term_count} terms had commits"
     );
+}
+
+/// With one member empty and one incomplete, the survivor needs the operator's consent.
+#[test]
+fn no_commit_is_lost_when_rewound_data_streams_without_a_position() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+        simulation.has_incomplete_rewinds = true;
+        simulation.run_with_faults();
+        let has_recovered = simulation.run_without_faults();
+        let disks = simulation.members.iter().flat_map(|member| &member.disk);
+        let complete_disk_count = disks.filter(|disk| !disk.is_incomplete).count();
+        assert!(
+            has_recovered || complete_disk_count == 1,
+            "no recovery with seed {seed}"
+        );
+        assert!(
+            !simulation.has_lost_commit,
+            "lost a commit with seed {seed}"
+        );
+    }
 }
 
 #[test]
@@ -382,6 +456,15 @@ fn commits_are_lost_without_the_fence() {
 fn commits_are_lost_when_restarted_members_are_trusted() {
     let safeguards = Safeguards {
         distrusts_restarted_member: false,
+        ..SAFEGUARDS
+    };
+    assert!(count_runs_with_loss(safeguards, true) > 0);
+}
+
+#[test]
+fn commits_are_lost_when_a_diverged_standby_reports_its_flush_position() {
+    let safeguards = Safeguards {
+        verifies_history: false,
         ..SAFEGUARDS
     };
     assert!(count_runs_with_loss(safeguards, true) > 0);

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
+use super::control_data::read_control_data;
 use super::disk::DiskMonitor;
 use super::etcd_client::EtcdClient;
 use super::fork_segment::PendingUpstream;
@@ -48,6 +49,8 @@ pub(super) struct Agent<'a> {
     has_new_data: bool,
     /// A reachable member whose data comes from another `initdb`.
     foreign_index: Option<usize>,
+    /// The statuses on which the elector's last step was based.
+    peers: Statuses,
     /// When the previous server was known to have stopped.
     incarnation_start: Instant,
     step_time: Instant,
@@ -63,6 +66,7 @@ impl<'a> Agent<'a> {
         let safeguards = Safeguards {
             distrusts_restarted_member: !is_injected("trust_restarted_member"),
             rebuilds_after_stalled_replay: !is_injected("ignore_stalled_replay"),
+            verifies_history: true,
         };
         let elector = Elector::new(
             incarnation,
@@ -87,6 +91,7 @@ impl<'a> Agent<'a> {
             start_failure_count: 0,
             has_new_data: false,
             foreign_index: None,
+            peers: Statuses::default(),
             incarnation_start: Instant::now(),
             step_time: Instant::now(),
         })
@@ -136,6 +141,9 @@ impl<'a> Agent<'a> {
             };
             return Ok(self.wait_for_action(state, RETRY_DELAY).await);
         }
+        let control_data = read_control_data(self.context)
+            .await
+            .inspect_err(|_| self.start_failure_count += 1)?;
         self.postmaster = Some(Postmaster::start(self.context)?);
         let (context, heartbeat, reports) = (self.context, self.heartbeat, self.report.subscribe());
         let client = self.etcd_client.clone();
@@ -144,7 +152,7 @@ impl<'a> Agent<'a> {
             system_id,
         };
         tokio::select! {
-            action = self.control_server() => action,
+            action = self.control_server(control_data.wal_segment_bytes) => action,
             () = supervise_patroni(context, &scope, reports.clone()) => Ok(Action::Restart),
             () = publish_leadership(context, heartbeat, &scope, reports) => Ok(Action::Restart),
         }
@@ -162,7 +170,7 @@ impl<'a> Agent<'a> {
         Action::Restart
     }
 
-    async fn control_server(&mut self) -> Result<Action> {
+    async fn control_server(&mut self, wal_segment_bytes: u64) -> Result<Action> {
         let mut pending_upstream = None;
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -197,7 +205,8 @@ impl<'a> Agent<'a> {
                 }
                 Some(Action::Follow { primary_index }) => {
                     remove_path(&self.context.get_path(SEED_MARKER))?;
-                    pending_upstream = Some(self.describe_upstream(&state, primary_index));
+                    pending_upstream =
+                        Some(self.describe_upstream(&state, primary_index, wal_segment_bytes));
                 }
                 Some(Action::Promote { term }) => {
                     remove_path(&self.context.get_path(SEED_MARKER))?;
@@ -217,15 +226,18 @@ impl<'a> Agent<'a> {
         Ok(Action::Restart)
     }
 
-    fn describe_upstream(&self, state: &ServerState, primary_index: usize) -> PendingUpstream {
+    fn describe_upstream(
+        &self,
+        state: &ServerState,
+        primary_index: usize,
+        wal_segment_bytes: u64,
+    ) -> PendingUpstream {
         let position = match state {
             ServerState::Standby(standby) => standby.position,
             _ => None,
         };
-        let report = self.heartbeat.get_reports(self.incarnation_start)[primary_index].take();
-        let status = report.map(|report| report.status);
-        let status = status.filter(|status| status.term == self.elector.get_status().term);
-        PendingUpstream::new(primary_index, position.zip(status))
+        let status = self.peers[primary_index].clone();
+        PendingUpstream::new(primary_index, position.zip(status), wal_segment_bytes)
     }
 
     fn start_streaming(&mut self, primary_index: usize) -> Result<()> {
@@ -272,14 +284,17 @@ impl<'a> Agent<'a> {
             ),
             _ => return Ok(()),
         };
-        tokio::select! {
+        let is_rewound = tokio::select! {
             result = data::rebuild_data(context, source.member_index, timeline) => result?,
             () = async { while self.confirm_incarnation(source).await {} } => return Ok(()),
-        }
+        };
         // A source that has restarted may have supplied data older than this member's.
         if self.confirm_incarnation(source).await {
             data::install_staged_data(context).await?;
             (self.start_failure_count, self.has_new_data) = (0, true);
+            if is_rewound {
+                self.elector.record_rewind(source);
+            }
         }
         Ok(())
     }
@@ -308,14 +323,14 @@ impl<'a> Agent<'a> {
         self.foreign_index = reports
             .iter()
             .position(|report| report.as_ref().is_some_and(is_foreign));
-        let peers: Statuses =
+        self.peers =
             reports.map(|report| Some(report.filter(|report| !is_foreign(report))?.status));
         if !is_injected("ignore_disk_state") {
             self.elector.set_disk_state(self.disk_monitor.get_state());
         }
         let previous_time = std::mem::replace(&mut self.step_time, Instant::now());
         self.elector
-            .run_step(state, &peers, self.step_time - previous_time)
+            .run_step(state, &self.peers, self.step_time - previous_time)
     }
 
     fn publish_report(&self) {

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE};
+use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, replace_directory};
@@ -14,23 +15,6 @@ use crate::settings::ServerSize;
 pub(super) fn read_system_id(context: &Context) -> Option<u64> {
     let control_file = fs::read(context.get_path(DATA_DIRECTORY).join("global/pg_control")).ok()?;
     control_file.first_chunk().copied().map(u64::from_ne_bytes)
-}
-
-/// Returns whether the data was rewound or copied, and its recovery has not reached consistency.
-pub(super) async fn is_incomplete(context: &Context) -> bool {
-    read_control_data(context).await.is_ok_and(|control_data| {
-        find_field(&control_data, "Backup start location:").is_some_and(|lsn| lsn != "0/0")
-    })
-}
-
-/// Returns the size of the data's WAL segments. A restored backup can have any.
-pub(super) async fn read_wal_segment_bytes(context: &Context) -> Result<u64> {
-    let control_data = read_control_data(context).await?;
-    let field = find_field(&control_data, "Bytes per WAL segment:");
-    (field.and_then(|text| text.parse().ok())).ok_or_else(|| PostgresError::ProgramFailed {
-        program: "pg_controldata".to_owned(),
-        output: "the output has no WAL segment size".to_owned(),
-    })
 }
 
 /// Makes the member empty, by moving its data to the staging directory.
@@ -58,23 +42,24 @@ pub(super) async fn initialize_data(context: &Context) -> Result<()> {
 }
 
 /// Stages the data of the member `source_index`: by a rewind if the local data was stopped cleanly
-/// on `diverged_timeline` and that works, and else by a full copy.
+/// on `diverged_timeline` and that works, and else by a full copy. Returns whether it was rewound.
 pub(super) async fn rebuild_data(
     context: &Context,
     source_index: usize,
     diverged_timeline: Option<u32>,
-) -> Result<()> {
+) -> Result<bool> {
     if let Some(timeline) = diverged_timeline {
         tracing::warn!(source_index, "rewinding the data, which has diverged");
         match rewind_data(context, source_index, timeline).await {
-            Ok(()) => return Ok(()),
+            Ok(()) => return Ok(true),
             Err(error) => tracing::warn!(%error, "cannot rewind the data"),
         }
     }
     tracing::info!(source_index, "copying the data from another member");
     let mut command = context.create_client_command("pg_basebackup", source_index);
     command.args(["--checkpoint=fast", "--no-manifest", "--no-password"]);
-    fill_staging_directory(context, "pg_basebackup", command).await
+    fill_staging_directory(context, "pg_basebackup", command).await?;
+    Ok(false)
 }
 
 /// Rewinds cleanly stopped data that ends on `timeline` to the history of `source_index`.
@@ -84,10 +69,7 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
     // Before version 16, `pg_rewind` takes each side's timeline from its last checkpoint, and
     // silently does too little if that checkpoint precedes a timeline switch.
     let control_data = read_control_data(context).await?;
-    let get_field = |name| find_field(&control_data, name);
-    if get_field("Latest checkpoint's TimeLineID:") != Some(&timeline.to_string())
-        || get_field("Database cluster state:") != Some("shut down in recovery")
-    {
+    if control_data.checkpoint_timeline != timeline || !control_data.is_shut_down_in_recovery {
         return Err(PostgresError::ProgramFailed {
             program: "pg_rewind".to_owned(),
             output: format!("the data has no shutdown checkpoint on timeline {timeline}"),
@@ -105,9 +87,13 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
         "-D",
     ]);
     command.arg(context.get_path(STAGING_DIRECTORY));
-    ProcessGroup::run_command("pg_rewind", command)
-        .await
+    ProcessGroup::run_command("pg_rewind", command).await?;
+    // `pg_rewind` succeeds and does nothing if the diverged records changed no page on disk.
+    let label_path = context.get_path(STAGING_DIRECTORY).join("backup_label");
+    label_path
+        .metadata()
         .map(drop)
+        .with_path("find", &label_path)
 }
 
 /// Replaces the data directory with the staged one.
@@ -117,17 +103,6 @@ pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
     tokio::task::spawn_blocking(move || replace_directory(&source, &target))
         .await
         .with_path("replace", context.get_path(DATA_DIRECTORY))?
-}
-
-async fn read_control_data(context: &Context) -> Result<String> {
-    let mut command = context.create_command(context.program_directory.join("pg_controldata"));
-    command.arg(context.get_path(DATA_DIRECTORY));
-    ProcessGroup::run_command("pg_controldata", command).await
-}
-
-fn find_field<'a>(control_data: &'a str, name: &str) -> Option<&'a str> {
-    let mut lines = control_data.lines();
-    lines.find_map(|line| Some(line.strip_prefix(name)?.trim()))
 }
 
 async fn fill_staging_directory(

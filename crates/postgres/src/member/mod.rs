@@ -3,6 +3,7 @@
 mod agent;
 mod config;
 mod context;
+mod control_data;
 mod data;
 mod disk;
 mod etcd;

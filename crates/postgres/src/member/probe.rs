@@ -4,10 +4,11 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tokio_postgres::types::PgLsn;
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
-use super::data;
+use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
@@ -24,10 +25,10 @@ const PROBE_QUERY: &str = "
         (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming') AS streaming_timeline,
         EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')) AS is_replay_idle,
-        pg_last_wal_receive_lsn()::text AS received_lsn,
-        pg_last_wal_replay_lsn()::text AS replayed_lsn,
+        pg_last_wal_receive_lsn() AS received_lsn,
+        pg_last_wal_replay_lsn() AS replayed_lsn,
         current_setting('primary_conninfo') AS connection_string,
-        CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn()::text END AS flushed_lsn,
+        CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END AS flushed_lsn,
         CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline";
 
 /// The progress of ending a WAL receiver that connected before the fence closed.
@@ -87,7 +88,9 @@ impl Probe {
         if probe_time.elapsed() > RECOVERY_PROBE_INTERVAL {
             *probe_time = Instant::now();
             self.recovery_segment = self.recovery_segment.max(read_recovery_segment(context));
-            self.is_incomplete = data::is_incomplete(context).await;
+            // Incomplete data can be discarded, so an error must not count as evidence.
+            let control_data = read_control_data(context).await;
+            self.is_incomplete = control_data.is_ok_and(|data| data.is_incomplete);
         }
         self.recovery_segment
             .map_or(ServerState::Unavailable, |segment| {
@@ -111,7 +114,9 @@ impl Probe {
         let row = client.query_one(statement, &[]).await.ok()?;
         if let Some(timeline) = row.get("timeline") {
             let timeline = u32::from_str_radix(timeline, 16).ok()?;
-            let history = read_history(context, timeline).ok()?;
+            let history = read_history(context, timeline)
+                .inspect_err(|error| tracing::error!(%error, "the primary has no valid history"))
+                .ok()?;
             let flushed_lsn = get_lsn(&row, "flushed_lsn");
             return Some(ServerState::Primary {
                 timeline,
@@ -209,9 +214,8 @@ fn read_recovery_segment(context: &Context) -> Option<u64> {
 }
 
 fn get_lsn(row: &Row, column_name: &str) -> u64 {
-    row.get::<_, Option<&str>>(column_name)
-        .and_then(parse_lsn)
-        .unwrap_or(0)
+    row.get::<_, Option<PgLsn>>(column_name)
+        .map_or(0, u64::from)
 }
 
 fn find_upstream(context: &Context, connection_string: &str) -> Option<usize> {

@@ -56,9 +56,8 @@ pub(super) fn trim_history_files(context: &Context) -> Result<u32> {
 
 pub(super) fn read_history(context: &Context, timeline: u32) -> Result<History> {
     let path = context.get_path(&format_history_path(timeline));
-    Ok(parse_history(
-        &fs::read_to_string(&path).with_path("read", &path)?,
-    ))
+    let text = fs::read_to_string(&path).with_path("read", &path)?;
+    (parse_history(&text).ok_or(ErrorKind::InvalidData)).with_path("parse", &path)
 }
 
 /// Parses PostgreSQL's notation, such as `16/B374D848`.
@@ -68,14 +67,17 @@ pub(super) fn parse_lsn(text: &str) -> Option<u64> {
     Some(parse_half(high)? << 32 | parse_half(low)?)
 }
 
-fn parse_history(text: &str) -> History {
+/// Returns `None` if an entry is invalid. Without that entry, intact standbys would seem diverged.
+fn parse_history(text: &str) -> Option<History> {
     let parse_line = |line: &str| {
         let mut fields = line.split_whitespace();
         Some((fields.next()?.parse().ok()?, parse_lsn(fields.next()?)?))
     };
     text.lines()
         .rev()
-        .filter_map(parse_line)
+        .map(str::trim_start)
+        .filter(|line| !line.is_empty() && !line.starts_with('#'))
+        .map(parse_line)
         .take(MAX_HISTORY_LENGTH)
         .collect()
 }
@@ -94,12 +96,15 @@ mod tests {
         let mut text = PLACEHOLDER.to_owned();
         let mut expected = History::new();
         for timeline in 1..100 {
-            assert_eq!(parse_history(&text), expected);
+            assert_eq!(parse_history(&text).unwrap(), expected);
             let lsn = random.u64(..);
             let (high, low) = (lsn >> 32, lsn & 0xffff_ffff);
-            text += &format!("{timeline}\t{high:X}/{low:X}\tno recovery target specified\n\n");
+            let width = [1, 8][random.usize(..2)];
+            text +=
+                &format!("{timeline}\t{high:X}/{low:0width$X}\tno recovery target specified\n\n");
             expected.insert(0, (timeline, lsn));
             expected.truncate(MAX_HISTORY_LENGTH);
         }
+        assert_eq!(parse_history(&(text + "100\t0x1000\n")), None);
     }
 }

@@ -7,10 +7,10 @@ use crate::cluster::{Cluster, POLLER, connect_database};
 use crate::processes::send_signal;
 use crate::writer::{Writer, start_writing};
 
-/// Kills the primary while both standbys have a whole segment that ends inside a record.
-/// Also returns the index of that primary.
-async fn fail_over_inside_a_record(fault_names: &'static str) -> (Cluster, Writer, usize) {
-    let (mut cluster, writer, [primary, ..]) = start_writing(fault_names).await;
+/// Stops the WAL senders while both standbys have a whole segment that ends inside a record.
+/// Also returns the index of the primary.
+async fn stop_replication_inside_a_record(fault_names: &'static str) -> (Cluster, Writer, usize) {
+    let (cluster, writer, [primary, ..]) = start_writing(fault_names).await;
     writer.set_paused(true);
     let client = cluster.connect_member(primary).await;
     // The last message crosses into the next segment's first page. It belongs to no commit, so the
@@ -51,6 +51,11 @@ async fn fail_over_inside_a_record(fault_names: &'static str) -> (Cluster, Write
             None
         })
         .await;
+    (cluster, writer, primary)
+}
+
+async fn fail_over_inside_a_record(fault_names: &'static str) -> (Cluster, Writer, usize) {
+    let (mut cluster, writer, primary) = stop_replication_inside_a_record(fault_names).await;
     cluster.kill_member(primary);
     writer.set_paused(false);
     (cluster, writer, primary)
@@ -68,6 +73,28 @@ async fn standby_follows_a_timeline_that_forks_inside_a_partial_record() {
     cluster.start_member(primary);
     writer.assert_recovery(&cluster).await;
     assert!(!has_standby_panicked(&cluster, primary));
+}
+
+/// A restarted server reports only the end of its replay, which precedes the partial record.
+#[tokio::test]
+async fn restarted_standby_copies_the_segment_in_which_the_timeline_forks() {
+    let (mut cluster, writer, primary) = stop_replication_inside_a_record("").await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    // The former primary may have flushed the rest of the record.
+    std::fs::remove_dir_all(cluster.get_directory(primary)).unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.set_paused(false);
+    writer.assert_recovery(&cluster).await;
+    let has_copied = |index| cluster.read_log(index).contains("copied the segment");
+    assert!(
+        (0..MEMBER_COUNT).any(has_copied),
+        "no standby copied the segment"
+    );
+    assert!(
+        !has_standby_panicked(&cluster, primary),
+        "a standby panicked"
+    );
 }
 
 #[tokio::test]

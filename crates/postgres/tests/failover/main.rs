@@ -4,6 +4,7 @@
 
 mod authentication;
 mod cluster;
+mod divergence;
 mod fork_segment;
 mod processes;
 mod rebuild;

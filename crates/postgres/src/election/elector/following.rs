@@ -36,6 +36,20 @@ impl Elector {
         }
         if self.phase == Phase::Detached {
             self.set_vote(Some(source));
+            self.set_phase(Phase::Verifying);
+        }
+        let position = match server {
+            ServerState::Standby(standby) => standby.position,
+            _ => None,
+        };
+        let has_diverged = position.is_some_and(|p| is_diverged(p, leader.term, history));
+        // A WAL receiver reports the end of its replay as flushed, without a timeline, and the primary
+        // then waits for no standby below that LSN. Rewound data has no position until it has streamed.
+        let is_verified = match position {
+            Some(_) => !has_diverged,
+            None => self.rewind_source == Some(source),
+        };
+        if self.phase == Phase::Verifying && (is_verified || !self.safeguards.verifies_history) {
             self.set_phase(Phase::Following {
                 target_lsn: *flushed_lsn,
                 is_caught_up: false,
@@ -52,9 +66,6 @@ impl Elector {
             self.stall_duration = Duration::ZERO;
             return None;
         };
-        let has_diverged = standby
-            .position
-            .is_some_and(|p| is_diverged(p, leader.term, history));
         // A rewind gives up this member's copy of old commits, so two other copies must exist.
         let has_spare_copy = peers
             .iter()
@@ -65,7 +76,7 @@ impl Elector {
         let is_lagging = standby.upstream_index == Some(source.member_index)
             && (standby.received_lsn.max(standby.replayed_lsn) < *flushed_lsn
                 || self.is_replay_required(standby));
-        if !has_diverged && !is_lagging {
+        if !has_diverged && !is_lagging && self.phase != Phase::Verifying {
             self.stall_duration = Duration::ZERO;
         }
         (self.stall_duration > STREAMING_TIMEOUT).then_some(Action::Copy { source })

@@ -20,11 +20,14 @@ const MAX_STEP_DURATION: Duration = Duration::from_millis(250);
 pub(crate) struct Safeguards {
     pub(crate) distrusts_restarted_member: bool,
     pub(crate) rebuilds_after_stalled_replay: bool,
+    pub(crate) verifies_history: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Detached,
+    /// The term has a primary, but the local WAL is not known to be a prefix of that primary's.
+    Verifying,
     /// `target_lsn` is where the primary was when this incarnation began to follow it.
     Following {
         target_lsn: u64,
@@ -41,6 +44,8 @@ pub(crate) struct Elector {
     safeguards: Safeguards,
     /// Members whose term this process has seen. Only they know what it promised before it started.
     has_heard_from: [bool; MEMBER_COUNT],
+    /// The primary to whose history the data was rewound just before this incarnation.
+    rewind_source: Option<Incarnation>,
     leader_sequence: u64,
     /// The local received and replayed LSN.
     progress: (u64, u64),
@@ -76,6 +81,7 @@ impl Elector {
             phase: Phase::Detached,
             safeguards,
             has_heard_from,
+            rewind_source: None,
             leader_sequence: 0,
             progress: (0, 0),
             leader_silence: Duration::ZERO,
@@ -98,6 +104,12 @@ impl Elector {
         self.status.is_trusted = !self.safeguards.distrusts_restarted_member;
         self.set_phase(Phase::Detached);
         self.leader_silence = Duration::ZERO;
+        self.rewind_source = None;
+    }
+
+    /// Records that the next server starts on data that was rewound to the history of `source`.
+    pub(crate) fn record_rewind(&mut self, source: Incarnation) {
+        self.rewind_source = Some(source);
     }
 
     /// Enters `term` if it is newer than the current one.
@@ -109,11 +121,12 @@ impl Elector {
         self.set_vote(None);
         let action = match self.phase {
             Phase::Detached => return None,
-            Phase::Following { .. } => Action::Detach,
-            Phase::Leading => Action::Restart,
+            Phase::Verifying => None,
+            Phase::Following { .. } => Some(Action::Detach),
+            Phase::Leading => Some(Action::Restart),
         };
         self.set_phase(Phase::Detached);
-        Some(action)
+        action
     }
 
     /// Advances by `elapsed`. `server` must have been probed after the previous action ended, and

@@ -1,0 +1,88 @@
+//! The fields of `pg_controldata` as values. Their notation differs between versions.
+
+use super::context::{Context, DATA_DIRECTORY};
+use super::process_group::ProcessGroup;
+use super::timeline::parse_lsn;
+use crate::error::{PostgresError, Result};
+
+const PROGRAM_NAME: &str = "pg_controldata";
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct ControlData {
+    /// Whether the data was rewound or copied, and its recovery has not reached consistency.
+    pub(super) is_incomplete: bool,
+    pub(super) is_shut_down_in_recovery: bool,
+    pub(super) checkpoint_timeline: u32,
+    /// A restored backup can have any segment size.
+    pub(super) wal_segment_bytes: u64,
+}
+
+pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> {
+    let mut command = context.create_command(context.program_directory.join(PROGRAM_NAME));
+    command.arg(context.get_path(DATA_DIRECTORY));
+    parse_control_data(&ProcessGroup::run_command(PROGRAM_NAME, command).await?)
+}
+
+fn parse_control_data(output: &str) -> Result<ControlData> {
+    Ok(ControlData {
+        is_incomplete: parse_field(output, "Backup start location:", parse_lsn)? != 0,
+        is_shut_down_in_recovery: parse_field(output, "Database cluster state:", |text| {
+            Some(text == "shut down in recovery")
+        })?,
+        checkpoint_timeline: parse_field(output, "Latest checkpoint's TimeLineID:", |text| {
+            text.parse().ok()
+        })?,
+        wal_segment_bytes: parse_field(output, "Bytes per WAL segment:", |text| text.parse().ok())?,
+    })
+}
+
+fn parse_field<T>(output: &str, label: &str, parse_value: fn(&str) -> Option<T>) -> Result<T> {
+    let text = output.lines().find_map(|line| line.strip_prefix(label));
+    text.and_then(|text| parse_value(text.trim()))
+        .ok_or_else(|| PostgresError::ProgramFailed {
+            program: PROGRAM_NAME.to_owned(),
+            output: format!("the output has no valid value for \"{label}\""),
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_with_backup_lsn(lsn_text: &str) -> Result<ControlData> {
+        parse_control_data(&format!(
+            "Database cluster state:               shut down in recovery\n\
+             Latest checkpoint's TimeLineID:       12\n\
+             Backup start location:                {lsn_text}\n\
+             Bytes per WAL segment:                2097152\n"
+        ))
+    }
+
+    /// PostgreSQL 19 pads the lower half of an LSN with zeros.
+    #[test]
+    fn only_a_nonzero_backup_lsn_marks_the_data_as_incomplete() {
+        for (lsn_text, is_incomplete) in [
+            ("0/0", false),
+            ("0/00000000", false),
+            ("0/2000028", true),
+            ("0/02000028", true),
+            ("1/00000000", true),
+        ] {
+            let expected = ControlData {
+                is_incomplete,
+                is_shut_down_in_recovery: true,
+                checkpoint_timeline: 12,
+                wal_segment_bytes: 2 << 20,
+            };
+            assert_eq!(parse_with_backup_lsn(lsn_text).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn unknown_notation_is_an_error_that_names_the_field() {
+        for lsn_text in ["", "0", "none", "0x0/0x0"] {
+            let message = parse_with_backup_lsn(lsn_text).unwrap_err().to_string();
+            assert!(message.contains("Backup start location"), "{message}");
+        }
+    }
+}
