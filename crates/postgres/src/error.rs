@@ -23,6 +23,8 @@ pub enum PostgresError {
     },
     #[error("{directory} is in use by another process; stop it or use another directory")]
     DirectoryInUse { directory: PathBuf },
+    #[error("cannot use {path}, and nothing in it was changed: {reason}")]
+    UnrecognizedData { path: PathBuf, reason: &'static str },
     #[error("{program} failed: {output}")]
     ProgramFailed { program: String, output: String },
     #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]

@@ -74,7 +74,8 @@ enum Command {
     /// Continue from this member's data after the disks of both other members were lost
     ///
     /// Acknowledged writes that only those two had are lost. Run this on the surviving member's
-    /// machine; the others copy its data once they run with empty directories.
+    /// machine, or on the one with a restored backup. It starts a new history: the others copy its
+    /// data once they run with empty directories, and ignore a member that returns with earlier data.
     AcceptDataLoss {
         /// The surviving member's directory
         #[arg(long, value_name = "DIR")]

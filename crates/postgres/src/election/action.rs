@@ -15,7 +15,7 @@ pub(crate) enum Action {
     Rewind {
         source: Incarnation,
     },
-    /// Remove data that cannot become consistent without a primary.
+    /// Give up data that is damaged, or that cannot become consistent without a primary.
     Discard,
     /// Stop receiving WAL.
     Detach,

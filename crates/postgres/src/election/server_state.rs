@@ -9,6 +9,8 @@ pub(crate) enum ServerState {
     Unavailable,
     /// The server exits at each start.
     Broken,
+    /// The data is known to be damaged, so no server is started.
+    Damaged,
     /// The server has not yet accepted a connection. `segment` grows while it replays WAL.
     Recovering {
         segment: u64,

@@ -7,12 +7,13 @@ use rustix::process::Signal;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
+use super::context::{Context, DATA_DIRECTORY, DATA_MARKER, SEED_MARKER};
 use super::control_data::read_control_data;
 use super::disk::DiskMonitor;
 use super::etcd_client::EtcdClient;
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
+use super::identity::{CONTROL_FILE, Contents, inspect_contents, read_database_id, read_identity};
 use super::leadership::publish_leadership;
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
@@ -20,7 +21,7 @@ use super::probe::Probe;
 use super::{data, fence, timeline};
 use crate::election::{Action, Elector, Incarnation, Safeguards, ServerState, Statuses};
 use crate::error::{IoContext, Result};
-use crate::files::remove_path;
+use crate::files::{remove_path, write_private_file};
 use crate::orphans::kill_server_processes;
 
 pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,12 +44,20 @@ pub(super) struct Agent<'a> {
     postmaster: Option<Postmaster>,
     probe: Probe,
     disk_monitor: DiskMonitor,
-    system_id: Option<u64>,
+    /// `None` if the data is not recognized.
+    contents: Option<Contents>,
+    database_id: Option<u64>,
+    /// Why the data cannot be used, if it is damaged or not recognized.
+    data_problem: Option<String>,
+    /// Whether the data is known to be damaged. It is then kept when it is replaced.
+    is_damaged: bool,
     start_failure_count: u32,
     /// Whether the server has not run since its data was replaced, so another copy would not help.
     has_new_data: bool,
-    /// A reachable member whose data comes from another `initdb`.
+    /// A reachable member whose data belongs to another database or history.
     foreign_index: Option<usize>,
+    /// Whether all members are empty, although one has had data.
+    is_data_missing: bool,
     /// The statuses on which the elector's last step was based.
     peers: Statuses,
     /// When the previous server was known to have stopped.
@@ -68,29 +77,35 @@ impl<'a> Agent<'a> {
             rebuilds_after_stalled_replay: !is_injected("ignore_stalled_replay"),
             verifies_history: true,
         };
-        let elector = Elector::new(
-            incarnation,
-            timeline::trim_history_files(context)?,
-            safeguards,
-        );
-        let system_id = data::read_system_id(context);
+        // Peers adopt a reported term unless the report shows that it is another database's.
+        let (contents, database_id) = read_identity(&context.get_path(""))?;
+        let term = match database_id {
+            Some(_) => timeline::trim_history_files(context)?,
+            None => 1,
+        };
+        let elector = Elector::new(incarnation, term, safeguards);
         Ok(Self {
             context,
             heartbeat,
             etcd_client: EtcdClient::new(context)?,
             report: watch::Sender::new(Report {
                 status: elector.get_status().clone(),
-                system_id,
+                database_id,
+                has_had_data: context.get_path(DATA_MARKER).exists(),
                 etcd_epoch: 0,
             }),
             elector,
             postmaster: None,
             probe: Probe::default(),
             disk_monitor: DiskMonitor::start(context)?,
-            system_id,
+            contents,
+            database_id,
+            data_problem: None,
+            is_damaged: false,
             start_failure_count: 0,
             has_new_data: false,
             foreign_index: None,
+            is_data_missing: false,
             peers: Statuses::default(),
             incarnation_start: Instant::now(),
             step_time: Instant::now(),
@@ -101,15 +116,24 @@ impl<'a> Agent<'a> {
         self.report.clone()
     }
 
-    /// Runs one incarnation after another. Never returns.
+    /// Runs one incarnation after another. Returns when the member needs a new agent, because its
+    /// programs, files or data have changed: the term belongs to the data that was there.
     pub(super) async fn run_incarnations(&mut self) {
-        loop {
+        while !self.context.is_outdated(self.has_new_data) && !self.has_data_changed() {
             let action = self.run_incarnation().await;
+            let is_replacing_data = !matches!(action, Ok(Action::Restart) | Err(_));
             if let Err(error) = self.end_incarnation(action).await {
                 tracing::error!(%error, "the member failed and starts again");
                 sleep(RETRY_DELAY).await;
             }
+            if is_replacing_data && let Ok(identity) = read_identity(&self.context.get_path("")) {
+                (self.contents, self.database_id) = identity;
+            }
         }
+    }
+
+    fn has_data_changed(&self) -> bool {
+        read_identity(&self.context.get_path("")).ok() != Some((self.contents, self.database_id))
     }
 
     /// Stops the server after the future of [`Self::run_incarnations`] was dropped.
@@ -126,12 +150,30 @@ impl<'a> Agent<'a> {
     async fn run_incarnation(&mut self) -> Result<Action> {
         self.incarnation_start = Instant::now();
         self.probe = Probe::default();
-        self.system_id = data::read_system_id(self.context);
-        let Some(system_id) = self.system_id else {
-            return Ok(self
-                .wait_for_action(ServerState::Empty, Duration::MAX)
-                .await);
+        self.is_damaged = false;
+        self.data_problem = None;
+        let system_id = match self.contents {
+            Some(Contents::Database { system_id }) => system_id,
+            Some(Contents::Empty) => return self.wait_for_action(ServerState::Empty).await,
+            Some(Contents::Damaged) => {
+                return self
+                    .wait_with_damage(format!("{CONTROL_FILE} is not valid"))
+                    .await;
+            }
+            None => {
+                let error = inspect_contents(&self.context.get_path("")).err();
+                self.data_problem = error.map(|error| error.to_string());
+                return self.wait_for_action(ServerState::Unavailable).await;
+            }
         };
+        if !self.report.borrow().has_had_data {
+            write_private_file(
+                &self.context.get_path(DATA_MARKER),
+                "",
+                &self.context.account,
+            )?;
+            self.report.send_modify(|report| report.has_had_data = true);
+        }
         if self.start_failure_count >= MAX_START_FAILURES {
             self.start_failure_count -= 1;
             let state = if self.has_new_data {
@@ -139,7 +181,9 @@ impl<'a> Agent<'a> {
             } else {
                 ServerState::Broken
             };
-            return Ok(self.wait_for_action(state, RETRY_DELAY).await);
+            self.data_problem =
+                Some("PostgreSQL exits at each start; see this member's log".to_owned());
+            return self.wait_for_action(state).await;
         }
         let control_data = read_control_data(self.context)
             .await
@@ -158,16 +202,55 @@ impl<'a> Agent<'a> {
         }
     }
 
-    /// Steps without a server until the elector needs one restarted or `timeout` has passed.
-    async fn wait_for_action(&mut self, state: ServerState, timeout: Duration) -> Action {
-        while self.incarnation_start.elapsed() < timeout {
-            if let Some(action) = self.run_step(&state) {
-                return action;
+    /// The operator can start a new history while the member runs.
+    fn update_database_id(&mut self) -> Result<()> {
+        if let Some(Contents::Database { system_id }) = self.contents {
+            self.database_id = Some(read_database_id(&self.context.get_path(""), system_id)?);
+        }
+        Ok(())
+    }
+
+    async fn wait_with_damage(&mut self, description: String) -> Result<Action> {
+        self.is_damaged = true;
+        self.data_problem = Some(format!(
+            "the data is damaged, and is replaced once another member is the primary: {description}"
+        ));
+        let state = if self.has_new_data {
+            ServerState::Unavailable
+        } else {
+            ServerState::Damaged
+        };
+        self.wait_for_action(state).await
+    }
+
+    /// Steps without a server until the elector has an action, or the data should be tried again.
+    async fn wait_for_action(&mut self, state: ServerState) -> Result<Action> {
+        let timeout = match state {
+            ServerState::Empty | ServerState::Damaged => Duration::MAX,
+            _ => RETRY_DELAY,
+        };
+        let start_time = Instant::now();
+        while start_time.elapsed() < timeout
+            && !self.has_data_changed()
+            && !self.context.is_outdated(false)
+        {
+            let action = self.run_step(&state);
+            self.is_data_missing =
+                action == Some(Action::Initialize) && self.has_any_member_had_data();
+            if let Some(action) = action.filter(|_| !self.is_data_missing) {
+                return Ok(action);
             }
             self.publish_report();
             sleep(STEP_INTERVAL).await;
         }
-        Action::Restart
+        self.is_data_missing = false;
+        Ok(Action::Restart)
+    }
+
+    fn has_any_member_had_data(&self) -> bool {
+        let reports = self.heartbeat.get_reports(self.incarnation_start);
+        self.report.borrow().has_had_data
+            || reports.iter().flatten().any(|report| report.has_had_data)
     }
 
     async fn control_server(&mut self, wal_segment_bytes: u64) -> Result<Action> {
@@ -176,6 +259,11 @@ impl<'a> Agent<'a> {
             if postmaster.has_exited() {
                 tracing::warn!("PostgreSQL exited");
                 self.start_failure_count += u32::from(!self.elector.get_status().is_trusted);
+                break;
+            }
+            // A server keeps flushing WAL to files that were removed.
+            if !self.context.get_path(CONTROL_FILE).exists() {
+                tracing::warn!("{CONTROL_FILE} was removed");
                 break;
             }
             if !self.probe.has_connected() && !postmaster.has_started(self.context) {
@@ -193,6 +281,7 @@ impl<'a> Agent<'a> {
                     self.start_failure_count = 0;
                 }
             }
+            self.update_database_id()?;
             let action = self.run_step(&state);
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());
@@ -276,6 +365,7 @@ impl<'a> Agent<'a> {
                 data::initialize_data(context).await?;
                 return data::install_staged_data(context).await;
             }
+            Action::Discard if self.is_damaged => return data::move_data_aside(context),
             Action::Discard => return data::discard_data(context),
             Action::Copy { source } => (source, None),
             Action::Rewind { source } => (
@@ -290,6 +380,9 @@ impl<'a> Agent<'a> {
         };
         // A source that has restarted may have supplied data older than this member's.
         if self.confirm_incarnation(source).await {
+            if self.is_damaged {
+                data::move_data_aside(context)?;
+            }
             data::install_staged_data(context).await?;
             (self.start_failure_count, self.has_new_data) = (0, true);
             if is_rewound {
@@ -313,13 +406,17 @@ impl<'a> Agent<'a> {
     }
 
     fn run_step(&mut self, state: &ServerState) -> Option<Action> {
+        let reports = self.heartbeat.get_reports(self.incarnation_start);
+        // A member without data must not pass the terms of one history to the leader of another.
+        let mut sources = reports.iter().flatten();
+        let source = sources.find(|report| report.status.is_leader() || report.status.is_seed());
+        let database_id = self.database_id.or_else(|| source?.database_id);
         let is_foreign = |report: &Report| {
             report
-                .system_id
-                .zip(self.system_id)
+                .database_id
+                .zip(database_id)
                 .is_some_and(|(a, b)| a != b)
         };
-        let reports = self.heartbeat.get_reports(self.incarnation_start);
         self.foreign_index = reports
             .iter()
             .position(|report| report.as_ref().is_some_and(is_foreign));
@@ -335,15 +432,23 @@ impl<'a> Agent<'a> {
 
     fn publish_report(&self) {
         let mut status = self.elector.get_status().clone();
-        if let Some(index) = self.foreign_index {
+        if let Some(problem) = &self.data_problem {
+            status.waiting_reason = Some(problem.clone());
+        } else if let Some(index) = self.foreign_index {
             status.waiting_reason = Some(format!(
-                "ignoring member {index}, which has the data of another database; empty the directory that is wrong"
+                "ignoring member {index}, which has the data of another database, or of this one on \
+                 the other side of a restore; empty the directory that is wrong"
+            ));
+        } else if self.is_data_missing {
+            status.waiting_reason = Some(format!(
+                "no new database is created, because the members' data is missing; put it back, \
+                 restore a backup, or remove {DATA_MARKER} from each directory and restart"
             ));
         }
         if status.to_string() != self.report.borrow().status.to_string() {
             tracing::info!(member_index = self.context.member_index, "{status}");
         }
         self.report
-            .send_modify(|report| (report.status, report.system_id) = (status, self.system_id));
+            .send_modify(|report| (report.status, report.database_id) = (status, self.database_id));
     }
 }

@@ -16,6 +16,8 @@ use crate::settings::USER_NAME;
 
 /// Exists while the operator accepts this member's data as the database's.
 pub(super) const SEED_MARKER: &str = "seed";
+/// Exists once the member has had data, so that a missing data directory starts no new database.
+pub(super) const DATA_MARKER: &str = "has-had-data";
 /// Holds the files below, which each start of the member writes again.
 const RUN_DIRECTORY: &str = "run";
 pub(super) const CERTIFICATE_FILE: &str = "run/member.crt";
@@ -69,6 +71,15 @@ impl Context {
         context.write_file(PASSWORD_FILE, &context.config.password)?;
         context.write_file(PASSFILE, &format!("*:*:*:*:{}\n", context.config.password))?;
         Ok(context)
+    }
+
+    /// Returns whether the member's files were removed, or its data needs other programs.
+    pub(super) fn is_outdated(&self, has_new_data: bool) -> bool {
+        let needs_other_programs = || {
+            find_postgres_directory(&self.get_path(DATA_DIRECTORY))
+                .is_ok_and(|directory| directory != self.program_directory)
+        };
+        !self.get_path(MEMBERS_FILE).exists() || (has_new_data && needs_other_programs())
     }
 
     pub(super) fn get_path(&self, relative_path: &str) -> PathBuf {

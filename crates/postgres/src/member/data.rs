@@ -1,9 +1,8 @@
 //! Creates, replaces and inspects a member's data directory while its server is stopped.
 
-use std::fs;
 use std::process::Command;
 
-use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE};
+use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE, SEED_MARKER};
 use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
 use crate::error::{IoContext, PostgresError, Result};
@@ -11,10 +10,13 @@ use crate::files::{create_private_directory, remove_path, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
 use crate::settings::ServerSize;
 
-/// Returns the identifier that `initdb` gave the database, or `None` if the member has no data.
-pub(super) fn read_system_id(context: &Context) -> Option<u64> {
-    let control_file = fs::read(context.get_path(DATA_DIRECTORY).join("global/pg_control")).ok()?;
-    control_file.first_chunk().copied().map(u64::from_ne_bytes)
+/// Makes the member empty, and keeps its damaged data beside the data directory.
+pub(super) fn move_data_aside(context: &Context) -> Result<()> {
+    let mut paths =
+        (1..).map(|number| context.get_path(&format!("{DATA_DIRECTORY}.damaged-{number}")));
+    let path = paths.find(|path| !path.exists()).expect("an unused number");
+    tracing::warn!(path = %path.display(), "keeping the damaged data; delete it when it is not needed");
+    replace_directory(&context.get_path(DATA_DIRECTORY), &path)
 }
 
 /// Makes the member empty, by moving its data to the staging directory.
@@ -99,6 +101,8 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
 /// Replaces the data directory with the staged one.
 pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
     let [source, target] = [STAGING_DIRECTORY, DATA_DIRECTORY].map(|name| context.get_path(name));
+    // The operator's consent was for the data that is replaced.
+    remove_path(&context.get_path(SEED_MARKER))?;
     // Removing the old data can take long.
     tokio::task::spawn_blocking(move || replace_directory(&source, &target))
         .await

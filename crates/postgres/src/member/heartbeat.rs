@@ -26,7 +26,11 @@ const MAX_DATAGRAM_BYTES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Report {
     pub(super) status: Status,
-    pub(super) system_id: Option<u64>,
+    /// Differs between databases, and between the histories before and after an accepted loss.
+    #[serde(rename = "system_id")]
+    pub(super) database_id: Option<u64>,
+    #[serde(default)]
+    pub(super) has_had_data: bool,
     /// Zero until the member has started an etcd.
     pub(super) etcd_epoch: u64,
 }

@@ -11,6 +11,7 @@ mod etcd_client;
 mod fence;
 mod fork_segment;
 mod heartbeat;
+mod identity;
 mod leadership;
 mod patroni;
 mod postmaster;
@@ -18,7 +19,6 @@ mod probe;
 mod process_group;
 mod timeline;
 
-use std::fs;
 use std::path::Path;
 
 use tokio_util::sync::CancellationToken;
@@ -28,8 +28,12 @@ pub use self::config::{MemberAddress, ReplicationConfig};
 use self::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use self::heartbeat::Heartbeat;
 pub use self::heartbeat::fetch_statuses;
+use self::identity::{Contents, inspect_contents, start_history};
 pub use self::postmaster::read_postmaster_pid;
-use crate::error::{IoContext, Result};
+use crate::account::Account;
+use crate::error::{PostgresError, Result};
+use crate::files::write_private_file;
+use crate::installation::find_postgres_directory;
 
 /// Runs the member `member_index` with its state in `directory`, until `shutdown` is cancelled.
 ///
@@ -40,10 +44,18 @@ pub async fn run_member(
     directory: &Path,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let context = Context::prepare(config, member_index, directory)?;
-    let address = context.get_address(member_index).heartbeat;
+    while !shutdown.is_cancelled() {
+        let context = Context::prepare(config.clone(), member_index, directory)?;
+        run_agent(&context, &shutdown).await?;
+    }
+    Ok(())
+}
+
+/// Returns at `shutdown`, or once `context` is outdated. To its peers, the next agent is a restart.
+async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()> {
+    let address = context.get_address(context.member_index).heartbeat;
     let heartbeat = std::sync::Arc::new(Heartbeat::bind(&context.config, address).await?);
-    let mut agent = Agent::new(&context, &heartbeat)?;
+    let mut agent = Agent::new(context, &heartbeat)?;
 
     // A task of its own, so that a slow disk operation of the agent delays no response.
     let mut tasks = tokio::task::JoinSet::new();
@@ -54,18 +66,24 @@ pub async fn run_member(
     tokio::select! {
         () = shutdown.cancelled() => {}
         () = agent.run_incarnations() => {}
-        () = etcd::supervise_etcd(&context, &heartbeat, report_sender) => {}
+        () = etcd::supervise_etcd(context, &heartbeat, report_sender) => {}
     }
     agent.shut_down().await;
+    tasks.shutdown().await;
     Ok(())
 }
 
-/// Lets empty members copy the member in `directory`, although it may lack acknowledged commits.
+/// Starts a new history from the member in `directory`, although it may lack acknowledged commits.
+/// Empty members copy it, and members with the earlier history are ignored.
 pub fn accept_data_loss(directory: &Path) -> Result<()> {
     let data_directory = directory.join(DATA_DIRECTORY);
-    data_directory
-        .metadata()
-        .with_path("find the member's data in", &data_directory)?;
-    let path = directory.join(SEED_MARKER);
-    fs::write(&path, "").with_path("write", &path)
+    if !matches!(inspect_contents(directory)?, Contents::Database { .. }) {
+        return Err(PostgresError::UnrecognizedData {
+            path: data_directory,
+            reason: "it has no valid global/pg_control; pass the directory of a member that has data",
+        });
+    }
+    let account = Account::select(&find_postgres_directory(&data_directory)?, [])?;
+    start_history(directory, &account)?;
+    write_private_file(&directory.join(SEED_MARKER), "", &account)
 }

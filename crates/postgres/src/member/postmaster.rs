@@ -25,13 +25,15 @@ const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
-const REPLICATION_SETTINGS: [(&str, &str); 9] = [
+const REPLICATION_SETTINGS: [(&str, &str); 10] = [
     ("hot_standby", "on"),
     ("ssl", "on"),
     ("wal_log_hints", "on"),
     // A member recycles no segment until it has `wal_keep_size`. Filling each new one with zeros
     // would stall commits twice, on the primary and on a standby. See journal/commit-tail.md.
     ("wal_init_zero", "off"),
+    // WAL from an archive would bypass the fence, and could be of a timeline above the member's term.
+    ("restore_command", ""),
     // After a crash the server must return as a standby, like after any other restart.
     ("restart_after_crash", "off"),
     // A standby connects to a new primary within this time.

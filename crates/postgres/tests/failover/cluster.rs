@@ -199,6 +199,15 @@ impl Cluster {
         .await
     }
 
+    /// Waits until the member `index` gives a reason that contains `text`.
+    pub async fn wait_for_reason(&self, index: usize, text: &str) {
+        self.wait_for_statuses(text, |statuses| {
+            let reason = statuses[index].as_ref()?.waiting_reason.as_ref()?;
+            reason.contains(text).then_some(())
+        })
+        .await;
+    }
+
     pub async fn wait_for_statuses<T>(
         &self,
         description: &str,

@@ -9,6 +9,8 @@ mod fork_segment;
 mod processes;
 mod rebuild;
 mod recovery;
+mod restore;
 mod rewind;
 mod safety;
+mod unrecognized_data;
 mod writer;

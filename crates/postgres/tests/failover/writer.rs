@@ -42,7 +42,7 @@ pub async fn start_writing(fault_names: &'static str) -> (Cluster, Writer, [usiz
 
 impl Writer {
     /// Starts writing, and waits for the first acknowledgements.
-    async fn start(cluster: &Cluster) -> Self {
+    pub async fn start(cluster: &Cluster) -> Self {
         let client = connect_database(&cluster.config.format_url())
             .await
             .expect("connect");

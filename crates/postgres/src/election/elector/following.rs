@@ -31,7 +31,10 @@ impl Elector {
             return None;
         }
         let source = leader.incarnation;
-        if matches!(server, ServerState::Empty | ServerState::Broken) {
+        if matches!(
+            server,
+            ServerState::Empty | ServerState::Broken | ServerState::Damaged
+        ) {
             return Some(Action::Copy { source });
         }
         if self.phase == Phase::Detached {
@@ -91,12 +94,17 @@ impl Elector {
     }
 
     /// Rewound data whose primary failed before it sent enough WAL has no position, so it would
-    /// block every election that needs all members. As after any interrupted rewind, the member
-    /// becomes empty, but only while both peers have data.
+    /// block every election that needs all members, and so would damaged data. As after any interrupted
+    /// rewind, the member becomes empty, but only while both peers have data.
     pub(super) fn is_rebuild_stalled(&self, server: &ServerState, peers: &[&Status]) -> bool {
         let detached_peers = peers.iter().filter(|peer| peer.get_position().is_some());
-        matches!(server, ServerState::Recovering { is_incomplete, .. } if *is_incomplete)
-            && self.stall_duration > STREAMING_TIMEOUT
+        matches!(
+            server,
+            ServerState::Recovering {
+                is_incomplete: true,
+                ..
+            } | ServerState::Damaged
+        ) && self.stall_duration > STREAMING_TIMEOUT
             && detached_peers.count() == MEMBER_COUNT - 1
     }
 

@@ -1,0 +1,113 @@
+//! Recognizes what a member's directory holds, and to which database and history it belongs.
+//!
+//! A restore keeps the system identifier of `initdb` and continues from the backup's timeline, so it
+//! repeats the terms of the history that it abandons. Each accepted loss therefore writes a random
+//! history ID into the data, and members compare terms and positions only within one history.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use super::context::DATA_DIRECTORY;
+use crate::account::Account;
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::{generate_secret, write_private_file};
+
+pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
+/// `pg_basebackup` and `pg_rewind` copy it. Data that was never restored has none.
+const HISTORY_FILE: &str = "data/clonesafe_history";
+/// `PG_CONTROL_MAX_SAFE_SIZE`. The checksum's offset below it depends on the version.
+const MAX_CONTROL_BYTES: usize = 512;
+
+/// What the data directory of a stopped member holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Contents {
+    Empty,
+    /// PostgreSQL's files, without a valid control file.
+    Damaged,
+    Database {
+        system_id: u64,
+    },
+}
+
+/// Returns an error that names the remedy if the member may neither start on the data nor replace it.
+pub(super) fn inspect_contents(directory: &Path) -> Result<Contents> {
+    let data_directory = directory.join(DATA_DIRECTORY);
+    let refuse = |path: &Path, reason| {
+        let path = path.to_owned();
+        Err(PostgresError::UnrecognizedData { path, reason })
+    };
+    if directory.join("PG_VERSION").exists() {
+        return refuse(
+            directory,
+            "PostgreSQL's files belong in its subdirectory `data`",
+        );
+    }
+    let entries = match fs::read_dir(&data_directory) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Contents::Empty),
+        entries => entries.and_then(Iterator::collect::<std::io::Result<Vec<_>>>),
+    };
+    let entries = entries.with_path("list", &data_directory)?;
+    let has_entry = |name: &str| entries.iter().any(|entry| entry.file_name() == name);
+    if entries.is_empty() {
+        return Ok(Contents::Empty);
+    }
+    if !["PG_VERSION", "base", "global"].into_iter().any(has_entry) {
+        let reason = "it holds other files than PostgreSQL's; move a backup's files directly into it, or empty it";
+        return refuse(&data_directory, reason);
+    }
+    // A member starts as a standby, which would ignore the archive or pass the member's term.
+    if has_entry("recovery.signal") {
+        let reason =
+            "it has recovery.signal; complete that recovery on a plain PostgreSQL server first";
+        return refuse(&data_directory, reason);
+    }
+    let path = directory.join(CONTROL_FILE);
+    let control_file = match fs::read(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Contents::Damaged),
+        bytes => bytes.with_path("read", &path)?,
+    };
+    Ok(
+        parse_system_id(&control_file).map_or(Contents::Damaged, |system_id| Contents::Database {
+            system_id,
+        }),
+    )
+}
+
+/// Returns the ID that members compare. It equals `system_id` until the first accepted loss.
+pub(super) fn read_database_id(directory: &Path, system_id: u64) -> Result<u64> {
+    let path = directory.join(HISTORY_FILE);
+    let history_id = match fs::read(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(system_id),
+        bytes => blake3::hash(&bytes.with_path("read", &path)?),
+    };
+    let prefix = history_id.as_bytes().first_chunk().expect("32 bytes");
+    Ok(system_id ^ u64::from_le_bytes(*prefix))
+}
+
+/// Returns the contents unless they are refused, and the ID of a database.
+pub(super) fn read_identity(directory: &Path) -> Result<(Option<Contents>, Option<u64>)> {
+    let contents = inspect_contents(directory).ok();
+    let database_id = match contents {
+        Some(Contents::Database { system_id }) => Some(read_database_id(directory, system_id)?),
+        _ => None,
+    };
+    Ok((contents, database_id))
+}
+
+/// Gives the data a history ID that no other member has.
+pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
+    write_private_file(&directory.join(HISTORY_FILE), generate_secret()?, account)
+}
+
+/// Returns the control file's first field, if the file has its full size and a valid checksum.
+fn parse_system_id(control_file: &[u8]) -> Option<u64> {
+    let bytes = control_file.get(..MAX_CONTROL_BYTES)?;
+    let has_checksum_at = |offset: usize| {
+        let (fields, rest) = bytes.split_at(offset);
+        rest.starts_with(&crc_fast::crc32_iscsi(fields).to_ne_bytes())
+    };
+    let system_id = bytes.first_chunk().copied().map(u64::from_ne_bytes);
+    let mut offsets = (size_of::<u64>()..MAX_CONTROL_BYTES).step_by(size_of::<u32>());
+    system_id.filter(|_| offsets.any(has_checksum_at))
+}

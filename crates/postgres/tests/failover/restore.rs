@@ -1,0 +1,54 @@
+//! A member that returns with its directory from before a restore.
+
+use std::fs;
+
+use clonesafe_postgres::{MEMBER_COUNT, accept_data_loss};
+
+use crate::cluster::{Cluster, Statuses};
+use crate::writer::Writer;
+
+#[tokio::test]
+async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
+    let mut cluster = Cluster::start("").await;
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    cluster.take_snapshot(primary);
+    let backup_directory = cluster.get_directory(primary).with_extension("old");
+    // The abandoned history reaches a higher term than the restored one.
+    for _ in 0..2 {
+        let [primary, ..] = cluster.wait_until_healthy().await;
+        cluster.kill_member(primary);
+        cluster.start_member(primary);
+    }
+    cluster.wait_until_healthy().await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    let abandoned_directory = cluster.get_directory(2).with_extension("abandoned");
+    fs::rename(cluster.get_directory(2), &abandoned_directory).unwrap();
+    (0..2).for_each(|index| fs::remove_dir_all(cluster.get_directory(index)).unwrap());
+    fs::rename(backup_directory, cluster.get_directory(0)).unwrap();
+    accept_data_loss(&cluster.get_directory(0)).unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    let [primary, standby, _] = cluster.wait_until_healthy().await;
+    let writer = Writer::start(&cluster).await;
+    let get_term = |statuses: &Statuses| Some(statuses[primary].as_ref()?.term);
+    let term = cluster.wait_for_statuses("a status", get_term).await;
+
+    cluster.kill_member(standby);
+    let directory = cluster.get_directory(standby);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(abandoned_directory, &directory).unwrap();
+    let log_offset = cluster.read_log(standby).len();
+    cluster.start_member(standby);
+    cluster.wait_for_reason(standby, "side of a restore").await;
+    cluster.wait_for_reason(primary, "side of a restore").await;
+    writer.wait_for_writes().await;
+    let later_term = cluster.wait_for_statuses("a status", get_term).await;
+    assert_eq!(later_term, term, "the term changed");
+    let log = cluster.read_log(standby);
+    assert!(
+        !log[log_offset..].contains("ing the data"),
+        "the data was replaced: {log}"
+    );
+
+    cluster.replace_disk(standby);
+    writer.assert_recovery(&cluster).await;
+}

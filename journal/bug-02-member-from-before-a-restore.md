@@ -1,0 +1,32 @@
+# A member from before a restore erased every later commit
+
+**Found by** the model tester for the operator's tools. After a restore to three members, one standby restarted with its earlier directory. It
+deposed the primary and was elected, and both healthy members replaced their data with its copy: 50 of 50 payments were lost.
+
+## Cause
+
+A restore keeps the system identifier and continues from the backup's timeline. It thereby repeats terms of the abandoned history, and
+the election ranks by timeline.
+
+## Fix
+
+`accept-data-loss` writes a random history ID into the data directory, from where every copy and rewind takes it along. Members report the
+system identifier combined with that ID, and ignore a peer with another value, as they did for another database. Neither side
+replaces the other's data; the operator empties the wrong directory.
+
+- Data without the file has the plain system identifier, so the directories of 488863d are one history, and a rolling upgrade sees no change.
+- The value is sent in the existing field. With a new field, a returning machine that still runs 488863d would have streamed from the restored primary.
+- An empty member has no ID. It takes that of the leader or seed, because it would otherwise carry a foreign term to them.
+- An agent whose data changes beneath it starts again as a new agent, so its term is always that of its data.
+
+Moving the term past the abandoned ones was rejected. Their number is unknown after a restore, and each skipped term needs a history file.
+A term is therefore unique together with its history ID.
+
+## Test
+
+`restore::member_from_before_a_restore_neither_leads_nor_is_erased`.
+
+## Cost
+
+A new file in restored data. All members must run this version before a restore: one of 488863d ignores the ID on its own disk, and so counts as
+another database. A member with an earlier directory counts as down until the operator empties it.
