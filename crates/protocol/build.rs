@@ -31,6 +31,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             ".clonesafe.FunctionTraffic",
             "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
         )
+        .field_attribute(".clonesafe.BuildConfig.reseeds_itself", "#[serde(default)]")
         .compile_fds(protox::compile(files, ["proto"])?)?;
     Ok(())
 }

@@ -12,7 +12,7 @@ async fn state_that_cannot_be_restored_fails_the_deployment_by_name() {
     for (kind, expected_message) in [
         ("child", "a child process, \"sleeper\""),
         ("running_thread", "its thread \"spinner\" keeps running"),
-        ("lock", "a lock on /tmp/locked"),
+        ("lock", "a lock on /var/task/unsupported.py"),
         ("posix_timer", "a POSIX timer"),
         ("pending_signal", "a pending signal, number 12"),
         ("fds_in_flight", "unreceived descriptors"),

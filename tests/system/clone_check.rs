@@ -76,6 +76,111 @@ async fn frozen_rust_generators_are_rejected_until_a_hook_reseeds_them() {
         .await;
 }
 
+const COUNTER_NONCE_SOURCE: &str = r#"
+import base64, itertools, os
+import clonesafe
+
+counter = itertools.count()
+
+def handler(event, context):
+    if "USE_SDK" in os.environ:
+        nonce = clonesafe.generate_nonce()
+    else:
+        nonce = next(counter).to_bytes(12, "big")
+    return {"token": base64.b64encode(nonce + os.urandom(40)).decode()}
+"#;
+
+const OBJECT_ID_SOURCE: &str = r#"
+import functools, itertools, os, time
+
+counter = itertools.count(int.from_bytes(os.urandom(3), "big") // 2)
+get_process_part = functools.cache(lambda pid: os.urandom(5).hex())
+get_process_part(os.getpid())
+
+def handler(event, context):
+    return {"id": f"{int(time.time()):08x}{get_process_part(os.getpid())}{next(counter):06x}"}
+"#;
+
+/// The handler sleeps for one tick of its clock, so only concurrent clones can share a tick.
+const TIME_BASED_ID_SOURCE: &str = r#"
+import time
+
+def handler(event, context):
+    tick = time.time_ns() // 50_000_000
+    time.sleep(0.051)
+    return {"id": tick}
+"#;
+
+/// Only the second probe uses the state that is stale in a new worker.
+const FIRST_REQUEST_FAILS_SOURCE: &str = r#"
+stale_connections = [1]
+
+def handler(event, context):
+    if event and stale_connections:
+        stale_connections.pop()
+        raise ConnectionError("cannot store card 4111111111111111")
+    return {}
+"#;
+
+const ONE_PROBE: &str = "probes = [{payload = '{}'}]";
+const ONE_PROBE_AND_UNIQUE_ID: &str = "unique_fields = ['/id']\nprobes = [{payload = '{}'}]";
+const TWO_PROBES: &str = "probes = [{payload = '{}'}, {payload = '[1]'}]";
+const SINGLE_INVOCATION: &str = "--max-invocations-per-worker=1";
+
+#[tokio::test]
+async fn counter_nonce_is_rejected_and_ids_with_a_worker_part_are_accepted() {
+    let cluster = Cluster::start_default().await;
+    let nonce_function = cluster.write_python_function("nonce", COUNTER_NONCE_SOURCE, ONE_PROBE);
+    let id_function =
+        cluster.write_python_function("id", OBJECT_ID_SOURCE, ONE_PROBE_AND_UNIQUE_ID);
+    for options in [&[][..], &[SINGLE_INVOCATION]] {
+        (cluster.try_deploy(&nonce_function, options).await)
+            .assert_failure("response field /token contains a part that advances alike");
+        let sdk_options = [options, &["--env=USE_SDK=1"]].concat();
+        cluster
+            .deploy_directory(&nonce_function, &sdk_options)
+            .await;
+        cluster.deploy_directory(&id_function, options).await;
+    }
+}
+
+#[tokio::test]
+async fn time_based_id_and_failing_first_request_are_rejected() {
+    let cluster = Cluster::start_default().await;
+    let function =
+        cluster.write_python_function("time", TIME_BASED_ID_SOURCE, ONE_PROBE_AND_UNIQUE_ID);
+    (cluster.try_deploy(function, &[]).await)
+        .assert_failure("response field /id is listed in unique_fields, but two responses");
+    let function = cluster.write_python_function("first", FIRST_REQUEST_FAILS_SOURCE, TWO_PROBES);
+    (cluster.try_deploy(function, &[]).await)
+        .assert_failure("probe 2 got a function error from every clone the first time")
+        .assert_failure("ConnectionError: cannot store card [redacted]");
+}
+
+/// The negative control of the two tests above.
+#[tokio::test]
+async fn unsafe_functions_deploy_without_their_checks() {
+    let faults = [
+        "skip_unlimited_clones",
+        "skip_concurrent_clones",
+        "ignore_first_request_errors",
+    ];
+    let cluster = Cluster::start_with_faults(&faults).await;
+    for (name, source, settings, options) in [
+        (
+            "nonce",
+            COUNTER_NONCE_SOURCE,
+            ONE_PROBE,
+            &[SINGLE_INVOCATION][..],
+        ),
+        ("time", TIME_BASED_ID_SOURCE, ONE_PROBE_AND_UNIQUE_ID, &[]),
+        ("first", FIRST_REQUEST_FAILS_SOURCE, TWO_PROBES, &[]),
+    ] {
+        let function = cluster.write_python_function(name, source, settings);
+        cluster.deploy_directory(function, options).await;
+    }
+}
+
 /// The responses hold a constant, an undeclared counter, a configured key, timestamps, a duration,
 /// values derived from the generation and a random value with a small range.
 #[tokio::test]

@@ -1,8 +1,6 @@
 //! Each row of the Python table in docs/clone-safety.md, with its negative control.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-
-use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
 
 use crate::harness::Cluster;
 
@@ -10,6 +8,8 @@ const FUNCTION_DIRECTORY: &str = "tests/functions/python-libraries";
 const CONTROL_CLONE_COUNT: usize = 4;
 /// `random.Random(1).random()`, which the function exempts from reseeding.
 const EXEMPT_VALUE: &str = "0.13436424411240122";
+/// The at-fork handler of `random` is a second protection of its functions.
+const SKIP_FORK_HANDLERS: &str = "skip_fork_handlers";
 
 const RANDOM_ROWS: &[&str] = &[
     "random_module",
@@ -36,31 +36,7 @@ async fn find_repeating_rows(
     cluster
         .deploy_directory(FUNCTION_DIRECTORY, &["--name", &name, "--env", &variable])
         .await;
-    let invoke = async |index: usize| {
-        let request_id = index.to_string();
-        cluster
-            .get_client()
-            .invoke_until_acknowledged(&name, &request_id, "{}")
-            .await
-    };
-    let responses: Vec<_> = stream::iter(0..clone_count)
-        .map(invoke)
-        .buffer_unordered(4)
-        .collect()
-        .await;
-    let generations: HashSet<_> = responses
-        .iter()
-        .map(|response| response.get_generation())
-        .collect();
-    assert_eq!(generations.len(), clone_count);
-
-    let mut rows: BTreeMap<String, HashSet<String>> = BTreeMap::new();
-    for response in responses {
-        let values: BTreeMap<String, String> = serde_json::from_str(&response.body).unwrap();
-        for (row, value) in values {
-            rows.entry(row).or_default().insert(value);
-        }
-    }
+    let mut rows = cluster.collect_clone_values(&name, "{}", clone_count).await;
     assert_eq!(
         rows.remove("exempt"),
         Some([EXEMPT_VALUE.to_owned()].into())
@@ -85,7 +61,7 @@ async fn every_library_is_distinct_in_200_clones() {
 
 #[tokio::test]
 async fn each_reseeder_is_needed_by_exactly_its_rows() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&[SKIP_FORK_HANDLERS]).await;
     for (disabled_reseeder, expected) in [
         ("_reseed_random", RANDOM_ROWS),
         (
@@ -106,7 +82,7 @@ async fn each_reseeder_is_needed_by_exactly_its_rows() {
 
 #[tokio::test]
 async fn openssl_and_tempfile_repeat_if_the_pid_is_kept() {
-    let cluster = Cluster::start_with_faults(&["keep_pid"]).await;
+    let cluster = Cluster::start_with_faults(&["keep_pid", SKIP_FORK_HANDLERS]).await;
     let expected = [RANDOM_ROWS, &["ssl", "cryptography", "tempfile"]].concat();
     // `tempfile` is protected twice: its generator is also a `random.Random`.
     assert_repeating_rows(&cluster, "_reseed_random", &expected).await;
@@ -120,7 +96,7 @@ async fn wipe_on_fork_page_repeats_if_it_is_kept() {
 
 #[tokio::test]
 async fn sdk_values_repeat_if_the_generation_page_is_kept() {
-    let cluster = Cluster::start_with_faults(&["skip_reseed"]).await;
+    let cluster = Cluster::start_with_faults(&["skip_reseed", SKIP_FORK_HANDLERS]).await;
     let rows = find_repeating_rows(&cluster, "", CONTROL_CLONE_COUNT).await;
     for row in [
         RANDOM_ROWS,

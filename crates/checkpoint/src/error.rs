@@ -2,6 +2,8 @@
 
 use clonesafe_sandbox::{SandboxError, SystemError};
 
+use crate::compatibility::Incompatibility;
+
 #[derive(Debug, thiserror::Error)]
 pub enum CheckpointError {
     #[error(
@@ -14,14 +16,23 @@ pub enum CheckpointError {
          must be blocked in a system call when initialization ends"
     )]
     RunningThread(String),
+    #[error("the checkpoint cannot run the process's at-fork handlers: {0}")]
+    ForkHandlers(String),
     #[error("the process exited during the checkpoint")]
     ProcessExited,
     #[error("the image is corrupt: {0}")]
     Corrupt(&'static str),
-    #[error("the image has format version {found}, and this build reads version {supported}")]
+    #[error("the image has format version {found}, and this build reads up to version {supported}")]
     UnknownVersion { found: String, supported: u32 },
-    #[error("this host's CPU lacks features that the image requires: {}", .0.join(", "))]
-    MissingCpuFeatures(Vec<String>),
+    #[error(
+        "the process cannot be checkpointed because {0} has calibrated a clock against this host's \
+         time-stamp counter (rdtsc), which differs on other hosts and after a reboot; use \
+         clock_gettime, or create the clock in an after-restore hook. quanta and fastant use \
+         clock_gettime by themselves on a host that has `cpuid_fault` in /proc/cpuinfo"
+    )]
+    CalibratedClock(String),
+    #[error(transparent)]
+    Incompatible(#[from] Incompatibility),
     #[error("the kernel's {0} has an unexpected format")]
     KernelFormat(&'static str),
     #[error(transparent)]
@@ -38,8 +49,10 @@ impl CheckpointError {
                 self,
                 Self::Unsupported(_)
                     | Self::RunningThread(_)
+                    | Self::ForkHandlers(_)
                     | Self::ProcessExited
-                    | Self::MissingCpuFeatures(_)
+                    | Self::CalibratedClock(_)
+                    | Self::Incompatible(_)
                     | Self::UnknownVersion { .. }
             )
     }

@@ -3,11 +3,16 @@
 //! `process.manifest` is a header line (`clonesafe-process`, the format version and the BLAKE3 of
 //! the rest) followed by a [`ProcessImage`] in JSON. `process.data` holds the bytes that its
 //! [`Extent`]s refer to. The image store checksums both files.
+//!
+//! One set of types reads every version. A field that version 1 lacks has `#[serde(default)]`, and
+//! its default restores the image as it was restored without the field. Nothing is renamed or
+//! removed. A reader ignores unknown fields, so the first change after a release raises
+//! [`FORMAT_VERSION`], which makes older hosts refuse the image.
 
 use std::fs;
 use std::path::Path;
 
-use clonesafe_sandbox::Context;
+use clonesafe_sandbox::{Context, WRITABLE_DIRECTORIES};
 use serde::{Deserialize, Serialize};
 
 use crate::error::CheckpointError;
@@ -15,7 +20,8 @@ use crate::error::CheckpointError;
 pub const MANIFEST_FILE_NAME: &str = "process.manifest";
 pub(crate) const DATA_FILE_NAME: &str = "process.data";
 const MAGIC: &str = "clonesafe-process";
-const FORMAT_VERSION: u32 = 1;
+/// The version that this build writes. It reads all versions from 1 up to it.
+const FORMAT_VERSION: u32 = 2;
 
 pub(crate) const HUGE_PAGE_SIZE: u64 = 2 << 20;
 /// In a memory extent of at least this length, the address and the data offset are congruent
@@ -25,11 +31,18 @@ pub(crate) const MIN_HUGE_EXTENT_LENGTH: u64 = 16 << 20;
 #[derive(Serialize, Deserialize, Default, Debug, PartialEq)]
 pub(crate) struct ProcessImage {
     pub cpu_features: Vec<String>,
+    #[serde(default)]
+    pub vector_capacity: Option<VectorCapacity>,
     pub clocks: Clocks,
     pub pid: u32,
     pub threads: Vec<Thread>,
     /// The only thread that runs until the guest reports that it has reseeded.
     pub reseed_thread_id: Option<u32>,
+    /// The main thread takes each worker's PID as its ID, and stores it at its `clear_tid_address`.
+    #[serde(default)]
+    pub replaces_main_thread_id: bool,
+    #[serde(default)]
+    pub fork_handlers: ForkHandlers,
     /// The number and the kernel's `struct sigaction` of each signal without the default action.
     pub signal_actions: Vec<(u64, [u64; 4])>,
     /// The kind and the `struct itimerval` of each armed interval timer.
@@ -43,6 +56,20 @@ pub(crate) struct ProcessImage {
     pub vdso: Vdso,
     pub files: FileTable,
     pub tmp_entries: Vec<TmpEntry>,
+    #[serde(default)]
+    pub file_locks: Vec<FileLock>,
+    #[serde(default)]
+    pub stored_file_ids: Vec<StoredFileId>,
+    /// The 32-bit words that a restore sets to the worker's PID.
+    #[serde(default)]
+    pub stored_pid_addresses: Vec<u64>,
+    /// The generator states that a restore fills with random bytes.
+    #[serde(default)]
+    pub random_ranges: Vec<std::ops::Range<u64>>,
+    /// The sorted addresses of the `Zeros` mappings that were private mappings of writable files.
+    /// Without it they cannot be told from anonymous memory, so a worker may not discard pages.
+    #[serde(default)]
+    pub file_copy_addresses: Option<Vec<u64>>,
     pub data_length: u64,
 }
 
@@ -51,6 +78,15 @@ pub(crate) struct Clocks {
     pub realtime_ns: i64,
     pub monotonic_ns: i64,
     pub boottime_ns: i64,
+}
+
+/// The vector state for which the process has sized its buffers.
+#[derive(Serialize, Deserialize, Debug, PartialEq, Clone, Copy)]
+pub(crate) struct VectorCapacity {
+    /// The mask of the XSAVE components whose sizes CPUID reported.
+    pub components: u64,
+    /// The size of a signal frame on the host that built the image.
+    pub signal_frame_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize, Debug, PartialEq, Clone)]
@@ -73,10 +109,26 @@ pub(crate) struct Thread {
     /// A `stack_t`.
     pub signal_stack: [u64; 3],
     pub clear_tid_address: u64,
+    /// The address and the mask of a 32-bit word that counts the thread as a waiter.
+    #[serde(default)]
+    pub waiter_count: Option<(u64, u32)>,
     /// The arguments of `set_robust_list`.
     pub robust_list: [u64; 2],
     /// The arguments of `rseq`.
     pub rseq: [u64; 4],
+}
+
+/// What the reseeding thread, or else the main thread, calls before any thread continues.
+#[derive(Serialize, Deserialize, Default, Debug, PartialEq)]
+pub(crate) struct ForkHandlers {
+    pub stack_pointer: u64,
+    pub child_calls: Vec<GuestCall>,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct GuestCall {
+    pub address: u64,
+    pub argument: u64,
 }
 
 /// Bytes of `process.data` that belong at `position` in memory or in a file.
@@ -165,6 +217,11 @@ pub(crate) enum OpenFileKind {
     PendingCall,
     /// A connection whose peer is outside the process.
     ResetConnection,
+    /// An idle connection to one of the host's extra listeners. Each worker gets a new one.
+    ReplacedConnection {
+        listener_address: std::net::SocketAddr,
+        unread_bytes: HexBytes,
+    },
     /// A listener, a datagram socket or an unconnected socket.
     Socket(UnpairedSocket),
     ChannelEnd {
@@ -229,14 +286,56 @@ pub(crate) enum ChannelKind {
     Tcp,
 }
 
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct FileLock {
+    pub fd: u64,
+    pub kind: FileLockKind,
+    pub is_exclusive: bool,
+    pub offset: u64,
+    /// 0 means that the range has no end.
+    pub length: u64,
+}
+
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) enum FileLockKind {
+    Flock,
+    Posix,
+    OpenFileDescription,
+}
+
+/// Memory that holds the device and inode numbers of the file at `path`. A restore updates it.
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct StoredFileId {
+    pub address: u64,
+    /// `None` if the file was deleted.
+    pub path: Option<String>,
+}
+
+impl StoredFileId {
+    /// The size of `st_dev` and `st_ino`, with which `struct stat` starts.
+    pub(crate) const LENGTH: u64 = 16;
+}
+
 /// Parents come before their children.
 #[derive(Serialize, Deserialize, Debug, PartialEq)]
 pub(crate) struct TmpEntry {
-    /// Relative to `/tmp`.
+    /// An index into `WRITABLE_DIRECTORIES`.
+    #[serde(default)]
+    pub directory_index: usize,
+    #[serde(default)]
+    pub inode: Option<u64>,
+    /// Relative to the writable directory.
     pub path: String,
     pub mode: u32,
     pub modified: std::time::SystemTime,
     pub kind: TmpEntryKind,
+}
+
+impl TmpEntry {
+    pub(crate) fn get_guest_path(&self) -> String {
+        let directory = WRITABLE_DIRECTORIES[self.directory_index];
+        format!("{directory}/{}", self.path)
+    }
 }
 
 #[derive(Serialize, Deserialize, Debug, PartialEq)]
@@ -253,10 +352,25 @@ pub(crate) enum TmpEntryKind {
     },
 }
 
+/// From version 2 on the checksum covers `version`, so that a damaged digit is detected.
+fn compute_checksum(version: u32, json: &[u8]) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    if version > 1 {
+        hasher.update(&version.to_le_bytes());
+    }
+    hasher.update(json).finalize()
+}
+
 impl ProcessImage {
+    pub(crate) fn is_file_copy(&self, mapping: &Mapping) -> bool {
+        (self.file_copy_addresses.as_ref())
+            .is_some_and(|addresses| addresses.binary_search(&mapping.address).is_ok())
+    }
+
     fn encode_manifest(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("an image has only serializable fields");
-        let header = format!("{MAGIC} {FORMAT_VERSION} {}\n", blake3::hash(&json));
+        let checksum = compute_checksum(FORMAT_VERSION, &json);
+        let header = format!("{MAGIC} {FORMAT_VERSION} {checksum}\n");
         [header.as_bytes(), &json].concat()
     }
 
@@ -267,14 +381,14 @@ impl ProcessImage {
         let [MAGIC, version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
             return Err(CheckpointError::Corrupt("the manifest has no header"));
         };
-        if version != FORMAT_VERSION.to_string() {
+        let Some(version) = (1..=FORMAT_VERSION).find(|known| version == known.to_string()) else {
             let found = version.to_owned();
             return Err(CheckpointError::UnknownVersion {
                 found,
                 supported: FORMAT_VERSION,
             });
-        }
-        if checksum != blake3::hash(json).to_hex().as_str() {
+        };
+        if checksum != compute_checksum(version, json).to_hex().as_str() {
             return Err(CheckpointError::Corrupt(
                 "the manifest does not match its checksum",
             ));
@@ -336,6 +450,16 @@ mod tests {
         fs::write(directory.path().join(DATA_FILE_NAME), [0; 4095]).unwrap();
         let error = ProcessImage::read_from(directory.path()).unwrap_err();
         assert!(matches!(error, CheckpointError::Corrupt(_)), "{error}");
+    }
+
+    /// The file has every type and variant of version 1, and never changes.
+    #[test]
+    fn version_1_manifest_opens() {
+        let json = include_str!("../testdata/manifest-version-1.json");
+        let manifest = format!("{MAGIC} 1 {}\n{json}", blake3::hash(json.as_bytes()));
+        let image = ProcessImage::decode_manifest(manifest.as_bytes()).unwrap();
+        assert_eq!(image.threads[0].rseq, [8192, 32, 0, 1_392_848_979]);
+        assert_eq!(image.files.open_files.len(), 11);
     }
 
     #[test]

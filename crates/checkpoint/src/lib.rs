@@ -6,11 +6,13 @@
 #![allow(unsafe_code)]
 
 mod clocks;
+mod compatibility;
 mod cpu;
 mod dump;
 mod error;
 mod format;
 mod pagemap;
+mod portable_host;
 mod proc_maps;
 mod restore;
 mod socket_options;
@@ -19,8 +21,9 @@ mod validation;
 mod vdso;
 mod vector_state;
 
-pub use dump::{DumpReport, DumpTarget, dump_process};
+pub use compatibility::Incompatibility;
+pub use dump::{DumpReport, DumpTarget, ForeignRuntime, InitTracer, SaveConnection, dump_process};
 pub use error::CheckpointError;
 pub use format::MANIFEST_FILE_NAME;
-pub use restore::{GenerationFiles, Image, WorkingSet};
+pub use restore::{GenerationFiles, Image, MemoryCallServer, WorkingSet};
 pub use summary::{ProcessSummary, summarize_process};

@@ -1,10 +1,17 @@
 //! The parser of `/proc/PID/maps` and `/proc/PID/smaps`.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read};
+use std::ops::Range;
 
 use clonesafe_sandbox::Context;
+use rustix::io::Errno;
 
 use crate::error::CheckpointError;
+
+/// A guest chooses the number of its areas and the lengths of their paths. This allows 256 bytes for
+/// each area of the default `vm.max_map_count`.
+const MAX_GUEST_MAP_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct MemoryArea {
@@ -27,6 +34,13 @@ impl MemoryArea {
         self.flags.iter().any(|name| name == flag)
     }
 
+    /// Returns the `st_dev` and `st_ino` of the mapped file.
+    pub(crate) fn parse_file_id(&self) -> Option<[u64; 2]> {
+        let (major, minor) = self.file_id.0.split_once(':')?;
+        let [major, minor] = [major, minor].map(|text| u32::from_str_radix(text, 16).ok());
+        Some([rustix::fs::makedev(major?, minor?), self.file_id.1])
+    }
+
     /// Returns whether this is the vDSO or one of its data areas, whose number varies by kernel.
     pub(crate) fn belongs_to_vdso(&self) -> bool {
         self.name == "[vdso]" || self.name.starts_with("[vvar")
@@ -36,6 +50,44 @@ impl MemoryArea {
 pub(crate) fn read_areas(path: &str) -> Result<Vec<MemoryArea>, CheckpointError> {
     let bytes = fs::read(path).with_context(|| format!("read {path}"))?;
     parse_areas(&String::from_utf8_lossy(&bytes)).ok_or(CheckpointError::KernelFormat("memory map"))
+}
+
+/// Stops reading at the end of `range`, because the kernel formats each line on demand.
+pub(crate) fn read_overlapping_areas(
+    tid: u32,
+    range: &Range<u64>,
+) -> Result<Vec<MemoryArea>, CheckpointError> {
+    let file = File::open(format!("/proc/{tid}/maps")).context("open a memory map")?;
+    let mut remaining_bytes = match clonesafe_faults::is_injected("skip_memory_map_limit") {
+        true => u64::MAX,
+        false => MAX_GUEST_MAP_BYTES,
+    };
+    let mut areas = Vec::new();
+    for line in BufReader::new(file.take(remaining_bytes)).split(b'\n') {
+        let line = line.context("read a memory map")?;
+        remaining_bytes = remaining_bytes.saturating_sub(line.len() as u64 + 1);
+        if remaining_bytes == 0 {
+            Err(Errno::FBIG).context("read a memory map")?;
+        }
+        let area = (String::from_utf8_lossy(&line).split_once(' '))
+            .and_then(|(addresses, rest)| parse_area(addresses, rest))
+            .ok_or(CheckpointError::KernelFormat("memory map"))?;
+        if area.start >= range.end {
+            break;
+        }
+        if area.end > range.start {
+            // An area that another thread merges between two reads is listed again from its start.
+            while areas
+                .pop_if(|last: &mut MemoryArea| last.start >= area.start)
+                .is_some()
+            {}
+            if let Some(last) = areas.last_mut() {
+                last.end = last.end.min(area.start);
+            }
+            areas.push(area);
+        }
+    }
+    Ok(areas)
 }
 
 fn parse_areas(text: &str) -> Option<Vec<MemoryArea>> {

@@ -45,6 +45,7 @@ fn describe_open_file(kind: &OpenFileKind) -> &str {
         OpenFileKind::Output => "log output",
         OpenFileKind::PendingCall => "Runtime API connection",
         OpenFileKind::ResetConnection => "reset connection",
+        OpenFileKind::ReplacedConnection { .. } => "replaced connection",
         OpenFileKind::Socket(_) => "socket",
         OpenFileKind::ChannelEnd { .. } => "pipe or socket pair",
         OpenFileKind::Epoll { .. } => "epoll",

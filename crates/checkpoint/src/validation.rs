@@ -4,11 +4,13 @@
 use std::collections::HashSet;
 use std::path::Path;
 
+use clonesafe_sandbox::WRITABLE_DIRECTORIES;
 use clonesafe_sandbox::layout::{GUEST_FD_LIMIT, PAGE_SIZE, RESERVED_ADDRESSES, USER_ADDRESS_END};
 
 use crate::error::CheckpointError;
 use crate::format::{
-    ChannelKind, Extent, FileTable, OpenFile, OpenFileKind, ProcessImage, TmpEntryKind,
+    ChannelKind, Extent, FileTable, OpenFile, OpenFileKind, ProcessImage, StoredFileId,
+    TmpEntryKind,
 };
 use crate::socket_options::is_saved_option;
 
@@ -31,6 +33,10 @@ impl ProcessImage {
             ),
             (self.has_valid_mappings(), "a mapping is out of range"),
             (has_valid_files(&self.files), "an open file is invalid"),
+            (
+                self.file_locks.iter().all(|lock| lock.fd < GUEST_FD_LIMIT),
+                "a file lock is invalid",
+            ),
             (self.has_valid_tmp_entries(), "an entry of /tmp is invalid"),
         ];
         let failure = checks.into_iter().find(|(is_valid, _)| !is_valid);
@@ -46,6 +52,12 @@ impl ProcessImage {
         };
         let vdso_length = PAGE_SIZE + self.vdso.bytes.len() as u64;
         is_available(self.vdso.address.wrapping_sub(PAGE_SIZE), vdso_length)
+            && (self.stored_pid_addresses.iter()).all(|address| is_available(*address, 4))
+            && (self.random_ranges.iter()).all(|range| {
+                !range.is_empty() && is_available(range.start, range.end - range.start)
+            })
+            && (self.stored_file_ids.iter())
+                .all(|id| is_available(id.address, StoredFileId::LENGTH))
             && self.mappings.iter().all(|mapping| {
                 let (start, length) = (mapping.address, mapping.length);
                 is_available(start, length)
@@ -70,20 +82,21 @@ impl ProcessImage {
     /// Each entry is new and lies in an earlier directory entry, so no path leaves `/tmp` through
     /// `..` or a symbolic link.
     fn has_valid_tmp_entries(&self) -> bool {
-        let (mut directories, mut paths) = (HashSet::from([Path::new("")]), HashSet::new());
+        let roots = (0..WRITABLE_DIRECTORIES.len()).map(|index| (index, Path::new("")));
+        let (mut directories, mut paths) = (roots.collect::<HashSet<_>>(), HashSet::new());
         self.tmp_entries.iter().all(|entry| {
-            let path = Path::new(&entry.path);
+            let (index, path) = (entry.directory_index, Path::new(&entry.path));
             let is_in_directory = entry
                 .path
                 .split('/')
                 .all(|name| !["", ".", ".."].contains(&name))
                 && path
                     .parent()
-                    .is_some_and(|parent| directories.contains(parent));
+                    .is_some_and(|parent| directories.contains(&(index, parent)));
             is_in_directory
-                && paths.insert(path)
+                && paths.insert((index, path))
                 && match &entry.kind {
-                    TmpEntryKind::Directory => directories.insert(path),
+                    TmpEntryKind::Directory => directories.insert((index, path)),
                     TmpEntryKind::Symlink { .. } => true,
                     TmpEntryKind::File {
                         length, extents, ..
@@ -142,6 +155,8 @@ mod tests {
             let kinds = [TmpEntryKind::Directory, link, TmpEntryKind::Directory];
             let entries = ["cache", "link", path].into_iter().zip(kinds);
             let entries = entries.map(|(path, kind)| TmpEntry {
+                directory_index: 0,
+                inode: None,
                 path: path.into(),
                 mode: 0o700,
                 modified: std::time::UNIX_EPOCH,

@@ -4,7 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use serde_json::value::RawValue;
 
+use crate::cuids::mask_frozen_parts;
 use crate::pointer::{Node, WILDCARD, matches_segment, parse_document, split_pointer};
+use crate::sequential_ids::{IdLengths, hash_ids};
 use crate::{Location, OutputKind, ProbeOutput};
 
 /// JSON below this depth is compared as bytes. Each level is parsed separately, so the limit also
@@ -51,6 +53,8 @@ pub struct ColumnReader {
     exempt_pointers: Vec<Vec<String>>,
     /// The keys that may appear in a location, and so in a message. Any other key is data.
     field_names: HashSet<String>,
+    /// The IDs that are compared as a whole.
+    pub id_lengths: IdLengths,
 }
 
 impl ColumnReader {
@@ -66,6 +70,7 @@ impl ColumnReader {
                 .map(|pointer| split_pointer(pointer))
                 .collect(),
             field_names: HashSet::new(),
+            id_lengths: IdLengths::new(),
         };
         let names_a = reader.traverse_outputs(sample_a).unknown_names;
         let names_b = reader.traverse_outputs(sample_b).unknown_names;
@@ -80,6 +85,7 @@ impl ColumnReader {
     fn traverse_outputs(&self, outputs: &[&ProbeOutput]) -> Traversal<'_> {
         let mut traversal = Traversal {
             field_names: &self.field_names,
+            id_lengths: &self.id_lengths,
             location: Location {
                 kind: OutputKind::Response,
                 pointer: String::new(),
@@ -122,6 +128,7 @@ type Exemptions<'a> = [&'a [String]];
 
 struct Traversal<'a> {
     field_names: &'a HashSet<String>,
+    id_lengths: &'a IdLengths,
     location: Location,
     depth: usize,
     columns: Columns,
@@ -191,6 +198,9 @@ impl Traversal<'_> {
     }
 
     fn push_value(&mut self, value: &[u8], value_type: ValueType) {
+        let value = &*mask_frozen_parts(value);
+        let hashed = (self.id_lengths.get(&self.location)).map(|lengths| hash_ids(value, lengths));
+        let value = hashed.as_deref().unwrap_or(value);
         match self.columns.get_mut(&self.location) {
             Some(column) => column.push_value(value, value_type),
             None => (self.columns.entry(self.location.clone()).or_default())

@@ -19,6 +19,8 @@ pub enum CloneCheckError {
 pub enum Finding {
     /// Clones share a value only with the clones of their own image.
     FrozenValue(Location),
+    /// A token has a part that advances alike in all clones, and none that identifies the worker.
+    CounterNonce(Location),
     /// The field at this pointer of `unique_fields` had one value in two responses.
     RepeatedUniqueField(String),
     /// No successful response had a value at this pointer of `unique_fields`.
@@ -71,12 +73,21 @@ impl Display for Finding {
                  intended_repeats under [clone_check] in function.toml.",
                 location.pointer
             ),
+            Self::CounterNonce(location) => write!(
+                formatter,
+                "{location} contains a part that advances alike in all clones, next to what looks \
+                 like ciphertext. A counter from initialization restarts in every worker, so if it \
+                 is a nonce, workers reuse it under one key. Use the SDK's generate_nonce, or add \
+                 the worker's generation to the counter in an after-restore hook. If workers may \
+                 share the part, add {:?} to intended_repeats under [clone_check] in function.toml.",
+                location.pointer
+            ),
             Self::RepeatedUniqueField(pointer) => write!(
                 formatter,
                 "response field {pointer} is listed in unique_fields, but two responses had the \
-                 same value. A counter or seed from initialization restarts in every clone. Use \
-                 an SDK ID, or derive the counter or seed from the worker's generation in an \
-                 after-restore hook."
+                 same value. A counter or seed from initialization restarts in every clone, and \
+                 concurrent clones read the same time. Use an SDK ID, or derive the counter, seed \
+                 or node ID from the worker's generation in an after-restore hook."
             ),
             Self::MissingUniqueField(pointer) => write!(
                 formatter,

@@ -1,4 +1,5 @@
-//! Chooses the CPUs on which a worker is restored and serves its first request.
+//! Chooses the CPUs on which a function initializes, and on which a worker is restored and serves
+//! its first request.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use clonesafe_sandbox::{bind_to_cpus, is_cpu_affinity_enabled, list_process_cpus, unbind_guest};
 use rustix::process::Pid;
 
-/// Each CPU, with a reference for each worker that is bound to it.
+/// Each CPU, with a reference for each process that is bound to it.
 pub(crate) struct CpuAllocator {
     cpus: Vec<Arc<usize>>,
     /// Rotates the choice among equally loaded CPUs, so that no busy CPU delays every restore.
@@ -17,7 +18,7 @@ pub(crate) struct CpuAllocator {
 pub(crate) struct CpuClaim(Vec<Arc<usize>>);
 
 impl CpuClaim {
-    fn list_cpus(&self) -> Vec<usize> {
+    pub(crate) fn list_cpus(&self) -> Vec<usize> {
         self.0.iter().map(|cpu| **cpu).collect()
     }
 
@@ -29,16 +30,21 @@ impl CpuClaim {
 
 impl CpuAllocator {
     pub(crate) fn new() -> Self {
-        let cpus = is_cpu_affinity_enabled().then(list_process_cpus);
         Self {
-            cpus: cpus.into_iter().flatten().map(Arc::new).collect(),
-            next_index: AtomicUsize::new(0),
+            cpus: list_process_cpus().into_iter().map(Arc::new).collect(),
+            // The hosts of one machine start at different CPUs.
+            next_index: AtomicUsize::new(std::process::id() as usize),
         }
     }
 
     /// Binds the launcher with `pid`, and so its next worker, to as many CPUs as `cpu_millicores`
     /// can keep busy. Does nothing unless affinity is enabled.
     pub(crate) fn bind_launcher(&self, pid: u32, cpu_millicores: u32) -> Option<CpuClaim> {
+        is_cpu_affinity_enabled().then(|| self.bind_process(pid, cpu_millicores))?
+    }
+
+    /// The same whether or not affinity is enabled.
+    pub(crate) fn bind_process(&self, pid: u32, cpu_millicores: u32) -> Option<CpuClaim> {
         let claim = self.claim_cpus(cpu_millicores.div_ceil(1000) as usize)?;
         bind_to_cpus(Some(Pid::from_raw(pid.cast_signed())?), &claim.list_cpus());
         Some(claim)

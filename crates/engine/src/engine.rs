@@ -11,6 +11,7 @@ use clonesafe_sandbox::{Context, Host};
 use crate::cpu_allocator::CpuAllocator;
 use crate::error::EngineError;
 use crate::limit_poller::LimitPoller;
+use crate::pid_allocator::PidAllocator;
 use crate::slot_threads::SlotThreads;
 use crate::spare_budget::SpareBudget;
 
@@ -39,6 +40,7 @@ pub(crate) struct EngineState {
     pub host: Arc<Host>,
     pub spare_budget: SpareBudget,
     pub cpu_allocator: CpuAllocator,
+    pub pid_allocator: PidAllocator,
     pub creation_threads: SlotThreads,
     /// Separate threads, so that the slow creation of slots never delays their reuse.
     pub renewal_threads: SlotThreads,
@@ -67,6 +69,7 @@ impl Engine {
             host: Arc::new(host),
             spare_budget: SpareBudget::new(config.spare_slot_count, core_count),
             cpu_allocator: CpuAllocator::new(),
+            pid_allocator: PidAllocator::create_for_host()?,
             creation_threads: SlotThreads::start(
                 "slot-create",
                 core_count.min(MAX_CREATION_THREAD_COUNT),

@@ -19,6 +19,8 @@ pub struct GuestEndpoints {
     pub listener: TcpListener,
     /// One for each of the image's `extra_addresses`, in that order.
     pub extra_listeners: Vec<TcpListener>,
+    /// The host's ends of the connections that replace those saved at the checkpoint, in that order.
+    pub replaced_connections: Vec<std::net::TcpStream>,
     /// stdout and stderr.
     pub output: pipe::Receiver,
 }
@@ -37,6 +39,7 @@ impl GuestEndpoints {
         Ok(Self {
             listener: TcpListener::from_std(listener).context("register the listener")?,
             extra_listeners: extra_listeners.context("register an extra listener")?,
+            replaced_connections: Vec::new(),
             output: pipe::Receiver::from_owned_fd_unchecked(output)
                 .context("register the output")?,
         })

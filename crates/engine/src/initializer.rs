@@ -3,20 +3,24 @@
 use std::fs::File;
 use std::net::SocketAddrV4;
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
-use clonesafe_checkpoint::{DumpTarget, dump_process};
+use clonesafe_checkpoint::{DumpTarget, InitTracer, SaveConnection, dump_process};
 use clonesafe_sandbox::{
-    ClockOffsets, Command, Context, Limits, Slot, SlotConfig, prepare_root, resolve_executable,
+    ClockOffsets, Command, Context, Limits, MemoryCallFilter, Slot, SlotConfig, limit_cpu_info,
+    list_children, prepare_root, resolve_executable,
 };
 use tokio::sync::oneshot;
 
 use crate::CheckpointReport;
+use crate::cpu_allocator::CpuClaim;
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::guest::{ExitReason, GuestEndpoints, WorkerIdentity};
 use crate::slot_handle::SlotHandle;
 
 const WORKING_DIRECTORY: &str = "/var/task";
+const CHILD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct InitializerSpec {
     /// The first element is an absolute path inside the root filesystem.
@@ -38,12 +42,33 @@ pub struct PendingCall {
 /// Dropping it kills the process.
 pub struct Initializer {
     slot: SlotHandle,
+    tracer: InitTracer,
     directory: CacheDirectory,
     output_inode: u64,
     limits: Limits,
+    _cpu_claim: Option<CpuClaim>,
 }
 
 impl Engine {
+    /// Shows the process of `slot` only as many CPUs as its quota can keep busy. Libraries size
+    /// their thread pools by that count, and surplus threads spend the quota in spin loops.
+    fn limit_visible_cpus(
+        &self,
+        slot: &Slot,
+        directory: &CacheDirectory,
+        limits: &Limits,
+    ) -> Result<Option<CpuClaim>, EngineError> {
+        if clonesafe_faults::is_injected("show_all_cpus") {
+            return Ok(None);
+        }
+        let allocator = &self.0.cpu_allocator;
+        let claim = allocator.bind_process(slot.get_launcher_pid(), limits.cpu_millicores);
+        if let Some(claim) = &claim {
+            limit_cpu_info(&directory.get_root_path(), claim.list_cpus().len())?;
+        }
+        Ok(claim)
+    }
+
     /// Starts `spec.command` in a new slot, on the root filesystem in `directory`.
     pub async fn start_initializer(
         &self,
@@ -69,18 +94,12 @@ impl Engine {
                 environment: &spec.environment,
                 working_directory: WORKING_DIRECTORY,
             };
-            let entry = command.add_to(slot.get_program());
-            slot.seal_program()?;
+            let entry = command.install_in_slot(&mut slot)?;
+            slot.seal_program(&MemoryCallFilter::default())?;
             let (listener, extra_listeners) = slot.renew_generation()?.into_listeners();
             listener
                 .set_nonblocking(true)
                 .context("configure the listener")?;
-            let WorkerIdentity {
-                generation,
-                worker_id,
-            } = &spec.identity;
-            slot.get_generation_page()
-                .start_guest(*generation, worker_id, false)?;
             Ok((
                 SlotHandle::new(slot, entry, engine)?,
                 listener,
@@ -101,17 +120,42 @@ impl Engine {
             .into_nonblocking_fd()
             .context("configure the output pipe")?;
         let endpoints = GuestEndpoints::register(listener, extra_listeners, reader)?;
-        slot.launch_process(vec![writer.into()]).await?;
+        let cpu_claim = self.limit_visible_cpus(slot.get_slot(), &directory, &limits)?;
+        slot.request_launch(vec![writer.into()])?;
+        let tracer = start_traced_process(&mut slot, &spec.identity).await?;
         Ok((
             Initializer {
                 slot,
+                tracer,
                 directory,
                 output_inode,
                 limits,
+                _cpu_claim: cpu_claim,
             },
             endpoints,
         ))
     }
+}
+
+/// Attaches to the launched process while it waits for its generation, and then lets it start.
+async fn start_traced_process(
+    slot: &mut SlotHandle,
+    identity: &WorkerIdentity,
+) -> Result<InitTracer, EngineError> {
+    let pid = loop {
+        // The only report before the generation is a failure.
+        let report = tokio::time::timeout(CHILD_POLL_INTERVAL, slot.wait_for_start()).await;
+        report.unwrap_or(Ok(()))?;
+        if let Some(pid) = list_children(slot.get_slot().get_launcher_pid()).pop() {
+            break pid;
+        }
+    };
+    let attachment = tokio::task::spawn_blocking(move || InitTracer::attach_process(pid));
+    let tracer = attachment.await.map_err(|_| EngineError::Stopped)??;
+    let page = slot.get_slot_mut().get_generation_page();
+    page.start_guest(identity.generation, &identity.worker_id, false)?;
+    slot.wait_for_start().await?;
+    Ok(tracer)
 }
 
 impl Initializer {
@@ -125,6 +169,7 @@ impl Initializer {
     pub async fn write_checkpoint(
         self,
         call: PendingCall,
+        save_connection: Box<SaveConnection>,
     ) -> Result<(CacheDirectory, CheckpointReport), EngineError> {
         let (sender, receiver) = oneshot::channel();
         let dump = move || {
@@ -132,9 +177,11 @@ impl Initializer {
             let slot = initializer.slot.get_slot();
             let target = DumpTarget {
                 launcher_pid: slot.get_launcher_pid(),
-                tmp_directory: &slot.get_tmp_path(),
+                writable_paths: &slot.list_writable_paths(),
+                init_tracer: &initializer.tracer,
                 output_inode: initializer.output_inode,
                 pending_call_port: call.client_port,
+                save_connection: &save_connection,
                 reseed_thread_id: call.reseed_thread_id,
                 max_data_bytes: initializer.limits.memory_bytes + initializer.limits.tmp_bytes,
             };

@@ -10,6 +10,8 @@ mod error;
 mod guest;
 mod initializer;
 mod limit_poller;
+mod memory_calls;
+mod pid_allocator;
 mod slot_handle;
 mod slot_pool;
 mod slot_threads;
@@ -17,7 +19,7 @@ mod spare_budget;
 mod trial;
 mod worker;
 
-pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, WorkingSet};
+pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, ForeignRuntime, WorkingSet};
 pub use clonesafe_sandbox::Limits;
 pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
 pub use error::EngineError;

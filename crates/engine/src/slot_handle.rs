@@ -65,6 +65,11 @@ impl SlotHandle {
 
     /// Starts the slot's process, and returns once it has reported its start.
     pub(crate) async fn launch_process(&mut self, fds: Vec<OwnedFd>) -> Result<(), EngineError> {
+        self.request_launch(fds)?;
+        self.wait_for_start().await
+    }
+
+    pub(crate) fn request_launch(&mut self, fds: Vec<OwnedFd>) -> Result<(), EngineError> {
         self.exit_reason = None;
         let slot = self.get_slot();
         slot.launch_child(
@@ -76,6 +81,11 @@ impl SlotHandle {
             .0
             .limit_poller
             .watch_slot(slot.get_launcher_pid(), slot.get_monitor());
+        Ok(())
+    }
+
+    /// Cancel-safe.
+    pub(crate) async fn wait_for_start(&mut self) -> Result<(), EngineError> {
         match self.receive_report().await {
             Ok(Report::Started(process)) => self.process = Some(process),
             other => {

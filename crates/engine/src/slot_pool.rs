@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
+use crate::memory_calls::spawn_memory_call_task;
 use crate::slot_handle::SlotHandle;
 use crate::spare_budget::SpareShare;
 
@@ -148,7 +149,11 @@ impl SlotPool {
         };
         let mut slot = Slot::create(&self.engine.0.host, &config)?;
         let has_working_set = self.image.has_working_set();
-        let entry = self.image.install_in_slot(&mut slot)?;
+        let (entry, call_server) = self.image.install_in_slot(&mut slot)?;
+        if let Some(server) = call_server {
+            let _runtime = self.engine.0.runtime.enter();
+            spawn_memory_call_task(server)?;
+        }
         let files = self.image.prepare_generation(&mut slot)?;
         let mut handle = SlotHandle::new(slot, entry, self.engine.clone())?;
         handle.has_working_set = has_working_set;

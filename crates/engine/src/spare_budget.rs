@@ -12,8 +12,8 @@ use rustix::process::{Resource, getrlimit};
 const SLOTS_PER_CORE: usize = 4;
 /// The default budget serves a burst on this many images at once.
 const BURSTING_IMAGE_COUNT: usize = 2;
-/// A ready slot holds about 16 descriptors. Spare ones may use a quarter of the limit.
-const DESCRIPTORS_PER_SLOT: u64 = 64;
+/// A ready slot holds about 18 descriptors. Spare ones may use a quarter of the limit.
+const DESCRIPTORS_PER_SLOT: u64 = 72;
 
 pub(crate) struct SpareBudget {
     /// Each image holds a reference, so the reference count is the number of images plus one.

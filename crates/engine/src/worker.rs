@@ -11,6 +11,7 @@ use crate::cpu_allocator::CpuClaim;
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::guest::{ExitReason, GuestEndpoints, WorkerIdentity};
+use crate::pid_allocator::WorkerIds;
 use crate::slot_handle::SlotHandle;
 use crate::slot_pool::{ReadySlot, SlotPool};
 
@@ -52,16 +53,26 @@ impl LoadedImage {
     /// on which it awaits the response to the call that was pending at the checkpoint. Cancel-safe.
     pub async fn restore_worker(&self) -> Result<(Worker, GuestEndpoints, TcpStream), EngineError> {
         let ReadySlot { handle, files } = self.0.take_slot().await?;
+        let is_allowed = |pid| !self.0.image.has_thread_id(pid);
+        let ids = self.0.engine.0.pid_allocator.allocate_ids(is_allowed);
+        let ids =
+            (ids.ok_or(rustix::io::Errno::AGAIN)).context("allocate a PID below kernel.pid_max")?;
+        let first_task_id = (ids.first_task_id.as_ref()).map_or(ids.pid.id + 1, |claim| claim.id);
+        let page = handle.get_slot().get_generation_page();
+        page.set_process_ids(ids.pid.id, first_task_id);
         // The worker exists before the launch, so that a cancelled restore returns its slot. An
         // overloaded host would otherwise lose slots faster than it can create them.
         let launcher_pid = handle.get_slot().get_launcher_pid();
         let allocator = &self.0.engine.0.cpu_allocator;
         let cpu_claim = allocator.bind_launcher(launcher_pid, self.0.limits.cpu_millicores);
-        if let Some(cpu) = allocator.find_spare_cpu() {
-            handle.get_slot().get_generation_page().set_spare_cpu(cpu);
+        if cpu_claim.is_some()
+            && let Some(cpu) = allocator.find_spare_cpu()
+        {
+            page.set_spare_cpu(cpu);
         }
         let mut worker = Worker {
             cpu_claim,
+            _ids: ids,
             handle: Some(handle),
             pool: self.0.clone(),
         };
@@ -69,8 +80,9 @@ impl LoadedImage {
             .get_handle_mut()
             .launch_process(files.guest_fds)
             .await?;
-        let endpoints =
+        let mut endpoints =
             GuestEndpoints::register(files.listener, files.extra_listeners, files.output)?;
+        endpoints.replaced_connections = files.replaced_connections;
         let pending_call =
             TcpStream::from_std(files.pending_call).context("register a connection")?;
         Ok((worker, endpoints, pending_call))
@@ -82,6 +94,7 @@ pub struct Worker {
     /// `None` only during the drop.
     handle: Option<SlotHandle>,
     cpu_claim: Option<CpuClaim>,
+    _ids: WorkerIds,
     pool: Arc<SlotPool>,
 }
 

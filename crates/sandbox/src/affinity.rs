@@ -59,20 +59,20 @@ pub fn unbind_thread() {
     let _ = sched_getaffinity(Some(getpid())).and_then(|mask| sched_setaffinity(None, &mask));
 }
 
-/// Gives the mask of the process's main thread to the worker's leader, and to every other thread
-/// below `launcher_pid` that is still bound to `cpus`. A thread that starts meanwhile may stay
+/// Gives the mask of the process's main thread to the worker's init process, and to every other
+/// thread below `launcher_pid` that is still bound to `cpus`. A thread that starts meanwhile may stay
 /// bound, which costs only speed.
 pub fn unbind_guest(launcher_pid: u32, cpus: &[usize]) {
     let Ok(full_mask) = sched_getaffinity(Some(getpid())) else {
         return;
     };
     let (bound_mask, mut pids) = (build_mask(cpus), list_children(launcher_pid));
-    let leader_pid = pids.first().copied();
+    let init_pid = pids.first().copied();
     while let Some(pid) = pids.pop() {
         for tid in list_threads(pid) {
-            let is_leader = Some(tid) == leader_pid;
+            let is_init = Some(tid) == init_pid;
             if let Some(tid) = Pid::from_raw(tid.cast_signed())
-                && (is_leader || sched_getaffinity(Some(tid)) == Ok(bound_mask))
+                && (is_init || sched_getaffinity(Some(tid)) == Ok(bound_mask))
             {
                 let _ = sched_setaffinity(Some(tid), &full_mask);
             }

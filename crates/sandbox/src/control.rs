@@ -11,19 +11,25 @@ use std::time::Duration;
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
+    SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg,
+    sendmsg, socketpair,
 };
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::error::{Context, SandboxError, SystemError};
-use crate::layout::{CONTROL_FD, OWN_PIDFD, PROGRAM_ADDRESS};
+use crate::layout::{CONTROL_FD, PROGRAM_ADDRESS};
 use crate::program::{Program, Routine, StepKind};
 
 const TAG_FAILED: u64 = 1;
 const TAG_FINISHED: u64 = 2;
 const TAG_STARTED: u64 = 3;
 const TAG_EXITED: u64 = 4;
+const TAG_INIT_EXITED: u64 = 5;
+
+/// An init process cannot signal itself, so it reports its worker's signal as a shell does.
+pub(crate) const SIGNAL_EXIT_CODE_BASE: i32 = 128;
+const MAX_SIGNAL: i32 = 64;
 
 // The first words of every program.
 /// The tag, the address of the failed step and its errno.
@@ -43,13 +49,17 @@ pub enum ExitStatus {
     Signal(i32),
 }
 
-/// A launcher's child. Dropping the handle kills the process.
-pub struct WorkerProcess(OwnedFd);
+/// A command, or a worker and its init process. Dropping the handle kills them.
+///
+/// Killing the init process ends the whole namespace, but only once that process is scheduled.
+pub struct WorkerProcess(Vec<OwnedFd>);
 
 impl Drop for WorkerProcess {
     fn drop(&mut self) {
-        // The only possible error says that the process is already gone.
-        let _ = pidfd_send_signal(&self.0, Signal::KILL);
+        for pidfd in &self.0 {
+            // The only possible error says that the process is already gone.
+            let _ = pidfd_send_signal(pidfd, Signal::KILL);
+        }
     }
 }
 
@@ -120,24 +130,26 @@ impl Routine {
         self.send_report_and_return(program.add_words(&[TAG_FINISHED]), 8);
     }
 
-    pub(crate) fn report_started(&mut self, program: &mut Program) {
+    pub(crate) fn report_started(&mut self, program: &mut Program, pidfds: &[u64]) {
         let tag = program.add_words(&[TAG_STARTED]);
         let iovec = program.add_words(&[tag, 8]);
         let level_and_type = (libc::SOL_SOCKET as u64) | ((libc::SCM_RIGHTS as u64) << 32);
-        let ancillary = program.add_words(&[20, level_and_type, OWN_PIDFD]);
+        // One word holds up to two descriptors.
+        let fd_word = pidfds.iter().rev().fold(0, |word, fd| (word << 32) | fd);
+        let length = 16 + 4 * pidfds.len() as u64;
+        let ancillary = program.add_words(&[length, level_and_type, fd_word]);
         let header = program.add_words(&[0, 0, iovec, 1, ancillary, 24, 0]);
         self.add_call("report the start", libc::SYS_sendmsg, &[CONTROL_FD, header]);
     }
 
-    /// Waits for the child with `pid`, or for any child, and reports its exit.
+    /// Waits for the command with `pid`, or else for an init process, and reports its exit.
     pub(crate) fn report_exit(&mut self, program: &mut Program, pid: Option<u64>) {
-        let report = program.add_words(&[TAG_EXITED]);
-        let siginfo = program.add_bytes(&[0; 128]);
-        let id_type = if pid.is_some() {
-            libc::P_PID
-        } else {
-            libc::P_ALL
+        let (tag, id_type) = match pid {
+            Some(_) => (TAG_EXITED, libc::P_PID),
+            None => (TAG_INIT_EXITED, libc::P_ALL),
         };
+        let report = program.add_words(&[tag]);
+        let siginfo = program.add_bytes(&[0; 128]);
         let arguments = [
             id_type.into(),
             pid.unwrap_or(0),
@@ -198,7 +210,7 @@ impl ControlSocket {
         flags: RecvFlags,
     ) -> Result<Option<Report>, SandboxError> {
         let mut bytes = [0; 40];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut ancillary = RecvAncillaryBuffer::new(&mut space);
         let result = rustix::io::retry_on_intr(|| {
             let flags = flags | RecvFlags::CMSG_CLOEXEC;
@@ -209,7 +221,7 @@ impl ControlSocket {
                 flags,
             )
         });
-        match result {
+        let message = match result {
             Err(Errno::AGAIN) => return Ok(None),
             Err(Errno::CONNRESET) => return Err(SandboxError::LauncherExited),
             other => other.context("receive a report from the launcher")?,
@@ -225,14 +237,22 @@ impl ControlSocket {
                 }));
             }
             (TAG_FINISHED, _) => Report::Finished,
-            (TAG_STARTED, Some(RecvAncillaryMessage::ScmRights(mut fds))) => Report::Started(
-                WorkerProcess(fds.next().ok_or(SandboxError::UnexpectedReport)?),
-            ),
+            (TAG_STARTED, Some(RecvAncillaryMessage::ScmRights(fds)))
+                if !message.flags.contains(ReturnFlags::CTRUNC) =>
+            {
+                Report::Started(WorkerProcess(fds.collect()))
+            }
             // The tag is followed by a siginfo_t, with si_code at 8 and si_status at 24.
-            (TAG_EXITED, _) => Report::Exited(match get_integer(8 + 8) {
-                libc::CLD_EXITED => ExitStatus::Code(get_integer(8 + 24)),
-                _ => ExitStatus::Signal(get_integer(8 + 24)),
-            }),
+            (tag @ (TAG_EXITED | TAG_INIT_EXITED), _) => {
+                let status = get_integer(8 + 24);
+                let signal = status - SIGNAL_EXIT_CODE_BASE;
+                let is_signal = tag == TAG_INIT_EXITED && (1..=MAX_SIGNAL).contains(&signal);
+                Report::Exited(match get_integer(8 + 8) {
+                    libc::CLD_EXITED if is_signal => ExitStatus::Signal(signal),
+                    libc::CLD_EXITED => ExitStatus::Code(status),
+                    _ => ExitStatus::Signal(status),
+                })
+            }
             _ => return Err(SandboxError::UnexpectedReport),
         };
         Ok(Some(report))

@@ -1,13 +1,11 @@
-//! A slot's mount namespace: a read-only root, a few devices and a size-limited `/tmp`.
+//! A slot's mount namespace: a read-only root, a few devices, `/tmp` and `/dev/shm`.
 
 use std::ffi::CString;
-use std::fs::{self, File, FileTimes};
-use std::os::fd::{AsFd, AsRawFd};
+use std::fs::{self, File};
+use std::os::fd::AsFd;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
-use rustix::fs::{fstat, fstatfs};
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
@@ -17,11 +15,11 @@ use crate::guest_user::Owner;
 use crate::host::Host;
 use crate::mount_template::{SCAFFOLD, SOURCES};
 use crate::slot::SlotConfig;
+use crate::writable_directory::{WRITABLE_DIRECTORIES, WritableDirectory};
 
 /// The guest's root inside the mount namespace. The launcher enters it with `chroot`, and the
 /// kernel refuses new user namespaces to a process whose root is not its namespace's.
 pub const GUEST_ROOT: &str = "/guest";
-const GUEST_TMP: &str = "/guest/tmp";
 pub(crate) const DEVICE_PATHS: [&str; 4] =
     ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
 pub(crate) const BASE_FLAGS: MountFlags = MountFlags::NOSUID
@@ -60,51 +58,10 @@ fn bind_read_only(source: &Path, target: &Path) -> Result<(), SystemError> {
         .with_context(|| format!("bind {} read-only", source.display()))
 }
 
-/// Everything that a guest can change in an empty tmpfs.
-#[derive(PartialEq)]
-struct TmpState {
-    free_inode_count: u64,
-    mode: u32,
-    timestamps: [(i64, u64); 3],
-}
-
-struct TmpMount {
-    directory: File,
-    initial_state: TmpState,
-}
-
-impl TmpMount {
-    fn create(options: &CString) -> Result<Self, SystemError> {
-        mount("tmp", GUEST_TMP, "tmpfs", BASE_FLAGS, options.as_c_str()).context("mount /tmp")?;
-        let directory = File::open(GUEST_TMP).context("open /tmp")?;
-        // Any later change then shows, however coarse the kernel's timestamps are.
-        directory
-            .set_times(FileTimes::new().set_modified(UNIX_EPOCH))
-            .context("date /tmp")?;
-        Ok(Self {
-            initial_state: Self::read_state(&directory)?,
-            directory,
-        })
-    }
-
-    fn read_state(directory: &File) -> Result<TmpState, SystemError> {
-        let status = fstat(directory).context("inspect /tmp")?;
-        Ok(TmpState {
-            free_inode_count: fstatfs(directory).context("inspect /tmp")?.f_ffree,
-            mode: status.st_mode,
-            timestamps: [
-                (status.st_atime, status.st_atime_nsec),
-                (status.st_mtime, status.st_mtime_nsec),
-                (status.st_ctime, status.st_ctime_nsec),
-            ],
-        })
-    }
-}
-
 pub(crate) struct SlotFilesystem {
     namespace: File,
     tmp_options: CString,
-    tmp: TmpMount,
+    writable_directories: Vec<WritableDirectory>,
 }
 
 impl SlotFilesystem {
@@ -142,12 +99,14 @@ impl SlotFilesystem {
                 .context("create /proc/self/exe")?;
             bind_read_only(&directory, &resolve_mount_point(guest_root, "/proc/self")?)?;
         }
-        resolve_mount_point(guest_root, "/tmp")?;
+        for path in WRITABLE_DIRECTORIES {
+            resolve_mount_point(guest_root, path)?;
+        }
         unmount(SOURCES, UnmountFlags::DETACH).context("detach the host's files")?;
         Ok((namespace, page))
     }
 
-    /// Mounts `/tmp` in `namespace`, which must be the calling thread's.
+    /// Mounts `/tmp` and `/dev/shm` in `namespace`, which must be the calling thread's.
     pub(crate) fn mount_tmp(
         namespace: File,
         owner: Owner,
@@ -159,30 +118,35 @@ impl SlotFilesystem {
         let inode_count = 1024 + size / 4096;
         let options = format!("mode=1777,uid={uid},gid={gid},size={size},nr_inodes={inode_count}");
         let tmp_options = CString::new(options).context("format the options of /tmp")?;
+        // The root of an image with checkpoint format 1 has no `/dev/shm`.
+        let writable_directories = WRITABLE_DIRECTORIES
+            .into_iter()
+            .take_while(|path| *path == "/tmp" || join_absolute(GUEST_ROOT, path).exists())
+            .map(|path| WritableDirectory::create(path, &tmp_options));
         Ok(Self {
             namespace,
-            tmp: TmpMount::create(&tmp_options)?,
+            writable_directories: writable_directories.collect::<Result<_, _>>()?,
             tmp_options,
         })
     }
 
-    /// Replaces `/tmp` with an empty one unless it was never touched. The slot must be empty.
+    /// Replaces each writable directory that was touched with an empty one. The slot must be empty.
     pub(crate) fn renew_tmp(&mut self, host: &Host) -> Result<(), SystemError> {
-        if TmpMount::read_state(&self.tmp.directory)? == self.tmp.initial_state
-            || clonesafe_faults::is_injected("keep_tmp")
-        {
-            return Ok(());
+        for directory in &mut self.writable_directories {
+            if directory.is_untouched() || clonesafe_faults::is_injected("keep_tmp") {
+                continue;
+            }
+            host.run_outside_mount_namespace(|| {
+                move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Mount))
+                    .context("enter the slot's mount namespace")?;
+                directory.replace_mount(&self.tmp_options)
+            })?;
         }
-        self.tmp = host.run_outside_mount_namespace(|| {
-            move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Mount))
-                .context("enter the slot's mount namespace")?;
-            unmount(GUEST_TMP, UnmountFlags::DETACH).context("unmount /tmp")?;
-            TmpMount::create(&self.tmp_options)
-        })?;
         Ok(())
     }
 
-    pub(crate) fn get_tmp_path(&self) -> PathBuf {
-        format!("/proc/self/fd/{}", self.tmp.directory.as_raw_fd()).into()
+    pub(crate) fn list_writable_paths(&self) -> Vec<PathBuf> {
+        let directories = self.writable_directories.iter();
+        directories.map(WritableDirectory::get_host_path).collect()
     }
 }

@@ -12,7 +12,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use rustix::thread::{CpuSet, futex};
 
 use crate::error::{Context, SystemError};
-use crate::layout::{GENERATION_PAGE_ADDRESS, PAGE_SIZE};
+use crate::layout::{GENERATION_PAGE_ADDRESS, LAST_PID_FD, PAGE_SIZE};
 use crate::program::{Program, Routine};
 
 pub const GENERATION_PAGE_PATH: &str = "/dev/sysgenid";
@@ -26,7 +26,14 @@ const IDENTITY_SIZE: usize = WORKER_ID_OFFSET + WORKER_ID_CAPACITY;
 /// A CPU mask with at most one CPU.
 const SPARE_CPU_OFFSET: usize = IDENTITY_SIZE;
 const CPU_MASK_SIZE: usize = CpuSet::MAX_CPU / 8;
-const USED_SIZE: usize = SPARE_CPU_OFFSET + CPU_MASK_SIZE;
+const PID_OFFSET: usize = SPARE_CPU_OFFSET + CPU_MASK_SIZE;
+/// The value for `ns_last_pid`, as decimal text.
+const LAST_PID_OFFSET: usize = PID_OFFSET + 4;
+const LAST_PID_SIZE: usize = 8;
+const USED_SIZE: usize = LAST_PID_OFFSET + LAST_PID_SIZE;
+
+/// Where a routine finds the PID of [`GenerationPage::set_process_ids`].
+pub(crate) const WORKER_PID_ADDRESS: u64 = GENERATION_PAGE_ADDRESS + PID_OFFSET as u64;
 
 /// The host's writable mapping of a slot's page. Guests can only read it.
 pub struct GenerationPage(NonNull<[AtomicU32; USED_SIZE / 4]>);
@@ -99,6 +106,20 @@ impl GenerationPage {
         word.store(1 << (cpu % 32), Ordering::Relaxed);
     }
 
+    /// Chooses the worker's PID, and the ID of the first thread or process that it starts. Call it
+    /// before the launch.
+    pub fn set_process_ids(&self, pid: u32, first_task_id: u32) {
+        let words = self.get_words();
+        words[PID_OFFSET / 4].store(pid, Ordering::Relaxed);
+        let text = format!("{:LAST_PID_SIZE$}", first_task_id - 1);
+        for (word, chunk) in words[LAST_PID_OFFSET / 4..]
+            .iter()
+            .zip(text.as_bytes().as_chunks().0)
+        {
+            word.store(u32::from_le_bytes(*chunk), Ordering::Relaxed);
+        }
+    }
+
     /// Lets the threads run that wait in [`Routine::wait_for_thread_gate`].
     pub fn release_threads(&self) {
         self.open_gate(THREAD_GATE_OFFSET);
@@ -133,6 +154,14 @@ impl Routine {
             0,
         ];
         self.add_call("map the generation page", libc::SYS_mmap, &arguments);
+    }
+
+    /// Needs the thread's capabilities. Where `/proc/sys` is read-only the descriptor is not open,
+    /// and new tasks get the lowest free IDs.
+    pub(crate) fn set_first_task_id(&mut self) {
+        let address = GENERATION_PAGE_ADDRESS + LAST_PID_OFFSET as u64;
+        let arguments = [LAST_PID_FD, address, LAST_PID_SIZE as u64];
+        self.add_optional_call(libc::SYS_pwrite64, &arguments);
     }
 
     /// Blocks until [`GenerationPage::start_guest`].

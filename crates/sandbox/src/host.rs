@@ -77,7 +77,9 @@ pub struct Host {
     memory_directory: PathBuf,
     pub(crate) guest_users: &'static GuestUsers,
     pub(crate) cgroup_parent: Option<CgroupParent>,
-    pub(crate) seccomp_filter: Vec<u64>,
+    pub(crate) seccomp_filter: seccompiler::BpfProgram,
+    /// `None` where `/proc/sys` is read-only.
+    pub(crate) last_pid_file: Option<File>,
 }
 
 impl Host {
@@ -120,6 +122,9 @@ impl Host {
             guest_users: GUEST_USERS.get().expect("enter_host_namespaces was called"),
             seccomp_filter: seccomp::compile_filter(cgroup_parent.is_some(), limits_shared_memory)?,
             cgroup_parent,
+            last_pid_file: (File::options().write(true))
+                .open("/proc/sys/kernel/ns_last_pid")
+                .ok(),
         })
     }
 

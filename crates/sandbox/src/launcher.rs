@@ -10,14 +10,16 @@ use std::ptr::null;
 
 use libc::{c_char, c_int, c_void};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Signal, WaitId, WaitIdOptions, pidfd_send_signal, waitid};
+use rustix::process::{
+    PidfdGetfdFlags, Signal, WaitId, WaitIdOptions, pidfd_getfd, pidfd_send_signal, waitid,
+};
 
-use crate::control::{COMMAND, FAILURE_REPORT};
+use crate::control::{COMMAND, FAILURE_REPORT, SIGNAL_EXIT_CODE_BASE};
 use crate::error::{Context, SystemError};
 use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
 use crate::program::{STEP_SIZE, StepKind};
 
-const INTERPRETER_SIZE: usize = 256;
+const INTERPRETER_SIZE: usize = 384;
 /// The exit code after a failed step, or after the host has closed the control socket.
 const FAILURE_EXIT_CODE: c_int = 125;
 
@@ -43,8 +45,16 @@ std::arch::global_asm!(
     "   cmove rbx, rsp",
     "   je 2b",
     "   cmp r12d, {store}",
+    "   je 22f",
+    "   cmp r12d, {copy}",
+    "   jne 23f",
+    "   mov esi, [rsi]",
+    "   and esi, edx",
+    "22: mov [rdi], esi",
+    "   jmp 6f",
+    "23: cmp r12d, {invoke}",
     "   jne 4f",
-    "   mov [rdi], esi",
+    "   call r9",
     "   jmp 6f",
     "4: cmp r12d, {wait}",
     "   jne 5f",
@@ -59,6 +69,8 @@ std::arch::global_asm!(
     "   je 3b",
     "   cmp rax, -4095",
     "   jae 7f",
+    "   cmp r12d, {reap}",
+    "   je 24f",
     "   test rax, rax",
     "   jnz 6f",
     "   cmp r12d, {spawn}",
@@ -77,8 +89,16 @@ std::arch::global_asm!(
     "   mov eax, {sys_write}",
     "   syscall",
     "8: mov edi, {exit_code}",
-    "   mov eax, {sys_exit_group}",
+    "9: mov eax, {sys_exit_group}",
     "   syscall",
+    "24: cmp eax, [rsp]",
+    "   jne 3b",
+    "   movzx edi, byte ptr [rsi + 1]",
+    "   mov eax, [rsi]",
+    "   and eax, 0x7f",
+    "   jz 9b",
+    "   lea edi, [rax + {signal_base}]",
+    "   jmp 9b",
     ".org clonesafe_interpreter + {size}, 0xcc",
     ".popsection",
     command = const COMMAND,
@@ -89,6 +109,10 @@ std::arch::global_asm!(
     wait = const StepKind::Wait as u32,
     spawn = const StepKind::Spawn as u32,
     receive = const StepKind::Receive as u32,
+    copy = const StepKind::Copy as u32,
+    invoke = const StepKind::Invoke as u32,
+    reap = const StepKind::Reap as u32,
+    signal_base = const SIGNAL_EXIT_CODE_BASE,
     eintr = const libc::EINTR,
     step_size = const STEP_SIZE,
     control_fd = const CONTROL_FD,
@@ -222,6 +246,12 @@ impl Launcher {
             | WaitIdOptions::NOHANG
             | WaitIdOptions::NOWAIT;
         matches!(self.wait_for_status(options), Ok(None))
+    }
+
+    pub(crate) fn copy_fd(&self, fd: u64) -> Result<OwnedFd, SystemError> {
+        let fd = c_int::try_from(fd).expect("the launcher's descriptor numbers are small");
+        pidfd_getfd(&self.pidfd, fd, PidfdGetfdFlags::empty())
+            .context("copy a descriptor of the launcher")
     }
 
     pub(crate) fn kill_process(&self) {

@@ -19,8 +19,12 @@ pub(crate) const PROGRAM_CAPACITY: u64 = RESERVED_ADDRESSES.end - PROGRAM_ADDRES
 /// A guest's `RLIMIT_NOFILE`. The launcher keeps its own descriptors above it.
 pub const GUEST_FD_LIMIT: u64 = 1024;
 pub(crate) const CONTROL_FD: u64 = GUEST_FD_LIMIT;
-pub(crate) const OWN_PIDFD: u64 = CONTROL_FD + 1;
-pub(crate) const FIRST_STAGED_FD: u64 = CONTROL_FD + 2;
+/// Refers to the launcher's child: a command, or a worker's init process.
+pub(crate) const CHILD_PIDFD: u64 = CONTROL_FD + 1;
+pub(crate) const WORKER_PIDFD: u64 = CONTROL_FD + 2;
+/// `/proc/sys/kernel/ns_last_pid`, which applies to the PID namespace of the writer.
+pub(crate) const LAST_PID_FD: u64 = CONTROL_FD + 3;
+pub(crate) const FIRST_STAGED_FD: u64 = CONTROL_FD + 4;
 
 /// A guest's `RLIMIT_STACK`.
 pub const GUEST_STACK_BYTES: u64 = 8 << 20;

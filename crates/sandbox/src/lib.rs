@@ -1,13 +1,15 @@
 //! Sandboxes for workers: namespaces, a seccomp filter and resource limits.
 //!
 //! A [`Slot`] is one sandbox. It holds a *launcher*: a process with no libc and a few pages of
-//! memory that executes lists of system calls ([`Routine`]s) for the host. A worker is a child of
+//! memory that executes lists of system calls ([`Routine`]s) for the host. A worker descends from
 //! the launcher, so it inherits the namespaces, the filter and the cgroups at no cost.
 #![allow(unsafe_code)]
 
 mod affinity;
+mod call_selector;
 mod cgroup;
 mod control;
+mod cpu_info;
 mod error;
 mod filesystem;
 mod generation_page;
@@ -15,6 +17,7 @@ mod guest_user;
 mod host;
 mod launch;
 mod launcher;
+mod memory_calls;
 mod mount_template;
 mod network;
 mod procfs;
@@ -26,6 +29,7 @@ mod socket_memory;
 mod subordinate_ids;
 mod tcp_info;
 mod usage;
+mod writable_directory;
 
 pub mod layout;
 
@@ -33,19 +37,22 @@ pub use affinity::{
     bind_to_cpus, is_cpu_affinity_enabled, list_process_cpus, unbind_guest, unbind_thread,
 };
 pub use control::{ExitStatus, Report, WorkerProcess};
+pub use cpu_info::limit_cpu_info;
 pub use error::{Context, SandboxError, SystemError};
 pub use filesystem::GUEST_ROOT;
 pub use generation_page::{GENERATION_PAGE_PATH, GenerationPage};
 pub use guest_user::Owner;
 pub use host::{Host, enter_host_namespaces};
-pub use launch::{ChildRoutine, Command, LaunchEntry};
+pub use launch::{ChildRoutine, Command, InitRoutine, LaunchEntry};
+pub use memory_calls::{MemoryCall, MemoryCallFilter, MemoryCallListener};
 pub use network::{RUNTIME_API_ADDRESS, SlotNetwork};
 pub use procfs::{
     list_children, list_proc_entries, list_threads, read_proc_field, read_stat_field,
 };
-pub use program::{Program, Routine};
+pub use program::{CloneArguments, Program, Routine};
 pub use root_directory::{prepare_root, resolve_executable};
 pub use slot::{ClockOffsets, Limits, Slot, SlotConfig};
 pub use socket_memory::SocketBudget;
 pub use tcp_info::read_receipt_age;
 pub use usage::{LimitViolation, UsageMonitor, kill_largest_socket_holder};
+pub use writable_directory::WRITABLE_DIRECTORIES;

@@ -7,6 +7,8 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSo
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::OnceLock;
 
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space};
 
 use crate::error::{Context, SystemError};
@@ -123,6 +125,26 @@ impl SlotNetwork {
     pub fn create_connection(&self) -> io::Result<(TcpStream, TcpStream)> {
         let client = TcpStream::connect(RUNTIME_API_ADDRESS)?;
         Ok((client, self.listener.accept()?.0))
+    }
+
+    /// The same for the extra listener at `address`. Any other address is an error.
+    pub fn create_extra_connection(
+        &self,
+        address: SocketAddr,
+    ) -> io::Result<(TcpStream, TcpStream)> {
+        let has_address = |listener: &&TcpListener| listener.local_addr().ok() == Some(address);
+        let listener = self.extra_listeners.iter().rfind(has_address);
+        let listener = listener.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let client = TcpStream::connect(address)?;
+        loop {
+            match listener.accept() {
+                // The kernel may defer the last segment of the handshake.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    retry_on_intr(|| poll(&mut [PollFd::new(listener, PollFlags::IN)], None))?;
+                }
+                result => return Ok((client, result?.0)),
+            }
+        }
     }
 
     /// Returns the Runtime API's listener, which blocks, and the non-blocking extra ones.

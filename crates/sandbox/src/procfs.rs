@@ -59,3 +59,9 @@ pub(crate) fn list_live_threads(mut pids: Vec<u32>) -> Vec<u32> {
     }
     tids
 }
+
+pub(crate) fn shares_address_space(first_tid: u32, second_tid: u32) -> bool {
+    const KCMP_VM: i32 = 1;
+    // SAFETY: with KCMP_VM, the kernel accesses no memory of the caller.
+    unsafe { libc::syscall(libc::SYS_kcmp, first_tid, second_tid, KCMP_VM, 0, 0) == 0 }
+}

@@ -27,6 +27,13 @@ pub(crate) enum StepKind {
     Store,
     /// Continues at the address that is stored at the operand.
     Jump,
+    /// Stores the 32-bit word at the second argument, masked with the third, at the first.
+    Copy,
+    /// Calls the function at the last argument with the others, on the stack at the operand.
+    Invoke,
+    /// Repeats `wait4` until it returns the PID that is stored at the operand, then ends the process
+    /// with that child's exit code, or with 128 plus its signal.
+    Reap,
 }
 
 struct Step {
@@ -36,6 +43,17 @@ struct Step {
     /// The interpreter holds it in the stack pointer, where `rt_sigreturn` expects its frame.
     operand: u64,
     operation: Cow<'static, str>,
+}
+
+/// The arguments of `clone3`. A task that is not a thread sends `SIGCHLD` when it exits.
+#[derive(Clone, Copy, Default)]
+pub struct CloneArguments {
+    pub flags: i32,
+    pub pidfd_address: u64,
+    pub child_tid_address: u64,
+    pub tls_address: u64,
+    /// The address of the ID that the task gets in its PID namespace.
+    pub id_address: Option<u64>,
 }
 
 /// Steps that run in order.
@@ -64,8 +82,22 @@ impl Routine {
         self.steps.extend(other.steps);
     }
 
-    /// Adds a `clone3` call with `clone_args`, whose child runs the routine at `child_entry`.
-    pub fn spawn_task(&mut self, program: &mut Program, clone_args: [u64; 11], child_entry: u64) {
+    /// Adds a `clone3` call whose child runs the routine at `child_entry`.
+    pub fn spawn_task(&mut self, program: &mut Program, task: CloneArguments, child_entry: u64) {
+        let is_thread = task.flags & libc::CLONE_THREAD != 0;
+        // The zeros are parent_tid, stack and stack_size.
+        let clone_args = [
+            task.flags.cast_unsigned().into(),
+            task.pidfd_address,
+            task.child_tid_address,
+            0,
+            if is_thread { 0 } else { libc::SIGCHLD as u64 },
+            0,
+            0,
+            task.tls_address,
+            task.id_address.unwrap_or(0),
+            task.id_address.is_some().into(),
+        ];
         let arguments = [
             program.add_words(&clone_args),
             size_of_val(&clone_args) as u64,
@@ -92,6 +124,20 @@ impl Routine {
             libc::SYS_futex,
             &[address, operation.into(), 0x7fff_ffff],
         );
+    }
+
+    /// Sets the flag at `flag_address` if the 32-bit word at `address` has a bit of `mask`. It wakes
+    /// no thread.
+    pub fn copy_to_flag(&mut self, flag_address: u64, address: u64, mask: u32) {
+        let arguments = [flag_address, address, mask.into()];
+        self.push_step(StepKind::Copy, "copy", 0, &arguments, 0);
+    }
+
+    /// Calls the guest's C function at `address` with `argument` and zeros. All tasks that share
+    /// the address space must have dropped their capabilities.
+    pub fn call_guest_function(&mut self, address: u64, argument: u64, stack_pointer: u64) {
+        let arguments = [argument, 0, 0, 0, 0, address];
+        self.push_step(StepKind::Invoke, "call", 0, &arguments, stack_pointer);
     }
 
     /// Loads all registers from the `ucontext` at `address`. No later step runs on this thread.
@@ -148,7 +194,7 @@ impl Routine {
         self.push_step(StepKind::Wait, "wait", libc::SYS_futex, &arguments, 0);
     }
 
-    pub(crate) fn store_word(&mut self, address: u64, value: u64) {
+    pub fn store_word(&mut self, address: u64, value: u64) {
         self.push_step(StepKind::Store, "store", 0, &[address, value], 0);
     }
 
@@ -195,6 +241,11 @@ impl Program {
 
     pub fn add_bytes(&mut self, bytes: &[u8]) -> u64 {
         self.add_aligned_bytes(bytes, 8)
+    }
+
+    /// Adds `length` zero bytes that steps may write.
+    pub fn add_variable(&mut self, length: usize) -> u64 {
+        self.add_bytes(&vec![0; length])
     }
 
     pub fn add_words(&mut self, words: &[u64]) -> u64 {

@@ -30,6 +30,7 @@ pub fn prepare_root(root: &Path) -> Result<(), SystemError> {
         for path in ["/proc/cpuinfo", "/proc/meminfo"] {
             fs::write(join_absolute(root, path), fs::read(path)?)?;
         }
+        fs::create_dir(root.join("dev/shm"))?;
         fs::create_dir(root.join("proc/self"))
     };
     prepare().context("prepare the root filesystem")

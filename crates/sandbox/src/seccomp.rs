@@ -1,10 +1,8 @@
 //! The system calls that a slot's processes may make. All others fail with `ENOSYS`, which makes
 //! libraries use their fallbacks.
 //!
-//! Two denials keep restored memory correct. It is a private mapping of the image, so
-//! `MADV_DONTNEED` would bring back the image's bytes where allocators expect zeros, and `mremap`
-//! would grow into unrelated parts of the image. System V IPC, message queues, keyrings and
-//! `memfd_create` are denied because their objects outlive a process or escape its memory limit.
+//! System V IPC, message queues, keyrings and `memfd_create` are denied because their objects
+//! outlive a process or escape its memory limit.
 
 use std::collections::BTreeMap;
 
@@ -37,8 +35,8 @@ const ALLOWED_CALLS: &[c_long] = &[
     SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_create, SYS_epoll_create1,
     SYS_epoll_ctl, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_futex, SYS_nanosleep,
     SYS_clock_nanosleep, SYS_pause, SYS_restart_syscall, SYS_sched_yield,
-    // Memory.
-    SYS_brk, SYS_munmap, SYS_mprotect, SYS_msync, SYS_mlock, SYS_munlock,
+    // Memory. A slot's `MemoryCallFilter` precedes this filter.
+    SYS_brk, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_msync, SYS_mlock, SYS_munlock,
     // Sockets. The namespace has only loopback.
     SYS_socketpair, SYS_bind, SYS_listen, SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown,
     SYS_sendto, SYS_recvfrom, SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg, SYS_getsockname,
@@ -89,16 +87,18 @@ const RESTRICTED_CALLS: &[(c_long, u8, &[u64])] = &[
     (SYS_ioctl, 1, &[FIONBIO, FIONREAD, FIOCLEX, FIONCLEX, TCGETS, TCGETS2, TIOCGWINSZ, TIOCOUTQ]),
     (SYS_madvise, 2, &[
         MADV_NORMAL as u64, MADV_RANDOM as u64, MADV_SEQUENTIAL as u64, MADV_WILLNEED as u64,
-        MADV_FREE as u64, MADV_DONTFORK as u64, MADV_DOFORK as u64, MADV_HUGEPAGE as u64,
-        MADV_NOHUGEPAGE as u64, MADV_DONTDUMP as u64, MADV_DODUMP as u64, MADV_WIPEONFORK as u64,
-        MADV_KEEPONFORK as u64, MADV_POPULATE_READ as u64, MADV_POPULATE_WRITE as u64,
+        MADV_DONTNEED as u64, MADV_FREE as u64, MADV_DONTFORK as u64, MADV_DOFORK as u64,
+        MADV_HUGEPAGE as u64, MADV_NOHUGEPAGE as u64, MADV_DONTDUMP as u64, MADV_DODUMP as u64,
+        MADV_WIPEONFORK as u64, MADV_KEEPONFORK as u64, MADV_POPULATE_READ as u64,
+        MADV_POPULATE_WRITE as u64,
     ]),
     (SYS_prctl, 0, &[
         PR_SET_NAME as u64, PR_GET_NAME as u64, PR_GET_TID_ADDRESS as u64, PR_GET_DUMPABLE as u64,
         PR_GET_SECCOMP as u64, PR_GET_NO_NEW_PRIVS as u64, PR_CAPBSET_READ as u64,
     ]),
-    // The FS and GS bases. AMX permission and shadow stacks would not survive a restore.
-    (SYS_arch_prctl, 0, &[0x1001, 0x1002, 0x1003, 0x1004]),
+    // The FS and GS bases, and CPUID faulting, which the host enables during initialization. AMX
+    // permission and shadow stacks would not survive a restore.
+    (SYS_arch_prctl, 0, &[0x1001, 0x1002, 0x1003, 0x1004, 0x1012]),
 ];
 
 fn create_condition(
@@ -171,11 +171,10 @@ fn compile_buffer_size_filter() -> Result<BpfProgram, BackendError> {
     Ok(instructions)
 }
 
-/// Returns the filter as `struct sock_filter` values.
 pub(crate) fn compile_filter(
     has_cgroups: bool,
     limits_shared_memory: bool,
-) -> Result<Vec<u64>, BackendError> {
+) -> Result<BpfProgram, BackendError> {
     let mut rules: BTreeMap<_, _> = ALLOWED_CALLS
         .iter()
         .map(|call| (*call, Vec::new()))
@@ -202,12 +201,12 @@ pub(crate) fn compile_filter(
         true => Vec::new(),
         false => compile_buffer_size_filter()?,
     };
-    let instructions =
-        (prefix.into_iter().chain(BpfProgram::try_from(filter)?)).map(|instruction| {
-            u64::from(instruction.code)
-                | (u64::from(instruction.jt) << 16)
-                | (u64::from(instruction.jf) << 24)
-                | (u64::from(instruction.k) << 32)
-        });
-    Ok(instructions.collect())
+    Ok([prefix, BpfProgram::try_from(filter)?].concat())
+}
+
+pub(crate) fn encode_instruction(instruction: &seccompiler::sock_filter) -> u64 {
+    u64::from(instruction.code)
+        | (u64::from(instruction.jt) << 16)
+        | (u64::from(instruction.jf) << 24)
+        | (u64::from(instruction.k) << 32)
 }

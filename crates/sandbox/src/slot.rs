@@ -19,10 +19,14 @@ use crate::guest_user::Owner;
 use crate::host::{Host, write_setting};
 use crate::launch::LaunchEntry;
 use crate::launcher::Launcher;
-use crate::layout::{GUEST_ID, GUEST_STACK_BYTES, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
+use crate::layout::{
+    FIRST_STAGED_FD, GUEST_ID, GUEST_STACK_BYTES, LAST_PID_FD, PROGRAM_ADDRESS, PROGRAM_CAPACITY,
+};
+use crate::memory_calls::{MemoryCallFilter, MemoryCallListener};
 use crate::network::{NetworkNamespace, SlotNetwork};
 use crate::procfs::read_proc_field;
 use crate::program::{Program, Routine};
+use crate::seccomp::encode_instruction;
 use crate::usage::{OVERHEAD_TASK_COUNT, UsageMonitor};
 
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -174,6 +178,11 @@ impl Slot {
 
     fn confine_launcher(&mut self, limits: &Limits) -> Result<(), SandboxError> {
         let (mut routine, program) = (Routine::default(), &mut self.program);
+        let host = self.host.clone();
+        let last_pid_fd = host.last_pid_file.as_ref().map(File::as_fd);
+        if last_pid_fd.is_some() {
+            routine.move_first_fd(LAST_PID_FD);
+        }
         // The namespace maps no root, so the change of user keeps the capabilities.
         routine.add_call("set the group", libc::SYS_setresgid, &[GUEST_ID; 3]);
         routine.add_call("set the user", libc::SYS_setresuid, &[GUEST_ID; 3]);
@@ -229,7 +238,7 @@ impl Slot {
         }
         routine.disable_wakeup_preemption(program);
         routine.map_generation_page(program);
-        self.run_routine(routine, &[])
+        self.run_routine(routine, last_pid_fd.as_slice())
     }
 
     pub fn get_program(&mut self) -> &mut Program {
@@ -273,16 +282,28 @@ impl Slot {
     }
 
     /// Installs the seccomp filter and ends all changes to the program.
-    pub fn seal_program(&mut self) -> Result<(), SandboxError> {
-        let filter = &self.host.seccomp_filter;
-        let instructions = self.program.add_words(filter);
+    pub fn seal_program(
+        &mut self,
+        memory_filter: &MemoryCallFilter,
+    ) -> Result<Option<MemoryCallListener>, SandboxError> {
+        let prefix = memory_filter.compile_instructions();
+        let filter = prefix.iter().chain(&self.host.seccomp_filter);
+        let filter = Vec::from_iter(filter.map(encode_instruction));
+        let instructions = self.program.add_words(&filter);
         let header = self.program.add_words(&[filter.len() as u64, instructions]);
-        let mut routine = Routine::default();
-        let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), 0, header];
+        let flags = memory_filter.listener_flags;
+        let (mut routine, mut listener) = (Routine::default(), None);
+        let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), flags, header];
         routine.add_call("install the seccomp filter", libc::SYS_seccomp, &arguments);
+        if flags != 0 {
+            routine.move_first_fd(FIRST_STAGED_FD);
+            self.run_routine(std::mem::take(&mut routine), &[])?;
+            listener = Some(self.monitor.launcher.copy_fd(FIRST_STAGED_FD)?);
+            routine.close_range(FIRST_STAGED_FD, FIRST_STAGED_FD);
+        }
         self.run_routine(routine, &[])?;
         self.memory = None;
-        Ok(())
+        Ok(listener.map(MemoryCallListener))
     }
 
     /// Destroys what the last worker left and binds new listeners. The last worker must have
@@ -331,9 +352,9 @@ impl Slot {
         self.monitor.user.get_owner(self.get_launcher_pid())
     }
 
-    /// Returns a path to the slot's current `/tmp` that works in the host's mount namespace.
-    pub fn get_tmp_path(&self) -> PathBuf {
-        self.filesystem.get_tmp_path()
+    /// Returns the host's paths to the slot's current [`crate::WRITABLE_DIRECTORIES`].
+    pub fn list_writable_paths(&self) -> Vec<PathBuf> {
+        self.filesystem.list_writable_paths()
     }
 
     fn get_proc_path(&self, name: &str) -> PathBuf {

@@ -4,7 +4,7 @@
 //! limit only makes `clone` fail. Cgroups bound memory; without them it is polled too.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use crate::cgroup::SlotCgroup;
@@ -12,12 +12,13 @@ use crate::guest_user::{SlotUser, find_exceeded_quota};
 use crate::launcher::Launcher;
 use crate::procfs::{
     list_children, list_live_threads, read_proc_file, read_proc_number, read_stat_field,
+    shares_address_space,
 };
 use crate::slot::Limits;
 use crate::socket_memory::{GUARANTEED_SOCKET_COUNT, MAX_SOCKET_COUNT, count_sockets};
 
-/// The launcher, and the idle leader of a worker's threads.
-pub(crate) const OVERHEAD_TASK_COUNT: u64 = 2;
+/// The launcher, a worker's init process, and the idle leader that some workers have.
+pub(crate) const OVERHEAD_TASK_COUNT: u64 = 3;
 /// Without cgroups, seccomp limits a shared anonymous mapping to this size.
 pub(crate) const MAX_SHARED_OBJECT_BYTES: u64 = 4 << 20;
 
@@ -47,6 +48,8 @@ pub struct UsageMonitor {
     violation: OnceLock<LimitViolation>,
     /// The worker's page faults and threads at the last poll, if it was a single process.
     last_activity: AtomicU64,
+    /// The PID of that process.
+    last_worker_pid: AtomicU32,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ impl UsageMonitor {
             user,
             violation: OnceLock::new(),
             last_activity: 0.into(),
+            last_worker_pid: 0.into(),
         }
     }
 
@@ -139,23 +143,39 @@ impl UsageMonitor {
     fn measure_processes(&self, is_thorough: bool) -> Usage {
         let pids = list_children(self.launcher.pid);
         let activity = if let [pid] = pids[..] {
-            read_activity(pid).unwrap_or(0)
+            let worker_activity = read_activity(self.last_worker_pid.load(Ordering::Relaxed));
+            (read_activity(pid).zip(worker_activity)).map_or(0, |pair| pair.0.wrapping_add(pair.1))
         } else {
             0
         };
         if activity != 0 && !is_thorough && activity == self.last_activity.load(Ordering::Relaxed) {
             return Usage::default();
         }
-        let tids = list_live_threads(pids);
-        self.last_activity.store(
-            if tids.len() == 1 { activity } else { 0 },
-            Ordering::Relaxed,
-        );
-        let (mut thread_count, mut private_bytes) = (1, 0);
-        for status in tids.iter().map(|tid| read_proc_file(*tid, "status")) {
-            thread_count += read_proc_number(&status, "Threads:");
-            private_bytes += measure_private_memory(&status, read_proc_number(&status, "RssAnon:"));
+        let mut tids = list_live_threads(pids);
+        let mut statuses: Vec<_> = tids
+            .iter()
+            .map(|tid| read_proc_file(*tid, "status"))
+            .collect();
+        let count_threads = |status: &String| read_proc_number(status, "Threads:");
+        let thread_count = 1 + statuses.iter().map(count_threads).sum::<u64>();
+        // An init process has its worker's memory, until one of them calls exec.
+        if let [init_tid, other_tids @ ..] = &tids[..]
+            && other_tids
+                .iter()
+                .any(|tid| shares_address_space(*init_tid, *tid))
+        {
+            tids.remove(0);
+            statuses.remove(0);
         }
+        let worker_pid = match &statuses[..] {
+            [status] => u32::try_from(read_proc_number(status, "Tgid:")).unwrap_or(0),
+            _ => 0,
+        };
+        self.last_worker_pid.store(worker_pid, Ordering::Relaxed);
+        self.last_activity.store(activity, Ordering::Relaxed);
+        let mut private_bytes: u64 = (statuses.iter())
+            .map(|status| measure_private_memory(status, read_proc_number(status, "RssAnon:")))
+            .sum();
         let shared_bytes = measure_shared_memory(&tids);
         if private_bytes + shared_bytes > self.limits.memory_bytes && tids.len() > 1 {
             // The sum counts pages that a fork shares twice. Proportional sizes are slower to read.

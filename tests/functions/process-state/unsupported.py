@@ -24,7 +24,7 @@ if kind == "child" and os.fork() == 0:
 elif kind == "running_thread":
     threading.Thread(target=spin).start()
 elif kind == "lock":
-    locked_fd = os.open("/tmp/locked", os.O_CREAT | os.O_RDWR)
+    locked_fd = os.open(__file__, os.O_RDONLY)
     fcntl.flock(locked_fd, fcntl.LOCK_EX)
 elif kind == "posix_timer":
     libc.timer_create(time.CLOCK_MONOTONIC, None, ctypes.byref(ctypes.c_void_p()))

@@ -13,7 +13,7 @@ ledger = clonesafe.Ledger()
 build_id = uuid.uuid4().hex
 seeded_generator = clonesafe.exempt_from_reseeding(random.Random(42))
 counter = itertools.count()
-should_fail = itertools.cycle([True, False])
+should_fail = itertools.cycle([False, True])
 native_library = ctypes.CDLL("./target/libgenerator.so")
 native_library.seed_generator.argtypes = [ctypes.c_uint64]
 native_library.generate_value.restype = ctypes.c_uint64
@@ -42,7 +42,7 @@ if "USE_HOOK" in os.environ:
 def handler(event, context):
     if event["output"] == "bytes":
         return os.urandom(random.randrange(100)) + random_buffer.read(16) + os.urandom(100)
-    # The check refuses a probe that never succeeds.
+    # The check refuses a probe that fails in the first round.
     if event["output"] == "error" and next(should_fail):
         raise ValueError(f"instance {instance_id} refused request {context.request_id}")
     ledger.stage_entries(context, [{"instance": instance_id, "amount_minor": 1}])

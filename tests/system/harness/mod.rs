@@ -11,6 +11,7 @@
 //! error or panicked. A failed test prints the end of every log.
 
 mod client;
+mod clones;
 mod cluster;
 mod command;
 mod database;

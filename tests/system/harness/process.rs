@@ -124,7 +124,8 @@ pub(super) fn list_descendants_by_depth(pid: u32) -> Vec<Vec<u32>> {
     std::iter::successors(list_children(&vec![pid]), list_children).collect()
 }
 
-/// Returns the started workers. A host's children are the slots' launchers, and theirs are workers.
+/// Returns the started workers. A host's children are the slots' launchers, theirs are the init
+/// processes, and theirs are the workers.
 pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
     let read_worker = |pid| {
         let page = File::open(format!("/proc/{pid}/root/dev/sysgenid")).ok()?;
@@ -133,7 +134,7 @@ pub(super) fn list_workers(host_pid: u32) -> Vec<Worker> {
         let generation = u64::from_le_bytes(bytes);
         (generation != 0).then_some(Worker { pid, generation })
     };
-    let pids = list_descendants_by_depth(host_pid).into_iter().nth(1);
+    let pids = list_descendants_by_depth(host_pid).into_iter().nth(2);
     pids.into_iter().flatten().filter_map(read_worker).collect()
 }
 

@@ -68,6 +68,8 @@ pub(super) fn add_socket_channels(
     let mut ends: Vec<_> = connections
         .iter()
         .map(|(index, fd)| SocketEnd::inspect(*index, *fd))
+        // A connection that the host has closed since its classification stays reset.
+        .filter(|end| !matches!(end, Err(error) if error.kind() == io::ErrorKind::NotConnected))
         .collect::<io::Result<_>>()
         .context("inspect a connection")?;
     while let Some(end) = ends.pop() {

@@ -54,12 +54,6 @@ pub(super) fn dump_files(
         } = inspected;
         let refuse =
             |what: &str| CheckpointError::Unsupported(format!("{what} at descriptor {fd}"));
-        if read_proc_field(fdinfo, "lock:").is_some() {
-            return Err(refuse(&format!(
-                "a lock on {}",
-                convert_to_guest_path(link).unwrap_or_default()
-            )));
-        }
         let flags = i32::try_from(parse_field(fdinfo, "flags:", 8)?).unwrap_or(0) & KEPT_FLAGS;
         let metadata = file.metadata().context("inspect a descriptor")?;
         let file_type = metadata.file_type();
@@ -88,7 +82,7 @@ pub(super) fn dump_files(
                 if read_proc_field(fdinfo, "scm_fds:").is_some_and(|count| count != "0") {
                     return Err(refuse("unreceived descriptors in a socket"));
                 }
-                let kind = classify_socket(file.as_fd(), target.pending_call_port)?;
+                let kind = classify_socket(file.as_fd(), target)?;
                 if kind == OpenFileKind::ResetConnection {
                     connections.push((index, file.as_fd()));
                 }

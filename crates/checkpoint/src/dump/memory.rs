@@ -8,7 +8,7 @@ use clonesafe_sandbox::layout::{GUEST_STACK_BYTES, PAGE_SIZE, RESERVED_ADDRESSES
 use clonesafe_sandbox::{Context, SystemError, read_stat_field};
 
 use super::data_writer::DataWriter;
-use super::tmp::TmpSnapshot;
+use super::tmp::{TmpSnapshot, is_writable_path};
 use super::tracer::Tracer;
 use super::{convert_to_guest_path, read_proc_file};
 use crate::error::CheckpointError;
@@ -32,6 +32,7 @@ pub(super) fn dump_memory(
     let pagemap =
         File::open(format!("/proc/{}/pagemap", tracer.pid)).context("open the pagemap")?;
     let mut previous_end = 0;
+    let file_copy_addresses = image.file_copy_addresses.insert(Vec::new());
     for area in areas {
         if area.start < RESERVED_ADDRESSES.end && RESERVED_ADDRESSES.start < area.end {
             let description = format!("memory in the reserved range {RESERVED_ADDRESSES:#x?}");
@@ -44,6 +45,9 @@ pub(super) fn dump_memory(
                 let lowest_address = (area.end - GUEST_STACK_BYTES).max(previous_end + PAGE_SIZE);
                 mapping.address = lowest_address.min(area.start);
                 mapping.length = area.end - mapping.address;
+            }
+            if matches!(mapping.backing, Backing::Zeros) && find_file_path(area).is_some() {
+                file_copy_addresses.push(mapping.address);
             }
             image.mappings.push(mapping);
         }
@@ -62,8 +66,8 @@ fn dump_area(
     // Droppable mappings, which hold the state of the vDSO's getrandom, are wiped on fork as well.
     let is_wiped_on_fork =
         area.has_flag("wf") && !clonesafe_faults::is_injected("keep_wiped_pages");
-    let path = convert_to_guest_path(&area.name).filter(|path| path != "/dev/zero");
-    let is_in_tmp = path.as_ref().is_some_and(|path| path.starts_with("/tmp/"));
+    let path = find_file_path(area);
+    let is_in_tmp = path.as_deref().is_some_and(is_writable_path);
     let mut stored_ranges = Vec::new();
     if area.has_private_pages && !is_wiped_on_fork {
         let pages = find_pages(pagemap, area.start..area.end, PageState::is_private)
@@ -105,6 +109,10 @@ fn dump_area(
         is_wiped_on_fork,
         is_omitted_on_fork: area.has_flag("dc"),
     })
+}
+
+fn find_file_path(area: &MemoryArea) -> Option<String> {
+    convert_to_guest_path(&area.name).filter(|path| path != "/dev/zero")
 }
 
 /// Returns the part of a file mapping that is not beyond the file's end. The search is binary,

@@ -1,34 +1,58 @@
 //! The checkpoint of a running process.
 
+mod asyncio;
 mod channels;
 mod data_writer;
 mod descriptors;
+mod fork_handlers;
+mod guest_call;
+pub(crate) mod init_thread;
+mod init_tracer;
+mod link_maps;
+mod locks;
+mod main_thread_id;
 mod memory;
+mod memory_scan;
+mod modules;
+mod runtimes;
 mod sockets;
+mod sqlite;
 mod threads;
 mod tmp;
-mod tracer;
+pub(crate) mod tracer;
+mod tsc_clocks;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, read_proc_field};
 
 use self::data_writer::DataWriter;
+pub use self::init_tracer::InitTracer;
+use self::modules::Modules;
+pub use self::runtimes::ForeignRuntime;
 use self::tmp::TmpSnapshot;
+pub(crate) use self::tmp::is_writable_path;
 use self::tracer::{Tracer, read_thread_state};
 use crate::error::CheckpointError;
-use crate::format::{Clocks, ProcessImage};
+use crate::format::{Clocks, ProcessImage, VectorCapacity};
 use crate::{cpu, proc_maps};
+
+/// Gets each TCP connection of the stopped process. If the host will serve a replacement in each
+/// worker, it returns the bytes that the process has not read. It must leave connections to other
+/// peers than the host untouched.
+pub type SaveConnection = dyn Fn(std::net::TcpStream) -> Option<Vec<u8>> + Send;
 
 /// A command that a slot's launcher has started.
 pub struct DumpTarget<'a> {
     pub launcher_pid: u32,
-    pub tmp_directory: &'a Path,
+    pub writable_paths: &'a [PathBuf],
+    pub init_tracer: &'a InitTracer,
     /// The inode of the pipe behind the process's stdout.
     pub output_inode: u64,
     /// The local port of the connection on which the process waits for the Runtime API.
     pub pending_call_port: u16,
+    pub save_connection: &'a SaveConnection,
     pub reseed_thread_id: Option<u32>,
     /// An image also stores pages that cost the process nothing: zero pages and small gaps.
     pub max_data_bytes: u64,
@@ -38,6 +62,7 @@ pub struct DumpReport {
     /// The threads besides the one that reseeds, or besides the main thread.
     pub other_thread_names: Vec<String>,
     pub memory_bytes: u64,
+    pub foreign_runtime: Option<ForeignRuntime>,
 }
 
 /// Writes the process to `directory`. The process cannot continue afterwards, even after an error.
@@ -49,7 +74,9 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         .first()
         .ok_or(CheckpointError::ProcessExited)?;
     refuse_other_processes(target.launcher_pid, pid)?;
-    let tracer = Tracer::stop_process(pid)?;
+    let tracer = Tracer::stop_process(pid, target.init_tracer.release_process()?)?;
+    let first_tid = find_first_thread(&tracer, target.reseed_thread_id)?;
+    let (tracer, fork_handlers) = fork_handlers::run_prepare_handlers(tracer, first_tid)?;
     refuse_other_processes(target.launcher_pid, pid)?;
     if !read_proc_file(pid, "timers")?.is_empty() {
         return Err(CheckpointError::Unsupported(
@@ -57,21 +84,36 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         ));
     }
 
+    let cpu_profile = cpu::detect_cpu_profile();
     let mut image = ProcessImage {
-        cpu_features: cpu::list_features(),
+        vector_capacity: Some(VectorCapacity::for_builder(&cpu_profile)),
+        cpu_features: cpu_profile.features,
         clocks: Clocks::read(),
         reseed_thread_id: target.reseed_thread_id,
+        fork_handlers,
         ..ProcessImage::default()
     };
     // The areas are read first, because reading the threads maps a scratch page.
     let areas = proc_maps::read_areas(&format!("/proc/{pid}/smaps"))?;
+    let modules = Modules::read_from_process(pid)?;
     threads::dump_threads(&tracer, &mut image)?;
     dump_filesystem_state(pid, &mut image)?;
 
     let mut writer = DataWriter::create(directory, target.max_data_bytes)?;
-    let mut tmp = TmpSnapshot::create(target.tmp_directory, &mut writer)?;
+    let mut tmp = TmpSnapshot::create(target.writable_paths, &mut writer)?;
     image.files = descriptors::dump_files(pid, target, &mut tmp, &mut writer)?;
     memory::dump_memory(&tracer, &areas, &mut tmp, &mut writer, &mut image)?;
+    image.file_locks = locks::dump_locks(pid, &image.files)?;
+    image.stored_file_ids = sqlite::find_stored_file_ids(pid, &tracer.memory, &image)
+        .context("find SQLite's open databases")?;
+    let library_ids = link_maps::find_stored_file_ids(&tracer.memory, &modules, &image.mappings);
+    (image.stored_file_ids).extend(library_ids.context("find the loaded libraries")?);
+    image.stored_pid_addresses =
+        asyncio::find_stored_pids(&tracer.memory, &image).context("find running event loops")?;
+    let start_sample = target.init_tracer.start_sample;
+    tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
+    image.replaces_main_thread_id =
+        main_thread_id::is_replaceable(&tracer, &image).context("find the main thread's locks")?;
     tracer.check_still_stopped()?;
     image.tmp_entries = tmp.into_entries();
     image.data_length = writer.get_length();
@@ -85,15 +127,29 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         .iter()
         .filter(|thread| thread.id != first_thread_id);
     let other_thread_names: Vec<_> = other_threads.map(|thread| thread.name.clone()).collect();
-    if other_thread_names.len() == image.threads.len() {
-        let description = format!("named a thread {first_thread_id} to reseed that does not exist");
-        return Err(CheckpointError::Unsupported(description));
-    }
     image.write_to(directory)?;
     Ok(DumpReport {
         other_thread_names,
         memory_bytes: image.data_length,
+        foreign_runtime: runtimes::find_foreign_runtime(&modules),
     })
+}
+
+/// Returns the host's ID of the thread that runs first in a worker.
+fn find_first_thread(
+    tracer: &Tracer,
+    reseed_thread_id: Option<u32>,
+) -> Result<u32, CheckpointError> {
+    let Some(id) = reseed_thread_id else {
+        return Ok(tracer.pid);
+    };
+    for thread in &tracer.threads {
+        if parse_field(&read_proc_file(thread.tid, "status")?, "NSpid:", 10)? == u64::from(id) {
+            return Ok(thread.tid);
+        }
+    }
+    let description = format!("named a thread {id} to reseed that does not exist");
+    Err(CheckpointError::Unsupported(description))
 }
 
 /// Refuses children of the process, and its orphans, which the launcher has adopted.
@@ -147,7 +203,7 @@ fn parse_field(text: &str, prefix: &'static str, radix: u32) -> Result<u64, Chec
 }
 
 /// Converts a path that `/proc` shows for the slot's mount namespace.
-fn convert_to_guest_path(path: &str) -> Option<String> {
+pub(crate) fn convert_to_guest_path(path: &str) -> Option<String> {
     let guest_path = path.strip_prefix(GUEST_ROOT)?;
     Some(
         if guest_path.is_empty() {

@@ -7,13 +7,15 @@ use std::os::unix::ffi::OsStrExt;
 use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS};
 use socket2::{Domain, SockAddr, SockRef, Type};
 
+use super::DumpTarget;
 use crate::error::CheckpointError;
 use crate::format::{HexBytes, OpenFileKind, SocketAddress, UnpairedSocket};
 
-/// Every other connection is a `ResetConnection`, until its peer is found inside the process.
+/// A connection that the host does not replace is a `ResetConnection`, until its peer is found
+/// inside the process.
 pub(super) fn classify_socket(
     fd: BorrowedFd,
-    pending_call_port: u16,
+    target: &DumpTarget,
 ) -> Result<OpenFileKind, CheckpointError> {
     let socket = SockRef::from(&fd);
     let peer_name = socket
@@ -31,13 +33,24 @@ pub(super) fn classify_socket(
     let classify = || -> io::Result<OpenFileKind> {
         let (domain, socket_type) = (socket.domain()?, socket.r#type()?);
         let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr().ok());
-        let peer_port = peer_address
-            .as_ref()
-            .and_then(SockAddr::as_socket)
-            .map(|peer| peer.port());
+        let internet_peer = peer_address.as_ref().and_then(SockAddr::as_socket);
+        let peer_port = internet_peer.map(|peer| peer.port());
         let local_port = local_address.as_socket().map(|address| address.port());
-        if (local_port, peer_port) == (Some(pending_call_port), Some(RUNTIME_API_ADDRESS.port())) {
+        if (local_port, peer_port)
+            == (
+                Some(target.pending_call_port),
+                Some(RUNTIME_API_ADDRESS.port()),
+            )
+        {
             return Ok(OpenFileKind::PendingCall);
+        }
+        if let (Type::STREAM, Some(peer)) = (socket_type, internet_peer)
+            && let Some(unread_bytes) = (target.save_connection)(socket.try_clone()?.into())
+        {
+            return Ok(OpenFileKind::ReplacedConnection {
+                listener_address: (peer.ip().to_canonical(), peer.port()).into(),
+                unread_bytes: HexBytes(unread_bytes),
+            });
         }
         if peer_address.is_some() && (socket_type == Type::STREAM || domain == Domain::UNIX) {
             return Ok(OpenFileKind::ResetConnection);
@@ -46,7 +59,7 @@ pub(super) fn classify_socket(
             domain: domain.into(),
             socket_type: socket_type.into(),
             local_address: convert_bound_address(&local_address),
-            peer_address: peer_address.and_then(|address| address.as_socket()),
+            peer_address: internet_peer,
             is_listening: socket.is_listener()?,
         }))
     };

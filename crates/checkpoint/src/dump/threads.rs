@@ -26,6 +26,21 @@ impl Inspector<'_> {
         Ok(self.tracer.read_words(self.scratch_address)?)
     }
 
+    /// Finds the count of waiters in the glibc condition variable or semaphore that blocks `thread`.
+    fn find_waiter_count(&self, thread: &StoppedThread) -> Option<(u64, u32)> {
+        let address = thread.find_awaited_futex()?;
+        // `__wrefs` precedes a pair of futexes, and has three flags. A semaphore's count follows.
+        let candidates = [
+            ((address & !7).checked_sub(4)?, !0b111),
+            (address + 4, u32::MAX),
+        ];
+        candidates.into_iter().find(|(address, mask)| {
+            let [word] = self.tracer.read_words(*address).unwrap_or_default();
+            let count = (word & u64::from(*mask)) >> mask.trailing_zeros();
+            (1..self.tracer.threads.len() as u64).contains(&count)
+        })
+    }
+
     fn dump_thread(
         &self,
         thread: &StoppedThread,
@@ -60,6 +75,7 @@ impl Inspector<'_> {
             signal_mask,
             signal_stack: self.query_words(thread, libc::SYS_sigaltstack, &[0, scratch])?,
             clear_tid_address,
+            waiter_count: self.find_waiter_count(thread),
             robust_list: self.query_words(
                 thread,
                 libc::SYS_get_robust_list,

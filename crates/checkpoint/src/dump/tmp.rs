@@ -1,13 +1,13 @@
-//! The checkpoint of `/tmp`, and of files that have no name.
+//! The checkpoint of `/tmp`, `/dev/shm` and files that have no name.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::ops::Range;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use clonesafe_sandbox::{Context, SystemError};
+use clonesafe_sandbox::{Context, SystemError, WRITABLE_DIRECTORIES};
 
 use super::data_writer::DataWriter;
 use super::require_utf8;
@@ -17,27 +17,67 @@ use crate::format::{Extent, TmpEntry, TmpEntryKind};
 /// A device, as `/proc/PID/maps` spells it, and an inode.
 type FileId = (String, u64);
 
+fn get_file_id(metadata: &Metadata) -> FileId {
+    let device = metadata.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    (format!("{major:02x}:{minor:02x}"), metadata.ino())
+}
+
+/// Returns whether each worker has its own file at `guest_path`.
+pub(crate) fn is_writable_path(guest_path: &str) -> bool {
+    let mut directories = WRITABLE_DIRECTORIES.iter();
+    directories.any(|directory| Path::new(guest_path).starts_with(directory))
+}
+
 #[derive(Default)]
 pub(super) struct TmpSnapshot {
     entries: Vec<TmpEntry>,
-    /// The index of each unlinked file's entry, and whether it has all of the file's content.
-    unlinked_files: HashMap<FileId, (usize, bool)>,
+    /// The device of each writable directory.
+    devices: Vec<String>,
+    /// The index of each file's entry, and whether it has all of the file's content. Named files are
+    /// included, because `sem_open` maps a file under one name and keeps it under another.
+    files: HashMap<FileId, (usize, bool)>,
 }
 
 impl TmpSnapshot {
-    pub(super) fn create(root: &Path, writer: &mut DataWriter) -> Result<Self, CheckpointError> {
+    /// `roots` are the host's paths to the writable directories.
+    pub(super) fn create(
+        roots: &[PathBuf],
+        writer: &mut DataWriter,
+    ) -> Result<Self, CheckpointError> {
         let mut snapshot = Self::default();
+        for (directory_index, root) in roots.iter().enumerate() {
+            snapshot.add_tree(directory_index, root, writer)?;
+        }
+        Ok(snapshot)
+    }
+
+    fn add_tree(
+        &mut self,
+        directory_index: usize,
+        root: &Path,
+        writer: &mut DataWriter,
+    ) -> Result<(), CheckpointError> {
+        let describe = || format!("list {}", WRITABLE_DIRECTORIES[directory_index]);
+        let (device, _) = get_file_id(&fs::metadata(root).with_context(describe)?);
+        self.devices.push(device);
         let mut pending_directories = vec![PathBuf::new()];
         while let Some(directory) = pending_directories.pop() {
-            for entry in fs::read_dir(root.join(&directory)).context("list /tmp")? {
-                let path = directory.join(entry.context("list /tmp")?.file_name());
-                snapshot.entries.extend(read_entry(root, &path, writer)?);
-                if !root.join(&path).is_symlink() && root.join(&path).is_dir() {
+            for child in fs::read_dir(root.join(&directory)).with_context(describe)? {
+                let child = child.with_context(describe)?;
+                let metadata = child.metadata().with_context(describe)?;
+                let path = directory.join(child.file_name());
+                if let Some(entry) = read_entry(directory_index, root, &path, &metadata, writer)? {
+                    self.files
+                        .insert(get_file_id(&metadata), (self.entries.len(), true));
+                    self.entries.push(entry);
+                }
+                if metadata.is_dir() {
                     pending_directories.push(path);
                 }
             }
         }
-        Ok(snapshot)
+        Ok(())
     }
 
     /// Saves an open file that has no name, and returns the path at which a restore finds it.
@@ -47,12 +87,7 @@ impl TmpSnapshot {
         writer: &mut DataWriter,
     ) -> Result<String, SystemError> {
         let metadata = file.metadata().context("inspect an unlinked file")?;
-        let (major, minor) = (
-            rustix::fs::major(metadata.dev()),
-            rustix::fs::minor(metadata.dev()),
-        );
-        let file_id = (format!("{major:02x}:{minor:02x}"), metadata.ino());
-        self.extend_unlinked_file(file_id, true, metadata.len(), || {
+        self.extend_unlinked_file(get_file_id(&metadata), true, metadata.len(), || {
             save_data_ranges(file, writer)
         })
     }
@@ -84,8 +119,13 @@ impl TmpSnapshot {
         min_length: u64,
         save_extents: impl FnOnce() -> Result<Vec<Extent>, SystemError>,
     ) -> Result<String, SystemError> {
-        let (index, is_complete) = self.unlinked_files.entry(file_id).or_insert_with(|| {
+        // Shared anonymous memory is on none of the devices, and becomes a file in `/tmp`.
+        let directory_index = self.devices.iter().position(|device| *device == file_id.0);
+        let inode = directory_index.map(|_| file_id.1);
+        let (index, is_complete) = self.files.entry(file_id).or_insert_with(|| {
             self.entries.push(TmpEntry {
+                directory_index: directory_index.unwrap_or(0),
+                inode,
                 path: format!(".clonesafe-unlinked-{}", self.entries.len()),
                 mode: 0o600,
                 modified: SystemTime::now(),
@@ -109,7 +149,7 @@ impl TmpSnapshot {
             extents.extend(save_extents()?);
             *is_complete = is_whole_file;
         }
-        Ok(format!("/tmp/{}", entry.path))
+        Ok(entry.get_guest_path())
     }
 
     pub(super) fn into_entries(self) -> Vec<TmpEntry> {
@@ -119,13 +159,15 @@ impl TmpSnapshot {
 
 /// Returns `None` for a socket's file, which the restore creates by binding the socket.
 fn read_entry(
+    directory_index: usize,
     root: &Path,
     relative_path: &Path,
+    metadata: &Metadata,
     writer: &mut DataWriter,
 ) -> Result<Option<TmpEntry>, CheckpointError> {
     let (path, host_path) = (require_utf8(relative_path)?, root.join(relative_path));
-    let describe = || format!("read /tmp/{path}");
-    let metadata = fs::symlink_metadata(&host_path).with_context(describe)?;
+    let guest_path = format!("{}/{path}", WRITABLE_DIRECTORIES[directory_index]);
+    let describe = || format!("read {guest_path}");
     let kind = if metadata.is_dir() {
         TmpEntryKind::Directory
     } else if metadata.is_symlink() {
@@ -137,7 +179,7 @@ fn read_entry(
         return Ok(None);
     } else if metadata.nlink() > 1 {
         return Err(CheckpointError::Unsupported(format!(
-            "a hard link, /tmp/{path}"
+            "a hard link, {guest_path}"
         )));
     } else {
         let file = File::open(&host_path).with_context(describe)?;
@@ -154,6 +196,8 @@ fn read_entry(
         .with_context(describe)?
         .max(SystemTime::UNIX_EPOCH);
     Ok(Some(TmpEntry {
+        directory_index,
+        inode: Some(metadata.ino()),
         path,
         mode: metadata.mode() & 0o1777,
         modified,

@@ -11,6 +11,7 @@ use clonesafe_sandbox::{Context, SystemError, list_threads, read_proc_field, rea
 use libc::{c_long, c_uint, user_regs_struct};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::init_thread::write_registers;
 use super::read_proc_file;
 use crate::error::CheckpointError;
 
@@ -20,46 +21,69 @@ const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The unit of the times in `/proc/PID/stat` on x86-64.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
-const SYSCALL_STOP_SIGNAL: i32 = libc::SIGTRAP | 0x80;
+pub(super) const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+pub(crate) const SYSCALL_STOP_SIGNAL: i32 = libc::SIGTRAP | 0x80;
 const NT_X86_XSTATE: usize = 0x202;
 
 // The kernel's results for an interrupted system call, which only a tracer sees.
-const ERESTARTSYS: i64 = 512;
+pub(crate) const ERESTARTSYS: i64 = 512;
 const ERESTARTNOINTR: i64 = 513;
 const ERESTARTNOHAND: i64 = 514;
 const ERESTART_RESTARTBLOCK: i64 = 516;
 
 /// A thread that is stopped inside a blocking system call.
-pub(super) struct StoppedThread {
+pub(crate) struct StoppedThread {
     pub tid: u32,
     /// The registers as of the stop.
-    registers: user_regs_struct,
+    pub registers: user_regs_struct,
+    /// The vector registers as of the stop, if the thread has run a function since.
+    saved_vector_state: Option<Vec<u8>>,
 }
 
 pub(super) struct Tracer {
     pub pid: u32,
     pub threads: Vec<StoppedThread>,
     pub memory: File,
+    /// The system call in which an earlier stop found each thread.
+    call_numbers: HashMap<u32, u64>,
 }
 
 impl Tracer {
     /// Waits until all threads of `pid` are blocked in system calls, and stops them there.
-    pub(super) fn stop_process(pid: u32) -> Result<Self, CheckpointError> {
+    pub(super) fn stop_process(
+        pid: u32,
+        call_numbers: HashMap<u32, u64>,
+    ) -> Result<Self, CheckpointError> {
+        let memory = File::options()
+            .read(true)
+            .write(true)
+            .open(format!("/proc/{pid}/mem"));
+        let tracer = Self {
+            pid,
+            threads: Vec::new(),
+            memory: memory.context("open the memory")?,
+            call_numbers,
+        };
+        tracer.stop_remaining_threads()
+    }
+
+    /// As [`Self::stop_process`], for the threads that are not stopped yet.
+    pub(super) fn stop_remaining_threads(mut self) -> Result<Self, CheckpointError> {
+        let pid = self.pid;
         let deadline = Instant::now() + BLOCK_TIMEOUT;
         let initial_cpu_time = read_cpu_time(pid);
-        let memory = File::open(format!("/proc/{pid}/mem")).context("open the memory")?;
-        let mut call_numbers = HashMap::new();
         let mut held_threads = None;
         loop {
-            let attempt = try_stop_threads(pid, &memory, &mut call_numbers, held_threads.as_mut());
-            let running_tid = match attempt? {
+            let running_tid = match try_stop_threads(&mut self, held_threads.as_mut())? {
                 Ok(threads) => {
-                    return Ok(Self {
-                        pid,
-                        threads,
-                        memory,
-                    });
+                    let tids = list_threads(pid);
+                    self.threads.extend(threads);
+                    (self.threads)
+                        .sort_by_key(|thread| tids.iter().position(|tid| *tid == thread.tid));
+                    return match self.threads.is_empty() {
+                        true => Err(CheckpointError::ProcessExited),
+                        false => Ok(self),
+                    };
                 }
                 Err(tid) => tid,
             };
@@ -78,6 +102,11 @@ impl Tracer {
         }
     }
 
+    pub(super) fn release_other_threads(&mut self, tid: u32) -> Result<(), SystemError> {
+        let mut other_threads = self.threads.extract_if(.., |thread| thread.tid != tid);
+        other_threads.try_for_each(|thread| control_thread(libc::PTRACE_DETACH, thread.tid, 0))
+    }
+
     /// `/proc` shows a killed process as one without descriptors or mappings, not as an error.
     pub(super) fn check_still_stopped(&self) -> Result<(), CheckpointError> {
         let registers = read_registers(self.pid);
@@ -92,6 +121,23 @@ impl Tracer {
         Ok(bytes.map(u64::from_le_bytes))
     }
 
+    /// Returns the address of the instruction in which `thread` is blocked.
+    pub(super) fn find_syscall_instruction(
+        &self,
+        thread: &StoppedThread,
+    ) -> Result<u64, CheckpointError> {
+        let (address, mut instruction) = (thread.registers.rip - 2, [0; 2]);
+        self.memory
+            .read_exact_at(&mut instruction, address)
+            .context("read the code")?;
+        if instruction != SYSCALL_INSTRUCTION {
+            return Err(CheckpointError::Unsupported(
+                "a thread in a 32-bit system call".to_owned(),
+            ));
+        }
+        Ok(address)
+    }
+
     /// Runs a system call in `thread`, whose signals must be blocked, and returns its result.
     pub(super) fn inject_call(
         &self,
@@ -99,31 +145,11 @@ impl Tracer {
         number: c_long,
         given_arguments: &[u64],
     ) -> Result<u64, CheckpointError> {
-        let mut registers = thread.registers;
-        let mut instruction = [0; 2];
-        registers.rip -= 2;
-        self.memory
-            .read_exact_at(&mut instruction, registers.rip)
-            .context("read the code")?;
-        if instruction != SYSCALL_INSTRUCTION {
-            return Err(CheckpointError::Unsupported(
-                "a thread in a 32-bit system call".to_owned(),
-            ));
-        }
-        let mut arguments = [0; 6];
-        arguments[..given_arguments.len()].copy_from_slice(given_arguments);
-        [
-            registers.rdi,
-            registers.rsi,
-            registers.rdx,
-            registers.r10,
-            registers.r8,
-            registers.r9,
-        ] = arguments;
-        // An orig_rax of -1 keeps the kernel from restarting the interrupted call.
-        (registers.rax, registers.orig_rax) = (number.cast_unsigned(), u64::MAX);
-        // SAFETY: PTRACE_SETREGS reads one user_regs_struct.
-        unsafe { call_ptrace(libc::PTRACE_SETREGS, thread.tid, 0, &raw mut registers) }?;
+        thread.prepare_call(
+            self.find_syscall_instruction(thread)?,
+            number,
+            given_arguments,
+        )?;
         // One stop at the entry and one at the exit.
         for _ in 0..2 {
             control_thread(libc::PTRACE_SYSCALL, thread.tid, 0)?;
@@ -150,6 +176,38 @@ impl Tracer {
 }
 
 impl StoppedThread {
+    pub(crate) fn read_thread(tid: u32) -> Result<Self, SystemError> {
+        read_registers(tid).map(|registers| Self {
+            tid,
+            registers,
+            saved_vector_state: None,
+        })
+    }
+
+    /// Sets the registers with which the thread makes a system call when it continues.
+    pub(crate) fn prepare_call(
+        &self,
+        instruction_address: u64,
+        number: c_long,
+        given_arguments: &[u64],
+    ) -> Result<(), SystemError> {
+        let mut registers = self.registers;
+        registers.rip = instruction_address;
+        let mut arguments = [0; 6];
+        arguments[..given_arguments.len()].copy_from_slice(given_arguments);
+        [
+            registers.rdi,
+            registers.rsi,
+            registers.rdx,
+            registers.r10,
+            registers.r8,
+            registers.r9,
+        ] = arguments;
+        // An orig_rax of -1 keeps the kernel from restarting the interrupted call.
+        (registers.rax, registers.orig_rax) = (number.cast_unsigned(), u64::MAX);
+        write_registers(self.tid, registers)
+    }
+
     fn is_blocked(&self) -> bool {
         let interruptions = [
             libc::EINTR.into(),
@@ -167,20 +225,24 @@ impl StoppedThread {
     /// Such a thread is in the middle of a handover. If an SDK keeps it stopped in a worker, glibc's
     /// next `pthread_cond_signal` waits for it forever, as the release of Python's GIL does.
     fn has_missed_wakeup(&self, memory: &File) -> bool {
+        let mut word = [0; 4];
+        (self.find_awaited_futex())
+            .is_some_and(|address| memory.read_exact_at(&mut word, address).is_ok())
+            && word != self.registers.rdx.to_le_bytes()[..4]
+    }
+
+    /// Returns the address of the process-private futex on which the thread waits.
+    pub(super) fn find_awaited_futex(&self) -> Option<u64> {
         let registers = &self.registers;
         let operation = registers.rsi.cast_signed() & !i64::from(libc::FUTEX_CLOCK_REALTIME);
         let is_wait = [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET]
             .iter()
             .any(|wait| operation == i64::from(wait | libc::FUTEX_PRIVATE_FLAG));
-        let mut word = [0; 4];
-        registers.orig_rax.cast_signed() == libc::SYS_futex
-            && is_wait
-            && memory.read_exact_at(&mut word, registers.rdi).is_ok()
-            && word != registers.rdx.to_le_bytes()[..4]
+        (registers.orig_rax.cast_signed() == libc::SYS_futex && is_wait).then_some(registers.rdi)
     }
 
     /// Returns the registers with which a copy of the thread continues its system call.
-    pub(super) fn get_resume_registers(&self) -> user_regs_struct {
+    pub(crate) fn get_resume_registers(&self) -> user_regs_struct {
         let mut registers = self.registers;
         let number = registers.orig_rax.cast_signed();
         let is_restarted = match -registers.rax.cast_signed() {
@@ -197,7 +259,15 @@ impl StoppedThread {
         registers
     }
 
+    pub(super) fn save_vector_state(&mut self) -> Result<(), SystemError> {
+        self.saved_vector_state = Some(self.read_vector_state()?);
+        Ok(())
+    }
+
     pub(super) fn read_vector_state(&self) -> Result<Vec<u8>, SystemError> {
+        if let Some(state) = &self.saved_vector_state {
+            return Ok(state.clone());
+        }
         let mut area = vec![0u8; 64 << 10];
         let mut iovec = libc::iovec {
             iov_base: area.as_mut_ptr().cast(),
@@ -216,14 +286,17 @@ impl StoppedThread {
     }
 
     /// Blocks all signals and returns the previous mask.
-    pub(super) fn block_signals(&self) -> Result<u64, SystemError> {
-        let (mut mask, mut all_signals) = (0u64, u64::MAX);
-        // SAFETY: both requests access the 8 bytes that the size argument names.
-        unsafe {
-            call_ptrace(libc::PTRACE_GETSIGMASK, self.tid, 8, &raw mut mask)?;
-            call_ptrace(libc::PTRACE_SETSIGMASK, self.tid, 8, &raw mut all_signals)?;
-        }
+    pub(crate) fn block_signals(&self) -> Result<u64, SystemError> {
+        let mut mask = 0u64;
+        // SAFETY: the request writes the 8 bytes that the size argument names.
+        unsafe { call_ptrace(libc::PTRACE_GETSIGMASK, self.tid, 8, &raw mut mask) }?;
+        self.set_signal_mask(u64::MAX)?;
         Ok(mask)
+    }
+
+    pub(crate) fn set_signal_mask(&self, mut mask: u64) -> Result<(), SystemError> {
+        // SAFETY: the request reads the 8 bytes that the size argument names.
+        unsafe { call_ptrace(libc::PTRACE_SETSIGMASK, self.tid, 8, &raw mut mask) }
     }
 
     /// Returns the arguments with which the thread called `rseq`. The address is 0 if it did not.
@@ -258,20 +331,25 @@ fn read_cpu_time(pid: u32) -> Duration {
 
 /// Stops all threads if all are blocked. Otherwise lets them go on and returns one that is not.
 ///
-/// `call_numbers` has the system call in which an earlier attempt found each thread.
-///
 /// Many threads that wake periodically may never be blocked all at once. With `held_threads`, a
 /// failed attempt keeps the blocked ones stopped, except those in a futex, which others may hand a lock.
 fn try_stop_threads(
-    pid: u32,
-    memory: &File,
-    call_numbers: &mut HashMap<u32, u64>,
+    tracer: &mut Tracer,
     mut held_threads: Option<&mut Vec<StoppedThread>>,
 ) -> Result<Result<Vec<StoppedThread>, u32>, CheckpointError> {
+    let Tracer {
+        pid,
+        ref memory,
+        ref mut call_numbers,
+        threads: ref earlier_threads,
+    } = *tracer;
     let tids = list_threads(pid);
     let (mut sleeping_tids, mut running_tid) = (Vec::new(), None);
-    let is_held =
-        |tid| (held_threads.iter().flat_map(|held| held.iter())).any(|thread| thread.tid == tid);
+    let is_held = |tid| {
+        (held_threads.iter().flat_map(|held| held.iter()))
+            .chain(earlier_threads)
+            .any(|thread| thread.tid == tid)
+    };
     for &tid in &tids {
         match read_thread_state(tid) {
             Some('t') if is_held(tid) => {}
@@ -310,7 +388,11 @@ fn try_stop_threads(
             *call_number = registers.orig_rax;
         }
         registers.orig_rax = *call_number;
-        let thread = StoppedThread { tid, registers };
+        let thread = StoppedThread {
+            tid,
+            registers,
+            saved_vector_state: None,
+        };
         if signal != 0 || !thread.is_blocked() || thread.has_missed_wakeup(memory) {
             running_tid = Some(tid);
         } else if let Some(held_threads) = &mut held_threads
@@ -326,7 +408,8 @@ fn try_stop_threads(
     let stopped_threads = threads
         .iter()
         .map(|(thread, _)| thread)
-        .chain(&*held_threads);
+        .chain(&*held_threads)
+        .chain(earlier_threads);
     let is_new = |tid: &u32| stopped_threads.clone().all(|thread| thread.tid != *tid);
     if let Some(running_tid) = running_tid.or_else(|| list_threads(pid).into_iter().find(is_new)) {
         for (thread, signal) in threads {
@@ -340,15 +423,11 @@ fn try_stop_threads(
     }
     let mut threads = Vec::from_iter(threads.into_iter().map(|(thread, _)| thread));
     threads.append(held_threads);
-    threads.sort_by_key(|thread| tids.iter().position(|tid| *tid == thread.tid));
-    match threads.is_empty() {
-        true => Err(CheckpointError::ProcessExited),
-        false => Ok(Ok(threads)),
-    }
+    Ok(Ok(threads))
 }
 
 /// Returns the signal of the thread's next stop, 0 for `PTRACE_INTERRUPT`, or `None` if it exited.
-fn wait_for_stop(tid: u32) -> Result<Option<i32>, SystemError> {
+pub(crate) fn wait_for_stop(tid: u32) -> Result<Option<i32>, SystemError> {
     let mut status = 0;
     // A killed leader is reported only after its other threads, which only this thread can reap.
     let options = libc::__WALL | libc::__WNOTHREAD;
@@ -377,7 +456,7 @@ fn wait_for_stop(tid: u32) -> Result<Option<i32>, SystemError> {
     }))
 }
 
-fn read_registers(tid: u32) -> Result<user_regs_struct, SystemError> {
+pub(crate) fn read_registers(tid: u32) -> Result<user_regs_struct, SystemError> {
     // SAFETY: the structure holds only integers, and PTRACE_GETREGS writes exactly one.
     unsafe {
         let mut registers: user_regs_struct = std::mem::zeroed();
@@ -387,18 +466,19 @@ fn read_registers(tid: u32) -> Result<user_regs_struct, SystemError> {
 }
 
 /// Makes a request whose data is a number.
-fn control_thread(request: c_uint, tid: u32, data: usize) -> Result<(), SystemError> {
-    use libc::{PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, PTRACE_SYSCALL};
+pub(crate) fn control_thread(request: c_uint, tid: u32, data: usize) -> Result<(), SystemError> {
+    use libc::{PTRACE_CONT, PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, PTRACE_SYSCALL};
     assert!(
         [
             PTRACE_SEIZE,
             PTRACE_INTERRUPT,
             PTRACE_SYSCALL,
+            PTRACE_CONT,
             PTRACE_DETACH
         ]
         .contains(&request)
     );
-    // SAFETY: these four requests take options or a signal as their data, and dereference nothing.
+    // SAFETY: these requests take options or a signal as their data, and dereference nothing.
     unsafe {
         call_ptrace(
             request,
@@ -412,7 +492,7 @@ fn control_thread(request: c_uint, tid: u32, data: usize) -> Result<(), SystemEr
 /// # Safety
 ///
 /// `data` must be valid for what `request` reads and writes.
-unsafe fn call_ptrace<T>(
+pub(super) unsafe fn call_ptrace<T>(
     request: c_uint,
     tid: u32,
     address: usize,

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub struct GenerationFiles {
     pub extra_listeners: Vec<TcpListener>,
     /// The host's end of the connection on which the guest awaits its response.
     pub pending_call: TcpStream,
+    /// The host's ends of the replaced connections, in the order in which they were saved.
+    pub replaced_connections: Vec<TcpStream>,
     /// The read end of the guest's stdout and stderr.
     pub output: OwnedFd,
 }
@@ -35,6 +37,7 @@ struct Factory {
     channel_ends: Vec<[Option<OwnedFd>; 2]>,
     output_writer: Option<OwnedFd>,
     pending_call_client: Option<OwnedFd>,
+    replaced_connections: Vec<TcpStream>,
 }
 
 impl GenerationFiles {
@@ -65,6 +68,7 @@ impl GenerationFiles {
                 network,
                 output_writer: Some(output_writer),
                 pending_call_client: Some(pending_call_client.into()),
+                replaced_connections: Vec::new(),
             };
             let mut guest_fds = Vec::new();
             for (file, socket) in files.into_iter().zip(sockets) {
@@ -81,6 +85,7 @@ impl GenerationFiles {
                 listener,
                 extra_listeners,
                 pending_call,
+                replaced_connections: factory.replaced_connections,
                 output,
             })
         };
@@ -101,6 +106,10 @@ impl Factory {
                 .get_mut(*channel_index)
                 .and_then(|ends| ends.get_mut(*side)?.take()),
             OpenFileKind::ResetConnection => Some(self.create_reset_connection()?),
+            OpenFileKind::ReplacedConnection {
+                listener_address,
+                unread_bytes,
+            } => Some(self.create_replaced_connection(*listener_address, &unread_bytes.0)?),
             OpenFileKind::Event {
                 count,
                 is_semaphore,
@@ -119,6 +128,18 @@ impl Factory {
             .filter(|option| option.level != libc::IPPROTO_IPV6);
         apply_options(fd.as_fd(), options)?;
         Ok(fd)
+    }
+
+    fn create_replaced_connection(
+        &mut self,
+        listener_address: SocketAddr,
+        unread_bytes: &[u8],
+    ) -> io::Result<OwnedFd> {
+        let (client, mut server) = self.network.create_extra_connection(listener_address)?;
+        server.set_nonblocking(true)?;
+        server.write_all(unread_bytes)?;
+        self.replaced_connections.push(server);
+        Ok(client.into())
     }
 
     /// A socket that was merely closed would read as a complete, empty response.

@@ -18,6 +18,7 @@ use clonesafe_sandbox::layout::{
 use clonesafe_sandbox::{Context, Program, Routine, Slot};
 use rustix::fs::{MemfdFlags, memfd_create};
 
+use super::memory_calls::ImageLayout;
 use crate::error::CheckpointError;
 use crate::format::{Backing, Extent, MIN_HUGE_EXTENT_LENGTH, Mapping, ProcessImage};
 use crate::proc_maps::{MemoryArea, read_areas};
@@ -32,8 +33,8 @@ const DATA_FD: u64 = 0;
 const SMALL_PAGES_FD: u64 = 1;
 const MAPPED_FILE_FD: u64 = 2;
 
-const READ_WRITE: u64 = (libc::PROT_READ | libc::PROT_WRITE) as u64;
-const PRIVATE: u64 = (libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
+pub(super) const READ_WRITE: u64 = (libc::PROT_READ | libc::PROT_WRITE) as u64;
+pub(super) const PRIVATE: u64 = (libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
 
 pub(super) struct MemoryPlan {
     /// The image's mappings and its redirected vDSO. The data offsets of all but the large extents
@@ -84,6 +85,24 @@ impl MemoryPlan {
         })
     }
 
+    /// A copy of a file always maps the image, so that `MADV_DONTNEED` keeps its contents.
+    fn is_copied(&self, process: &ProcessImage, mapping: &Mapping, extent: &Extent) -> bool {
+        extent.length <= self.max_copied_length && !process.is_file_copy(mapping)
+    }
+
+    pub(super) fn create_layout(
+        &self,
+        process: &ProcessImage,
+        data: &File,
+    ) -> Result<ImageLayout, CheckpointError> {
+        let mapped_extents = process.mappings.iter().flat_map(|mapping| {
+            (mapping.extents.iter())
+                .filter(|extent| !self.is_copied(process, mapping, extent))
+                .map(move |extent| (mapping, extent.position..extent.position + extent.length))
+        });
+        ImageLayout::create(process, mapped_extents, [data, &self.small_pages])
+    }
+
     /// Replaces the launcher's address space, outside the reserved range, with the image's.
     pub(super) fn install_mappings(
         &self,
@@ -114,7 +133,7 @@ impl MemoryPlan {
         ];
         routine.add_call("unmap the launcher's stack", libc::SYS_munmap, &upper_range);
         for mapping in &self.mappings {
-            self.add_mapping(mapping, program, &mut routine);
+            self.add_mapping(process, mapping, program, &mut routine);
         }
         // The last word is an auxv_size of 0 and an exe_fd of -1.
         let layout = [&process.memory_layout[..], &[0, u64::from(u32::MAX) << 32]].concat();
@@ -129,11 +148,17 @@ impl MemoryPlan {
         Ok(slot.run_routine(routine, &[data.as_fd(), self.small_pages.as_fd()])?)
     }
 
-    fn add_mapping(&self, mapping: &Mapping, program: &mut Program, routine: &mut Routine) {
+    fn add_mapping(
+        &self,
+        process: &ProcessImage,
+        mapping: &Mapping,
+        program: &mut Program,
+        routine: &mut Routine,
+    ) {
         let Mapping {
             address, length, ..
         } = *mapping;
-        let is_copied = |extent: &Extent| extent.length <= self.max_copied_length;
+        let is_copied = |extent: &Extent| self.is_copied(process, mapping, extent);
         let has_copies = mapping.extents.iter().any(is_copied);
         let protection = if has_copies {
             READ_WRITE

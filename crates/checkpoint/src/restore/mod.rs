@@ -6,22 +6,29 @@
 
 mod descriptors;
 mod generation_files;
+mod locks;
 mod memory;
+mod memory_calls;
+mod stored_values;
 mod threads;
 mod tmp;
 mod working_set;
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use clonesafe_sandbox::{ChildRoutine, ClockOffsets, Context, LaunchEntry, Routine, Slot};
+use clonesafe_sandbox::{
+    ChildRoutine, ClockOffsets, Context, InitRoutine, LaunchEntry, Routine, Slot,
+};
 
 pub use self::generation_files::GenerationFiles;
 use self::memory::MemoryPlan;
+use self::memory_calls::ImageLayout;
+pub use self::memory_calls::MemoryCallServer;
 use self::working_set::ReadFaults;
 pub use self::working_set::WorkingSet;
-use crate::cpu;
+use crate::compatibility::check_this_host;
 use crate::error::CheckpointError;
 use crate::format::{Clocks, DATA_FILE_NAME, ProcessImage};
 use crate::vector_state::VectorLayout;
@@ -31,6 +38,7 @@ pub struct Image {
     process: ProcessImage,
     data: File,
     memory_plan: MemoryPlan,
+    layout: Arc<ImageLayout>,
     vector_layout: VectorLayout,
     clock_offsets: ClockOffsets,
     working_set: OnceLock<WorkingSet>,
@@ -40,10 +48,12 @@ impl Image {
     /// Opens the files that [`crate::dump_process`] wrote to `directory`.
     pub fn open(directory: &Path) -> Result<Self, CheckpointError> {
         let process = ProcessImage::read_from(directory)?;
-        cpu::check_features(&process.cpu_features)?;
+        check_this_host(&process)?;
         let data = File::open(directory.join(DATA_FILE_NAME)).context("open the image's data")?;
+        let memory_plan = MemoryPlan::create(&process, &data)?;
         Ok(Self {
-            memory_plan: MemoryPlan::create(&process, &data)?,
+            layout: Arc::new(memory_plan.create_layout(&process, &data)?),
+            memory_plan,
             vector_layout: VectorLayout::detect()?,
             clock_offsets: process.clocks.compute_offsets(&Clocks::read()),
             working_set: WorkingSet::read_from(directory)?
@@ -65,6 +75,10 @@ impl Image {
     /// Returns whether some threads wait for `GenerationPage::release_threads`.
     pub fn holds_threads(&self) -> bool {
         self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
+    }
+
+    pub fn has_thread_id(&self, id: u32) -> bool {
+        self.process.threads.iter().any(|thread| thread.id == id)
     }
 
     /// Returns the pages of the image that the worker with `pid` has touched.
@@ -90,12 +104,15 @@ impl Image {
     }
 
     /// Maps the image in a new slot and seals the slot. Returns the routine that restores a worker
-    /// when it is launched with [`GenerationFiles::guest_fds`].
-    pub fn install_in_slot(&self, slot: &mut Slot) -> Result<LaunchEntry, CheckpointError> {
+    /// when it is launched with [`GenerationFiles::guest_fds`], and the server of its memory calls.
+    pub fn install_in_slot(
+        &self,
+        slot: &mut Slot,
+    ) -> Result<(LaunchEntry, Option<MemoryCallServer>), CheckpointError> {
         self.memory_plan
             .install_mappings(slot, &self.process, &self.data)?;
         let program = slot.get_program();
-        let mut child = ChildRoutine::for_worker(descriptors::count_passed_files(&self.process));
+        let mut child = ChildRoutine::new(descriptors::count_passed_files(&self.process));
         let mut launcher = Routine::default();
         launcher.add_call("set the umask", libc::SYS_umask, &[self.process.umask]);
         for (signal, action) in &self.process.signal_actions {
@@ -114,7 +131,9 @@ impl Image {
             .steps
             .add_call(format!("enter {directory}"), libc::SYS_chdir, &[path]);
         memory::add_worker_mappings(&self.process, program, &mut child.steps);
+        stored_values::add_updates(&self.process, program, &mut launcher, &mut child.steps);
         descriptors::add_descriptors(&self.process, program, &mut child);
+        locks::add_locks(&self.process.file_locks, program, &mut child);
         tmp::add_unlink_steps(&self.process, program, &mut child.steps);
         for (kind, value) in &self.process.interval_timers {
             child.steps.add_call(
@@ -123,9 +142,9 @@ impl Image {
                 &[*kind, program.add_words(value)],
             );
         }
-        let mut read_faults = ReadFaults::default();
+        let (mut init, mut read_faults) = (InitRoutine::default(), ReadFaults::default());
         if let Some(working_set) = self.working_set.get() {
-            working_set.add_write_faults(&mut child.steps);
+            working_set.add_write_faults(&mut init.steps_before_worker);
             read_faults = working_set.build_read_faults();
         }
         threads::add_threads(
@@ -134,11 +153,16 @@ impl Image {
             read_faults,
             program,
             &mut child,
+            &mut init,
         );
-        let entry = child.add_launch_routine(program);
+        let entry = child.add_worker_launch(init, program);
         slot.run_routine(launcher, &[])?;
-        slot.seal_program()?;
-        Ok(entry)
+        let listener = slot.seal_program(&self.layout.filter)?;
+        let layout = self.layout.clone();
+        Ok((
+            entry,
+            listener.map(|listener| MemoryCallServer { listener, layout }),
+        ))
     }
 
     /// Empties `slot`, then creates the `/tmp`, sockets and pipes of its next worker.

@@ -1,13 +1,15 @@
 //! The restore of threads.
 //!
-//! Each thread keeps its ID, which glibc has stored in mutexes and thread descriptors. The worker's
-//! first thread stays idle as the leader, so the PID differs from the image's and every copy of
-//! OpenSSL reseeds.
+//! The main thread is the worker's leader, and has its PID as its ID. Every other thread keeps its
+//! ID, which glibc has stored in mutexes and thread descriptors. If the main thread must keep its ID
+//! too, the leader is an additional, idle thread.
 //!
-//! No guest instruction runs until every thread has dropped its capabilities. One thread collects
-//! that fact, waits for the host and then lets the others go.
+//! No guest instruction runs until every thread and the init process have dropped their
+//! capabilities. The *first thread* collects that fact, waits for the host, runs the at-fork child
+//! handlers and then lets the others go.
 
-use clonesafe_sandbox::{ChildRoutine, Program, Routine};
+use clonesafe_faults::is_injected;
+use clonesafe_sandbox::{ChildRoutine, CloneArguments, InitRoutine, Program, Routine};
 
 use super::working_set::ReadFaults;
 use crate::format::{ProcessImage, Thread};
@@ -18,18 +20,8 @@ const THREAD_FLAGS: i32 = libc::CLONE_VM
     | libc::CLONE_FILES
     | libc::CLONE_SIGHAND
     | libc::CLONE_THREAD
-    | libc::CLONE_SYSVSEM
-    | libc::CLONE_SETTLS
-    | libc::CLONE_CHILD_CLEARTID;
+    | libc::CLONE_SYSVSEM;
 const ARCH_SET_GS: u64 = 0x1001;
-
-// Indexes into `struct clone_args`.
-const FLAGS: usize = 0;
-const CHILD_TID: usize = 2;
-const EXIT_SIGNAL: usize = 4;
-const TLS: usize = 7;
-const SET_TID: usize = 8;
-const SET_TID_SIZE: usize = 9;
 
 pub(super) fn add_threads(
     process: &ProcessImage,
@@ -37,72 +29,141 @@ pub(super) fn add_threads(
     mut read_faults: ReadFaults,
     program: &mut Program,
     child: &mut ChildRoutine,
+    init: &mut InitRoutine,
 ) {
-    let keeps_pid = clonesafe_faults::is_injected("keep_pid");
-    let earlier_steps = keeps_pid.then(|| std::mem::take(&mut child.steps));
-    let first_thread_id = process.reseed_thread_id.unwrap_or(process.pid);
-    // One flag for each thread, in which the leader takes the first thread's, and one for the start.
-    let flags_address = program.add_words(&vec![0; process.threads.len() + 1]);
-    let get_flag = |index: usize| flags_address + 8 * index as u64;
-    let start_flag = get_flag(process.threads.len());
-    let mut leader_flag = 0;
+    let flags = StartFlags::allocate(process, program);
+    init.steps_after_worker.set_flag(flags.init_ready);
+    init.steps_after_worker.append_steps(read_faults.init_steps);
+    let keeps_pid = is_injected("keep_pid");
+    let mut leader_routine = None;
     for (index, thread) in process.threads.iter().enumerate() {
         let mut routine = build_thread_setup(thread, program);
-        if thread.id == first_thread_id {
-            leader_flag = get_flag(index);
+        if thread.id == flags.first_thread_id {
             routine.append_steps(std::mem::take(&mut read_faults.first_thread_steps));
-            (0..process.threads.len()).for_each(|index| routine.wait_for_flag(get_flag(index)));
-            routine.wait_for_start_gate();
-            routine.set_hostname_from_generation_page();
-            routine.drop_capabilities(program);
-            if process.threads.len() > 1 {
-                routine.set_flag(start_flag);
-            }
+            flags.add_first_thread_steps(process, thread, program, &mut routine);
         } else {
-            routine.drop_capabilities(program);
-            routine.set_flag(get_flag(index));
+            drop_capabilities_and_register(thread, program, &mut routine);
+            routine.store_word(flags.threads[index].may_continue, 1);
+            routine.set_flag(flags.threads[index].ready);
             if process.reseed_thread_id.is_some() {
                 routine.wait_for_thread_gate();
             }
-            routine.wait_for_flag(start_flag);
+            routine.wait_for_flag(flags.start);
+            routine.wait_for_flag(flags.threads[index].may_continue);
         }
         routine.return_to_context(add_signal_context(thread, vector_layout, program));
-        let entry = program.add_routine(routine);
-        let id = if keeps_pid && thread.id == process.pid {
-            30_000
-        } else {
-            thread.id
+        let mut clone_arguments = CloneArguments {
+            flags: libc::CLONE_SETTLS | libc::CLONE_CHILD_CLEARTID,
+            child_tid_address: thread.clear_tid_address,
+            tls_address: thread.fs_base,
+            id_address: Some(program.add_words(&[thread.id.into()])),
+            ..CloneArguments::default()
         };
-        let mut clone_args = build_clone_args(id, program);
-        clone_args[FLAGS] = THREAD_FLAGS.cast_unsigned().into();
-        (clone_args[CHILD_TID], clone_args[TLS]) = (thread.clear_tid_address, thread.fs_base);
-        child.steps.spawn_task(program, clone_args, entry);
+        if thread.id == process.pid && flags.idle_leader_ready.is_none() {
+            if !keeps_pid {
+                clone_arguments.flags |= libc::CLONE_CHILD_SETTID;
+                clone_arguments.id_address = None;
+            }
+            (init.clone_arguments, leader_routine) = (clone_arguments, Some(routine));
+        } else {
+            clone_arguments.flags |= THREAD_FLAGS;
+            let entry = program.add_routine(routine);
+            child.steps.spawn_task(program, clone_arguments, entry);
+        }
     }
     child.report_started(program);
-    child.steps.drop_capabilities(program);
-    child.steps.set_flag(leader_flag);
-    child.steps.append_steps(read_faults.leader_steps);
-    // All signals are blocked in the leader, so this never returns.
-    child.steps.add_call("idle", libc::SYS_pause, &[]);
-
-    // The negative control runs the threads in a further process, which has the image's PID.
-    if let Some(earlier_steps) = earlier_steps {
-        let entry = program.add_routine(std::mem::replace(&mut child.steps, earlier_steps));
-        let mut clone_args = build_clone_args(process.pid, program);
-        clone_args[EXIT_SIGNAL] = libc::SIGCHLD as u64;
-        child.steps.spawn_task(program, clone_args, entry);
-        child.steps.close_range(0, u32::MAX.into());
-        child
-            .steps
-            .add_call("wait", libc::SYS_wait4, &[process.pid.into()]);
-        child.steps.add_call("exit", libc::SYS_exit_group, &[]);
+    child.steps.append_steps(leader_routine.unwrap_or_default());
+    if let Some(flag) = flags.idle_leader_ready {
+        child.steps.drop_capabilities(program);
+        child.steps.set_flag(flag);
+        // All signals are blocked, so this never returns.
+        child.steps.add_call("idle", libc::SYS_pause, &[]);
     }
 }
 
-fn build_clone_args(thread_id: u32, program: &mut Program) -> [u64; 11] {
-    let mut clone_args = [0; 11];
-    (clone_args[SET_TID], clone_args[SET_TID_SIZE]) = (program.add_words(&[thread_id.into()]), 1);
-    clone_args
+/// The addresses of the flags that order a worker's start. A task is *ready* once it has dropped its
+/// capabilities.
+struct StartFlags {
+    first_thread_id: u32,
+    init_ready: u64,
+    idle_leader_ready: Option<u64>,
+    start: u64,
+    threads: Vec<ThreadFlags>,
+}
+
+struct ThreadFlags {
+    ready: u64,
+    may_continue: u64,
+}
+
+impl StartFlags {
+    fn allocate(process: &ProcessImage, program: &mut Program) -> Self {
+        let has_main_thread = process
+            .threads
+            .iter()
+            .any(|thread| thread.id == process.pid);
+        let is_main_leader =
+            has_main_thread && (process.replaces_main_thread_id || is_injected("keep_pid"));
+        Self {
+            first_thread_id: process.reseed_thread_id.unwrap_or(process.pid),
+            init_ready: program.add_variable(4),
+            idle_leader_ready: (!is_main_leader).then(|| program.add_variable(4)),
+            start: program.add_variable(4),
+            threads: Vec::from_iter(process.threads.iter().map(|_| ThreadFlags {
+                ready: program.add_variable(4),
+                may_continue: program.add_variable(4),
+            })),
+        }
+    }
+
+    fn add_first_thread_steps(
+        &self,
+        process: &ProcessImage,
+        first_thread: &Thread,
+        program: &mut Program,
+        routine: &mut Routine,
+    ) {
+        let threads = process.threads.iter().zip(&self.threads);
+        let other_threads = threads.filter(|(thread, _)| thread.id != self.first_thread_id);
+        let ready_flags = other_threads.clone().map(|(_, flags)| flags.ready);
+        for flag in ready_flags
+            .chain(self.idle_leader_ready)
+            .chain([self.init_ready])
+        {
+            routine.wait_for_flag(flag);
+        }
+        routine.wait_for_start_gate();
+        routine.set_hostname_from_generation_page();
+        drop_capabilities_and_register(first_thread, program, routine);
+        let handlers = &process.fork_handlers;
+        for call in &handlers.child_calls {
+            routine.call_guest_function(call.address, call.argument, handlers.stack_pointer);
+        }
+        // A handler that initializes a condition variable again expects its waiters to be gone. They
+        // would take the wakeups of their successors and corrupt the counts, so they stay stopped.
+        if !handlers.child_calls.is_empty() && !is_injected("resume_abandoned_threads") {
+            for (thread, flags) in other_threads {
+                if let Some((address, mask)) = thread.waiter_count {
+                    routine.copy_to_flag(flags.may_continue, address, mask);
+                }
+            }
+        }
+        if process.threads.len() > 1 {
+            routine.set_flag(self.start);
+        }
+    }
+}
+
+/// The kernel takes a jump target from an rseq area, so a thread with capabilities has none.
+fn drop_capabilities_and_register(thread: &Thread, program: &mut Program, routine: &mut Routine) {
+    routine.drop_capabilities(program);
+    if thread.rseq[0] != 0 {
+        routine.add_call(
+            "register a restartable sequence area",
+            libc::SYS_rseq,
+            &thread.rseq,
+        );
+    }
 }
 
 fn build_thread_setup(thread: &Thread, program: &mut Program) -> Routine {
@@ -114,13 +175,6 @@ fn build_thread_setup(thread: &Thread, program: &mut Program) -> Routine {
             "set a robust list",
             libc::SYS_set_robust_list,
             &thread.robust_list,
-        );
-    }
-    if thread.rseq[0] != 0 {
-        routine.add_call(
-            "register a restartable sequence area",
-            libc::SYS_rseq,
-            &thread.rseq,
         );
     }
     if thread.gs_base != 0 {

@@ -1,7 +1,7 @@
 //! The pages that nearly every worker touches on its way to a first response.
 //!
 //! A restore faults them in while the host still waits for the worker's generation. Written pages
-//! come first, while the worker has one thread and a copy needs no TLB shootdown. The idle leader
+//! come first, while the worker has one thread and a copy needs no TLB shootdown. The init process
 //! maps the other pages, beside the guest. It shares a densely read region with the first thread.
 
 use std::collections::BTreeMap;
@@ -25,7 +25,7 @@ const MAX_PAGE_COUNT: usize = 4096;
 const FAULT_AROUND_BYTES: u64 = 64 << 10;
 /// A guest's `mmap` waits for at most one such block.
 const DENSE_BLOCK_BYTES: usize = 32 << 20;
-/// Fewer faults take less time than the leader's move to another CPU saves.
+/// Fewer faults take less time than the init process's move to another CPU saves.
 const MIN_PARALLEL_FAULT_COUNT: usize = 128;
 /// Of a larger mapping, such as a reservation of address space, only the extents are sampled.
 const MAX_SAMPLED_MAPPING_LENGTH: u64 = 64 << 20;
@@ -138,11 +138,11 @@ impl WorkingSet {
         }
         let mut faults = ReadFaults::default();
         if addresses.len() >= MIN_PARALLEL_FAULT_COUNT || !self.dense_ranges.is_empty() {
-            faults.leader_steps.move_to_spare_cpu();
+            faults.init_steps.move_to_spare_cpu();
         }
         for address in addresses {
             let page = address..address + PAGE_SIZE;
-            add_populate_step(&mut faults.leader_steps, page, libc::MADV_POPULATE_READ);
+            add_populate_step(&mut faults.init_steps, page, libc::MADV_POPULATE_READ);
         }
         for range in &self.dense_ranges {
             let starts = (range.start..range.end).step_by(DENSE_BLOCK_BYTES);
@@ -157,9 +157,9 @@ impl WorkingSet {
                     libc::MADV_POPULATE_READ,
                 );
             }
-            // Downwards, so that the leader does not fault on the same pages as a guest that scans upwards.
+            // Downwards, so that init does not fault on the same pages as a guest that scans upwards.
             for block in upper_blocks.iter().rev().cloned() {
-                add_populate_step(&mut faults.leader_steps, block, libc::MADV_POPULATE_READ);
+                add_populate_step(&mut faults.init_steps, block, libc::MADV_POPULATE_READ);
             }
         }
         faults
@@ -172,7 +172,7 @@ pub(super) struct ReadFaults {
     /// Run before the first guest instruction.
     pub first_thread_steps: Routine,
     /// Run without capabilities, possibly while the guest runs.
-    pub leader_steps: Routine,
+    pub init_steps: Routine,
 }
 
 /// A sampled worker may have replaced or unprotected a mapping, so the call may fail.

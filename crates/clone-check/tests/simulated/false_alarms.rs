@@ -9,7 +9,7 @@ use crate::simulation::{Output, Request, generate_bytes, generate_hex, simulate_
 
 const DEPLOY_COUNT: u64 = 1_000;
 
-fn assert_no_false_alarm<O: Into<Output>>(handler: fn(&mut Request) -> O) {
+pub fn assert_no_false_alarm<O: Into<Output>>(handler: fn(&mut Request) -> O) {
     for seed in 0..DEPLOY_COUNT {
         if let Err(error) = simulate_deploy(seed, &CheckRules::default(), handler) {
             panic!("seed {seed}: {error}");

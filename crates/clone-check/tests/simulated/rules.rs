@@ -1,6 +1,6 @@
 //! `unique_fields` and `intended_repeats`.
 
-use clonesafe_clone_check::{CheckRules, CloneCheckError, Finding, compare_outputs};
+use clonesafe_clone_check::{CheckOutputs, CheckRules, CloneCheckError, Finding, compare_outputs};
 use serde_json::json;
 
 use crate::simulation::{Output, Request, get_findings, simulate_deploy};
@@ -26,6 +26,15 @@ fn unique_field_must_not_repeat_across_clones_or_within_one() {
     let expected = ["/counter", "/worker", "/a~1b/1"]
         .map(|pointer| Finding::RepeatedUniqueField(pointer.into()));
     assert_eq!(findings, expected);
+}
+
+#[test]
+fn time_based_id_repeats_in_concurrent_clones_unless_it_has_a_node_id() {
+    let findings = check_rules(&["/time", "/snowflake"], &[], |request| {
+        let id = [request.time_us / 1_000, request.request_count as u64];
+        json!({"time": id, "snowflake": [id, request.generation]})
+    });
+    assert_eq!(findings, [Finding::RepeatedUniqueField("/time".into())]);
 }
 
 #[test]
@@ -76,6 +85,6 @@ fn intended_repeat_overrides_a_unique_field() {
 
 #[test]
 fn missing_clones_are_an_error() {
-    let result = compare_outputs(&[], &[], &CheckRules::default());
+    let result = compare_outputs(&CheckOutputs::default(), &CheckRules::default());
     assert!(matches!(result, Err(CloneCheckError::WrongCloneCount)));
 }

@@ -1,11 +1,10 @@
 //! Runs a function's initialization under a generation of its own, and checkpoints it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_engine::{
-    CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, PendingCall,
+    CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, Limits, PendingCall,
 };
 use tokio::time::timeout;
 
@@ -17,13 +16,6 @@ use crate::version::{
     GuestState, PendingRoute, VersionError, create_engine_limits, list_extra_addresses,
 };
 use crate::worker::start_sql_endpoint;
-
-/// The user's variables replace these.
-const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
-    ("PATH", "/usr/local/bin:/usr/bin:/bin"),
-    ("HOME", "/tmp"),
-    ("LANG", "C.UTF-8"),
-];
 
 #[derive(Debug, thiserror::Error)]
 enum InitializationError {
@@ -55,7 +47,11 @@ impl Build {
         let spec = InitializerSpec {
             command: self.settings.command.clone(),
             environment: self.create_environment(),
-            limits: create_engine_limits(&self.config, self.settings.init_memory_mib),
+            // A worker's fraction of a CPU would only slow initialization toward its timeout.
+            limits: Limits {
+                cpu_millicores: self.get_cpu_count().saturating_mul(1000),
+                ..create_engine_limits(&self.config, self.settings.init_memory_mib)
+            },
             extra_addresses: list_extra_addresses(&self.config, &routes),
             identity: grant.create_identity(),
         };
@@ -77,7 +73,9 @@ impl Build {
         .unwrap_or(Err(InitializationError::Timeout(init_timeout)))
         .map_err(|error| BuildError::describe_failure(error, &session.server.output.take_tail()))?;
         // The session keeps all connections open during the checkpoint.
-        let (directory, report) = initializer.write_checkpoint(pending_call).await?;
+        let (directory, report) = initializer
+            .write_checkpoint(pending_call, Box::new(|_| None))
+            .await?;
         grants
             .revoke_grant(&session.credentials.grant, compute_grant_deadline())
             .await?;
@@ -111,36 +109,6 @@ impl Build {
         let message = "initialization would put the secret into the image; read it in a handler \
                        or a restore hook, or list it in `init_secrets` in function.toml";
         Response::create_error("403 Forbidden", "SecretNotForInitialization", message)
-    }
-
-    fn create_environment(&self) -> Vec<(String, String)> {
-        let (version, memory_size) = (
-            self.version_number.to_string(),
-            self.config.memory_mib.to_string(),
-        );
-        let protocol_variables = [
-            ("AWS_LAMBDA_RUNTIME_API", "127.0.0.1:9001"),
-            ("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start"),
-            ("AWS_LAMBDA_FUNCTION_NAME", &self.function_name),
-            ("AWS_LAMBDA_FUNCTION_VERSION", &version),
-            ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &memory_size),
-            (
-                "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-                "http://127.0.0.1:9001/2021-04-23/credentials",
-            ),
-            ("LAMBDA_TASK_ROOT", "/var/task"),
-        ];
-        let mut environment = BTreeMap::from(DEFAULT_ENVIRONMENT);
-        if self.config.has_sql_endpoint {
-            environment.extend(clonesafe_sql_endpoint::ENVIRONMENT);
-        }
-        let user_variables = self.settings.environment.iter();
-        environment.extend(user_variables.map(|(name, value)| (name.as_str(), value.as_str())));
-        environment.extend(protocol_variables);
-        let variables = environment.into_iter();
-        variables
-            .map(|(name, value)| (name.to_owned(), value.to_owned()))
-            .collect()
     }
 }
 

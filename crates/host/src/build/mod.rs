@@ -1,13 +1,15 @@
 //! Builds, checks and stores the image of a new version.
 
+mod environment;
 mod initialize;
 mod probe;
+mod probed_clone;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_engine::{CacheDirectory, EngineError};
+use clonesafe_engine::{CacheDirectory, EngineError, ForeignRuntime};
 use clonesafe_image::{ObjectId, TreeError, download_tree, link_directory, upload_directory};
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::{BuildConfig, BuildImageEvent, FunctionConfig};
@@ -156,6 +158,11 @@ impl Build {
 
     async fn build_image(&self, directory: CacheDirectory) -> Result<BuiltImage, BuildError> {
         let (directory, report) = self.checkpoint_function(directory).await?;
+        if let Some(runtime) = &report.foreign_runtime
+            && !self.settings.reseeds_itself
+        {
+            return Err(BuildError::Function(describe_foreign_runtime(runtime)));
+        }
         let (engine, name) = (&self.images.engine, &self.function_name);
         Ok(BuiltImage {
             directory: directory.get_path().to_owned(),
@@ -184,6 +191,15 @@ impl Build {
 
 fn compute_grant_deadline() -> Instant {
     Instant::now() + GRANT_TIMEOUT
+}
+
+fn describe_foreign_runtime(ForeignRuntime { name, path }: &ForeignRuntime) -> String {
+    format!(
+        "{path} contains the {name} runtime, whose random generators a restore cannot reseed, so all \
+         workers would produce the same IDs and nonces. No `org.crac` hook runs either. Replace every \
+         generator and prefetched random byte after `restore/next` returns, or take all random \
+         values directly from the kernel, and then set `reseeds_itself = true` in function.toml"
+    )
 }
 
 fn describe_threads(names: &[String]) -> String {

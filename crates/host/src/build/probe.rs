@@ -3,35 +3,50 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clonesafe_clone_check::{CLONE_COUNT, CheckRules, ProbeOutput, ROUND_COUNT, compare_outputs};
+use clonesafe_clone_check::{
+    CLONE_COUNT, CONCURRENT_CLONE_COUNT, CheckOutputs, CheckRules, ProbeOutput, ROUND_COUNT,
+    compare_outputs,
+};
+use clonesafe_faults::is_injected;
 use clonesafe_sql_endpoint::{Conclusion, SqlEndpoint};
 use tokio::time::Instant;
 
+use super::probed_clone::{ProbedClone, probe_concurrently};
 use super::{Build, BuildError, compute_grant_deadline};
 use crate::guest::{HandlerResult, describe_error_document, encode_error_document};
 use crate::version::Version;
 use crate::worker::{HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
 
-/// The outputs of all clones are in memory together.
-const MAX_OUTPUT_BYTES_PER_CLONE: usize = 64 * 1024 * 1024;
 /// The workers from which the working set is taken.
 const SAMPLE_COUNT: usize = 3;
 
 impl Build {
     /// Clones get real grants, but their results are never committed.
     pub(super) async fn check_clones(&self, images: [&Arc<Version>; 2]) -> Result<(), BuildError> {
-        let mut outputs = [Vec::new(), Vec::new()];
+        let mut outputs = CheckOutputs::default();
         for clone_index in 0..CLONE_COUNT {
-            for (image, outputs) in images.into_iter().zip(&mut outputs) {
-                outputs.extend(self.probe_clone(image, clone_index).await?);
+            for (image, outputs) in images.into_iter().zip(&mut outputs.alternating) {
+                let clone = ProbedClone::new(self, image, clone_index);
+                outputs.extend(clone.run_all_probes().await?);
             }
         }
-        self.check_probes_succeed(images[0], &outputs[0])?;
+        self.check_first_round_succeeds(images[0], &outputs.alternating[0])?;
+        if !is_injected("skip_concurrent_clones") {
+            let create_clone = |index| ProbedClone::new(self, images[0], index);
+            outputs.concurrent =
+                probe_concurrently((0..CONCURRENT_CLONE_COUNT).map(create_clone).collect()).await?;
+        }
+        let invocation_limit = self.config.max_invocations_per_worker as usize;
+        if (1..self.iterate_steps().count()).contains(&invocation_limit)
+            && !is_injected("skip_unlimited_clones")
+        {
+            outputs.unlimited = self.probe_unlimited_clones(images[0]).await?;
+        }
         let rules = CheckRules {
             unique_fields: self.config.unique_fields.clone(),
             intended_repeats: self.settings.intended_repeats.clone(),
         };
-        let compare = move || compare_outputs(&outputs[0], &outputs[1], &rules);
+        let compare = move || compare_outputs(&outputs, &rules);
         let result = tokio::task::spawn_blocking(compare).await?;
         result.map_err(|error| BuildError::Function(error.to_string()))
     }
@@ -53,64 +68,30 @@ impl Build {
         Ok(image.image.store_working_set(&samples)?)
     }
 
-    /// A worker that terminates after a result, as `max_invocations_per_worker` can require, is
-    /// replaced for the remaining probes.
-    async fn probe_clone(
-        &self,
-        image: &Arc<Version>,
-        clone_index: usize,
-    ) -> Result<Vec<ProbeOutput>, BuildError> {
-        let slot = self.pool.reserve_slot();
-        let (mut outputs, mut output_bytes, mut ready_worker) = (Vec::new(), 0, None);
-        for round in 0..ROUND_COUNT {
-            for (probe_index, payload) in self.settings.probes.iter().enumerate() {
-                let mut worker = match ready_worker.take() {
-                    Some(worker) => worker,
-                    None => self.resume_clone(image, slot.index).await?,
-                };
-                let result = run_probe(&mut worker, image, payload).await;
-                let step = format!("probe {} failed", probe_index + 1);
-                let output = result.map_err(|error| describe_error(&mut worker, step, error))?;
-                let (body, is_error) = match output.result {
-                    HandlerResult::Response(body) => (body.to_vec(), false),
-                    HandlerResult::Error(body) => (body.to_vec(), true),
-                };
-                if is_error && let Some(hint) = describe_blocked_probe(&worker) {
-                    let error = describe_error_document(&image.log, &body);
-                    let number = probe_index + 1;
-                    return Err(BuildError::Function(format!(
-                        "probe {number} failed: {error}{hint}"
-                    )));
-                }
-                let (entries, mut sent_bytes) = (output.entries, worker.outbound.take_sent_bytes());
-                sent_bytes.extend(worker.sql.iter().flat_map(SqlEndpoint::take_recording));
-                output_bytes += sent_bytes
-                    .iter()
-                    .map(|(_, bytes)| bytes.len())
-                    .sum::<usize>();
-                output_bytes += body.len() + entries.iter().map(String::len).sum::<usize>();
-                if output_bytes > MAX_OUTPUT_BYTES_PER_CLONE {
-                    return Err(BuildError::Function(format!(
-                        "the probes' outputs exceed {MAX_OUTPUT_BYTES_PER_CLONE} bytes in \
-                         {ROUND_COUNT} rounds; use fewer probes or ones with smaller responses"
-                    )));
-                }
-                outputs.push(ProbeOutput {
-                    clone_index,
-                    probe_index,
-                    round,
-                    body,
-                    is_error,
-                    entries,
-                    sent_bytes,
-                });
-                ready_worker = worker.wait_until_ready().await.is_ok().then_some(worker);
-            }
-        }
-        Ok(outputs)
+    /// Returns the round and the probe index of each request that a clone gets.
+    pub(super) fn iterate_steps(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let probe_count = self.settings.probes.len();
+        (0..ROUND_COUNT * probe_count).map(move |step| (step / probe_count, step % probe_count))
     }
 
-    async fn resume_clone(
+    /// Shows how values advance in a function whose workers end before the last round. In workers
+    /// with one invocation, a counter nonce is constant. Returns `None` if a clone fails.
+    async fn probe_unlimited_clones(
+        &self,
+        image: &Arc<Version>,
+    ) -> Result<Option<Vec<ProbeOutput>>, BuildError> {
+        let create_clone = |index| ProbedClone::new(self, image, index).remove_invocation_limit();
+        let mut outputs = Vec::new();
+        for end in (2..=CLONE_COUNT).step_by(2) {
+            outputs.extend(probe_concurrently((end - 2..end).map(create_clone).collect()).await?);
+            if outputs.len() < end * self.iterate_steps().count() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(outputs))
+    }
+
+    pub(super) async fn resume_clone(
         &self,
         image: &Arc<Version>,
         slot_index: u32,
@@ -134,30 +115,38 @@ impl Build {
         }
     }
 
-    fn check_probes_succeed(
+    /// State that breaks in a restore, such as a pooled connection, fails only at its first use.
+    fn check_first_round_succeeds(
         &self,
         image: &Version,
         outputs: &[ProbeOutput],
     ) -> Result<(), BuildError> {
         for index in 0..self.settings.probes.len() {
-            let mut results = outputs.iter().filter(|output| output.probe_index == index);
-            if let Some(first) = results.next()
-                && first.is_error
-                && results.all(|output| output.is_error)
-            {
-                return Err(BuildError::Function(format!(
-                    "probe {} got a function error from every clone, so the clone check saw no \
-                     real output; correct its payload or the handler. The error: {}",
-                    index + 1,
-                    describe_error_document(&image.log, &first.body)
-                )));
-            }
+            let results = outputs.iter().filter(|output| output.probe_index == index);
+            let successes = results.clone().filter(|output| !output.is_error);
+            let explanation = match successes.map(|output| output.round).min() {
+                Some(0) => continue,
+                Some(_) if is_injected("ignore_first_request_errors") => continue,
+                Some(_) => {
+                    " the first time that it ran, so every new worker would fail a request; renew \
+                     the state that it uses in an after-restore hook"
+                }
+                None => {
+                    ", so the clone check saw no real output; correct its payload or the handler"
+                }
+            };
+            let first_body = results.map(|output| &*output.body).next();
+            return Err(BuildError::Function(format!(
+                "probe {} got a function error from every clone{explanation}. The error: {}",
+                index + 1,
+                describe_error_document(&image.log, first_body.unwrap_or_default())
+            )));
         }
         Ok(())
     }
 }
 
-async fn run_probe(
+pub(super) async fn run_probe(
     worker: &mut Worker,
     image: &Version,
     payload: &str,
@@ -179,7 +168,7 @@ async fn run_probe(
     Ok(output)
 }
 
-fn describe_error(
+pub(super) fn describe_error(
     worker: &mut Worker,
     step: impl std::fmt::Display,
     error: WorkerError,
@@ -192,7 +181,7 @@ fn describe_error(
     BuildError::describe_failure(format_args!("{step}: {error}{hint}"), &output_tail)
 }
 
-fn describe_blocked_probe(worker: &Worker) -> Option<String> {
+pub(super) fn describe_blocked_probe(worker: &Worker) -> Option<String> {
     let name = &worker.outbound.find_blocked_destination()?.name;
     Some(format!(
         "\nThe clone's connection to {name} was reset, because probes must not cause side \

@@ -95,6 +95,10 @@ impl Lifecycle {
         self.invocation_count
     }
 
+    pub fn remove_invocation_limit(&mut self) {
+        self.limits.max_invocations = 0;
+    }
+
     /// An error means that `input` must have no effect, and that the worker is terminated.
     ///
     /// The last invocation that `max_invocations` allows finishes without an error, and leaves the

@@ -200,6 +200,11 @@ impl Worker {
         }
     }
 
+    /// Only for a clone under test, whose results are never committed.
+    pub fn remove_invocation_limit(&mut self) {
+        self.lifecycle.remove_invocation_limit();
+    }
+
     pub fn is_terminated(&self) -> bool {
         matches!(self.lifecycle.get_state(), State::Terminated(_))
     }

@@ -64,6 +64,8 @@ pub struct Manifest {
     #[serde(default)]
     clone_check: CloneCheck,
     #[serde(default)]
+    reseeds_itself: bool,
+    #[serde(default)]
     outbound: Vec<Outbound>,
     hedge: Option<bool>,
     pub(crate) sql: Option<Sql>,
@@ -246,6 +248,7 @@ impl Manifest {
                 .iter()
                 .map(SecretName::to_string)
                 .collect(),
+            reseeds_itself: self.reseeds_itself,
             skip_clone_check: !self.clone_check.enabled,
             intended_repeats: copy_pointers(&self.clone_check.intended_repeats),
         }

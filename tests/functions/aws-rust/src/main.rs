@@ -4,15 +4,28 @@
 //! runtime never calls `restore/next`, and the function uses no generator from the image.
 
 use std::env;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use lambda_runtime::{BoxFuture, Error, LambdaEvent, Runtime, SnapStartResource, service_fn};
-use rand::RngExt;
-use rand::rngs::StdRng;
+use rand::rngs::{StdRng, SysRng};
+use rand::{RngExt, TryRng};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+
+unsafe extern "C" {
+    safe fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> i32;
+}
+
+type ForkHandler = Option<extern "C" fn()>;
+
+static FORK_SEED: AtomicU64 = AtomicU64::new(0);
+
+extern "C" fn replace_fork_seed() {
+    FORK_SEED.store(SysRng.try_next_u64().unwrap(), Ordering::Relaxed);
+}
 
 struct Function(Mutex<State>);
 
@@ -41,7 +54,7 @@ impl SnapStartResource for Function {
 }
 
 impl Function {
-    async fn handle_request(&self) -> Result<Value, Error> {
+    async fn handle_request(&self, payload: Value) -> Result<Value, Error> {
         let start_time = Instant::now();
         let credentials = tokio::spawn(fetch_credentials()).await??;
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
@@ -62,6 +75,10 @@ impl Function {
             response["thread_generator"] = rand::random::<u64>().into();
             response["pool_generator"] = rayon::scope(|_| rand::random::<u64>()).into();
             response["die"] = rand::random_range(1..=6).into();
+        }
+        if payload["report_fork_state"] == true {
+            response["fork_seed"] = FORK_SEED.load(Ordering::Relaxed).into();
+            response["pid"] = std::process::id().into();
         }
         Ok(response)
     }
@@ -94,6 +111,7 @@ fn main() -> Result<(), Error> {
         // SAFETY: No other thread exists yet.
         unsafe { env::remove_var("AWS_LAMBDA_INITIALIZATION_TYPE") };
     }
+    pthread_atfork(None, None, Some(replace_fork_seed));
     // This seeds the thread generator of this thread and of each thread in the pool.
     let stored_generator = rand::make_rng();
     rand::random::<u64>();
@@ -104,7 +122,7 @@ fn main() -> Result<(), Error> {
         request_count: 0,
     })));
     tokio::runtime::Runtime::new()?.block_on(async {
-        let service = service_fn(|_: LambdaEvent<Value>| function.handle_request());
+        let service = service_fn(|event: LambdaEvent<Value>| function.handle_request(event.payload));
         let runtime = Runtime::new(service).register_snapstart_resource(function.clone());
         runtime.run().await
     })

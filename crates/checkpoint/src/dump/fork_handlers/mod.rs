@@ -1,0 +1,148 @@
+//! The process's at-fork handlers, through which libraries reseed in a copy of a process.
+//!
+//! The checkpoint is the first half of a `fork`: it runs the prepare handlers. Each resume is the
+//! second half, and runs the child handlers. No parent continues, so no parent handler runs.
+
+mod libc_registry;
+
+use super::guest_call::GuestCaller;
+use super::modules::Modules;
+use super::tracer::Tracer;
+use crate::error::CheckpointError;
+use crate::format::{ForkHandlers, GuestCall};
+
+const PYTHON_SOURCE: &str = include_str!("prepare_fork.py");
+const PYTHON_FUNCTION_NAMES: [&str; 7] = [
+    "Py_IsInitialized",
+    "PyGILState_Ensure",
+    "PyGILState_Release",
+    "PyDict_New",
+    "PyDict_GetItemString",
+    "PyRun_StringFlags",
+    "PyObject_CallObject",
+];
+const PY_FILE_INPUT: u64 = 257;
+
+/// Runs the prepare handlers on the thread with `tid` while the others run, and stops the process
+/// again. Returns what that thread must call in each worker.
+pub(super) fn run_prepare_handlers(
+    tracer: Tracer,
+    tid: u32,
+) -> Result<(Tracer, ForkHandlers), CheckpointError> {
+    if clonesafe_faults::is_injected("skip_fork_handlers") {
+        return Ok((tracer, ForkHandlers::default()));
+    }
+    let modules = Modules::read_from_process(tracer.pid)?;
+    let mut caller = GuestCaller::take_thread(tracer, tid, modules.find_main_stack())?;
+    let stack_pointer = caller.get_stack_pointer();
+    // As in `os.fork`, Python's handlers enclose those of the C library.
+    let python_calls = prepare_python(&mut caller, &modules)?;
+    let mut handlers = libc_registry::list_handlers(&caller, &modules)?;
+    if !clonesafe_faults::is_injected("run_all_fork_handlers") {
+        handlers.retain(|handler| !is_skipped(handler.child, &modules));
+    }
+    for handler in handlers.iter().rev().filter(|handler| handler.prepare != 0) {
+        let path = modules.find_path(handler.prepare);
+        let description = format!("the pthread_atfork prepare handler of {path}");
+        caller.call_function(&description, handler.prepare, &[])?;
+    }
+    let child_addresses = handlers.iter().map(|handler| handler.child);
+    let child_calls = (child_addresses.filter(|address| *address != 0))
+        .chain(list_sqlite_reseeders(&modules))
+        .map(|address| GuestCall {
+            address,
+            argument: 0,
+        })
+        .chain(python_calls)
+        .collect();
+    let fork_handlers = ForkHandlers {
+        stack_pointer,
+        child_calls,
+    };
+    Ok((caller.stop_process()?, fork_handlers))
+}
+
+/// Returns whether the child handler at `address` reseeds nothing and breaks what a resume keeps.
+///
+/// gRPC's closes all of its sockets, listeners too. libuv's makes the next use of its thread pool
+/// initialize a condition variable again on which the old threads wait.
+fn is_skipped(address: u64, modules: &Modules) -> bool {
+    modules.find_module(address).is_some_and(|module| {
+        modules.has_name_prefix(module, &["cygrpc.", "libgrpc.", "libuv."])
+            || (modules.resolve_symbols(module, ["uv_queue_work", "reset_once"]))
+                .is_some_and(|[_, reset_once]| reset_once == address)
+    })
+}
+
+/// SQLite has no handler, and compares PIDs only when it opens a file, so `random()` on a connection
+/// from the image would repeat. `sqlite3_randomness` with a length of 0 makes it reseed.
+fn list_sqlite_reseeders(modules: &Modules) -> impl Iterator<Item = u64> {
+    let libraries = modules.list_modules(&["libsqlite3", "libsqlcipher", "_sqlite3"]);
+    let resolve = |module| modules.resolve_symbols(module, ["sqlite3_randomness"]);
+    libraries.into_iter().filter_map(resolve).flatten()
+}
+
+/// Runs `prepare_fork.py` if the process has a CPython interpreter.
+fn prepare_python(
+    caller: &mut GuestCaller,
+    modules: &Modules,
+) -> Result<Vec<GuestCall>, CheckpointError> {
+    let Some((_, addresses)) = modules.find_functions(&["libpython"], PYTHON_FUNCTION_NAMES) else {
+        return Ok(Vec::new());
+    };
+    let [
+        is_initialized,
+        acquire_gil,
+        release_gil,
+        create_dict,
+        get_item,
+        run_string,
+        call_object,
+    ] = addresses;
+    let source = caller.push_string(PYTHON_SOURCE)?;
+    let replace_executors = caller.push_string("replace_default_executors")?;
+    let run_before_handlers = caller.push_string("run_before_handlers")?;
+    let run_child_handlers = caller.push_string("run_child_handlers")?;
+    let call = |address, arguments: &[u64]| {
+        caller.call_function(
+            "a `before` handler of os.register_at_fork",
+            address,
+            arguments,
+        )
+    };
+    // The upper half of the register is undefined for a result of type int.
+    let get_int = |result: u64| result & u64::from(u32::MAX);
+    if get_int(call(is_initialized, &[])?) == 0 {
+        return Ok(Vec::new());
+    }
+    let gil_state = get_int(call(acquire_gil, &[])?);
+    let globals = call(create_dict, &[])?;
+    // A null result means that Python has raised an exception.
+    let require_object = |address, arguments: &[u64], failure: &str| match call(address, arguments)?
+    {
+        0 => Err(CheckpointError::ForkHandlers(failure.to_owned())),
+        object => Ok(object),
+    };
+    let failure = "the Python interpreter did not list them";
+    require_object(
+        run_string,
+        &[source, PY_FILE_INPUT, globals, globals],
+        failure,
+    )?;
+    let find_function = |name| require_object(get_item, &[globals, name], failure);
+    if !clonesafe_faults::is_injected("keep_default_executors") {
+        let failure = "an event loop's default executor could not be replaced";
+        require_object(call_object, &[find_function(replace_executors)?], failure)?;
+    }
+    require_object(call_object, &[find_function(run_before_handlers)?], failure)?;
+    let function = find_function(run_child_handlers)?;
+    call(release_gil, &[gil_state])?;
+    let calls = [
+        (acquire_gil, 0),
+        (call_object, function),
+        (release_gil, gil_state),
+    ];
+    Ok(calls
+        .map(|(address, argument)| GuestCall { address, argument })
+        .into())
+}

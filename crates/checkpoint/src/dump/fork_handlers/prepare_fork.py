@@ -1,0 +1,139 @@
+"""The functions that run the handlers of `os.register_at_fork` across a checkpoint.
+
+The checkpoint executes this in any CPython process, so it uses only the standard library.
+"""
+
+from __future__ import annotations
+
+import functools
+import gc
+import operator
+import os
+import sys
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from asyncio import AbstractEventLoop
+    from collections.abc import Callable
+    from concurrent.futures import ThreadPoolExecutor
+    from typing import Any
+
+    Handler = Callable[[], object]
+
+# Their handlers reseed nothing. They discard the threads, locks and event loop that a resume keeps,
+# or the identity that belongs to the worker.
+SKIPPED_PACKAGES = ("asyncio", "clonesafe", "concurrent", "logging", "multiprocessing", "threading")
+
+child_handlers: list[Handler] = []
+# The threads of an unreferenced executor would exit during the checkpoint.
+replaced_executors: list[ThreadPoolExecutor] = []
+
+
+def search_heap(search: Callable[[], list[Any]]) -> list[Any]:
+    """Call `search`, a function of `gc`, so that it also sees frozen objects.
+
+    The same objects are frozen afterwards, because the SDK finds late generators among the others.
+    """
+    if gc.get_freeze_count() == 0:
+        return search()
+    # No bytecode runs between these calls, so no other thread does.
+    steps = (gc.get_objects, gc.unfreeze, search, gc.freeze)
+    unfrozen_objects, _, results, _ = map(operator.methodcaller("__call__"), steps)
+    if ctypes := sys.modules.get("ctypes"):
+        for unfrozen_object in map(ctypes.py_object, unfrozen_objects):
+            ctypes.pythonapi.PyObject_GC_UnTrack(unfrozen_object)
+            ctypes.pythonapi.PyObject_GC_Track(unfrozen_object)
+    return list(results)
+
+
+def list_registered_handlers() -> list[list[Handler]]:
+    """Return the interpreter's lists of `before` and `after_in_child` handlers.
+
+    No API returns them, but each is the only list that refers to a newly registered handler.
+    """
+    markers = (lambda: None, lambda: None)
+    os.register_at_fork(before=markers[0], after_in_child=markers[1])
+    referrers = search_heap(functools.partial(gc.get_referrers, *markers))
+
+    def count_markers(items: list[object]) -> int:
+        return sum(item is marker for item in items for marker in markers)
+
+    # A list of the search itself has both markers.
+    lists = [referrer for referrer in referrers if type(referrer) is list]
+    lists = [handlers for handlers in lists if count_markers(handlers) == 1]
+    lists_by_marker = {handlers.pop(): handlers for handlers in lists}
+    return [lists_by_marker[marker] for marker in markers]
+
+
+def is_skipped(handler: Handler) -> bool:
+    owner = getattr(handler, "__self__", None)
+    if owner is None:
+        return str(getattr(handler, "__module__", "")).partition(".")[0] in SKIPPED_PACKAGES
+    thread_pools = sys.modules.get("concurrent.futures.thread")
+    reseeding = sys.modules.get("clonesafe._reseeding")
+    return id(owner) in {
+        *map(id, vars(thread_pools).values() if thread_pools else ()),
+        *getattr(reseeding, "_exempt_objects", ()),
+    }
+
+
+def run_handlers(handlers: list[Handler]) -> None:
+    for handler in handlers:
+        try:
+            handler()
+        except BaseException as error:
+            # `os.fork` also prints the exception and continues.
+            sys.__excepthook__(type(error), error, error.__traceback__)
+
+
+def run_before_handlers() -> None:
+    before_handlers, registered_child_handlers = (
+        [handler for handler in handlers if not is_skipped(handler)]
+        for handlers in list_registered_handlers()
+    )
+    threading = sys.modules.get("threading")
+    # The calling thread may get another ID.
+    if threading and (update_id := getattr(threading.current_thread(), "_set_native_id", None)):
+        child_handlers.append(update_id)
+    child_handlers.extend(registered_child_handlers)
+    run_handlers(before_handlers[::-1])
+
+
+def run_child_handlers() -> None:
+    run_handlers(child_handlers)
+
+
+def replace_default_executor(loop: AbstractEventLoop) -> None:
+    import copy
+    import queue
+    import threading
+    from concurrent.futures import ThreadPoolExecutor
+
+    # In uvloop the field is no attribute.
+    for executor in (getattr(loop, "_default_executor", None), *gc.get_referents(loop)):
+        if isinstance(executor, ThreadPoolExecutor):
+            break
+    else:
+        return
+    # Code can rely on the identity of an only thread, as with a `sqlite3` connection.
+    if not executor._threads or executor._max_workers == 1:
+        return
+    replacement = copy.copy(executor)
+    replacement._threads = set()
+    replacement._work_queue = queue.SimpleQueue()
+    replacement._idle_semaphore = threading.Semaphore(0)
+    replaced_executors.append(executor)
+    loop.set_default_executor(replacement)
+
+
+def replace_default_executors() -> None:
+    """Give each event loop a default executor that has no threads yet.
+
+    A child handler reseeds a thread-local generator only on its own thread. That suffices after
+    `fork`, where asyncio discards the loop and its executor, but a resume keeps both.
+    """
+    loop_class = getattr(sys.modules.get("asyncio"), "AbstractEventLoop", None)
+    if loop_class and getattr(sys.modules.get("concurrent.futures.thread"), "_threads_queues", ()):
+        for candidate in search_heap(gc.get_objects):
+            if issubclass(type(candidate), loop_class):
+                replace_default_executor(candidate)

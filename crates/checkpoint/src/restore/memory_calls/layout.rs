@@ -1,0 +1,121 @@
+//! What a worker's memory would map if it had never been checkpointed.
+
+use std::fs::File;
+use std::ops::Range;
+
+use clonesafe_sandbox::{Context, MemoryCallFilter};
+use rustix::fs::{fstat, major, minor};
+
+use crate::dump::convert_to_guest_path;
+use crate::error::CheckpointError;
+use crate::format::{Backing, Mapping, ProcessImage};
+use crate::proc_maps::{MemoryArea, read_overlapping_areas};
+
+/// What a page holds before its first write.
+#[derive(Clone, PartialEq)]
+pub(super) enum Origin {
+    Zeros,
+    /// A page's offset in the file is its address plus `displacement`, modulo 2^64.
+    File {
+        path: String,
+        displacement: u64,
+    },
+    /// Memory that cannot be mapped again: it is shared, or the image has the only copy of its file.
+    Other,
+}
+
+/// A part of a call's range that lies in one area of the kernel and has one origin.
+pub(super) struct Segment {
+    pub range: Range<u64>,
+    pub protection: u64,
+    pub origin: Origin,
+    pub maps_image: bool,
+}
+
+/// The addresses at which a new worker maps the image's files.
+pub(crate) struct ImageLayout {
+    pub(crate) filter: MemoryCallFilter,
+    extents: Vec<(Range<u64>, Origin)>,
+    file_ids: Vec<(String, u64)>,
+}
+
+impl ImageLayout {
+    pub(crate) fn create<'a>(
+        process: &ProcessImage,
+        mapped_extents: impl Iterator<Item = (&'a Mapping, Range<u64>)>,
+        files: [&File; 2],
+    ) -> Result<Self, CheckpointError> {
+        let mut extents = Vec::from_iter(mapped_extents.map(|(mapping, range)| {
+            let origin = match &mapping.backing {
+                Backing::Zeros if !process.is_file_copy(mapping) => Origin::Zeros,
+                Backing::RootFile { path, offset, .. } => Origin::File {
+                    path: path.clone(),
+                    displacement: offset.wrapping_sub(mapping.address),
+                },
+                _ => Origin::Other,
+            };
+            (range, origin)
+        }));
+        extents.sort_by_key(|(range, _)| range.start);
+        let ranges = Vec::from_iter(extents.iter().map(|(range, _)| range.clone()));
+        let filter = if clonesafe_faults::is_injected("skip_memory_call_emulation") {
+            MemoryCallFilter::default()
+        } else if process.file_copy_addresses.is_none() {
+            MemoryCallFilter::deny_all_calls()
+        } else {
+            MemoryCallFilter::intercept_ranges(&ranges)
+        };
+        let mut file_ids = Vec::new();
+        for file in files {
+            let status = fstat(file).context("read the status of an image's file")?;
+            let device = format!("{:02x}:{:02x}", major(status.st_dev), minor(status.st_dev));
+            file_ids.push((device, status.st_ino));
+        }
+        Ok(Self {
+            filter,
+            extents,
+            file_ids,
+        })
+    }
+
+    /// Returns the mapped parts of `range` in the process of `tid`, in ascending order.
+    pub(super) fn read_segments(
+        &self,
+        tid: u32,
+        range: &Range<u64>,
+    ) -> Result<Vec<Segment>, CheckpointError> {
+        let mut segments = Vec::new();
+        for area in read_overlapping_areas(tid, range)? {
+            let maps_image = self.file_ids.contains(&area.file_id);
+            let parts = match maps_image {
+                true => &self.extents[..],
+                false => &[(area.start..area.end, find_origin(&area))],
+            };
+            for (part, origin) in parts {
+                let start = part.start.max(area.start).max(range.start);
+                let end = part.end.min(area.end).min(range.end);
+                if start < end {
+                    segments.push(Segment {
+                        range: start..end,
+                        protection: area.protection,
+                        origin: origin.clone(),
+                        maps_image,
+                    });
+                }
+            }
+        }
+        Ok(segments)
+    }
+}
+
+fn find_origin(area: &MemoryArea) -> Origin {
+    match convert_to_guest_path(&area.name) {
+        _ if area.is_shared => Origin::Other,
+        Some(path) => Origin::File {
+            path,
+            displacement: area.offset.wrapping_sub(area.start),
+        },
+        None if area.file_id.1 == 0 => Origin::Zeros,
+        None => Origin::Other,
+    }
+}

@@ -1,0 +1,195 @@
+//! The interception of `mremap`, `MADV_DONTNEED` and `MADV_FREE` on given addresses.
+//!
+//! The seccomp filter compares a call's range, so calls on other memory never reach the host.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use libc::*;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use seccompiler::sock_filter;
+
+use crate::call_selector::{ARGUMENT_OFFSETS, BlockRanges, CallSelector};
+use crate::layout::USER_ADDRESS_END;
+
+/// The flags of `seccomp` that create a listener, or 0. The kernel allows one listener in a chain of
+/// filters, and a container's runtime may have it.
+static LISTENER_FLAGS: LazyLock<c_ulong> = LazyLock::new(|| {
+    // From Linux 5.19 on, signals can be deferred once the host has received a call.
+    let candidates = [SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, 0];
+    let find_flags = move || {
+        (candidates
+            .map(|flag| flag | SECCOMP_FILTER_FLAG_NEW_LISTENER)
+            .into_iter())
+        .find(|flags| create_thread_listener(*flags).is_ok())
+    };
+    let flags = std::thread::spawn(find_flags).join();
+    flags
+        .expect("creating a listener does not panic")
+        .unwrap_or_else(|| {
+            tracing::warn!(
+                "no seccomp listener: mremap and MADV_DONTNEED fail on an image's memory"
+            );
+            0
+        })
+});
+
+/// Selects the memory calls that the kernel does not execute directly. The default selects none.
+#[derive(Default)]
+pub struct MemoryCallFilter {
+    emulated_ranges: BlockRanges,
+    /// If 0, selected calls fail with `ENOSYS`.
+    pub(crate) listener_flags: c_ulong,
+}
+
+impl MemoryCallFilter {
+    pub fn deny_all_calls() -> Self {
+        Self {
+            emulated_ranges: BlockRanges::cover_ranges(std::slice::from_ref(
+                &(0..USER_ADDRESS_END),
+            )),
+            ..Self::default()
+        }
+    }
+
+    /// Selects the calls that overlap the ranges, which are in ascending order, and some near them.
+    pub fn intercept_ranges(ranges: &[Range<u64>]) -> Self {
+        Self {
+            emulated_ranges: BlockRanges::cover_ranges(ranges),
+            listener_flags: if ranges.is_empty() {
+                0
+            } else {
+                *LISTENER_FLAGS
+            },
+        }
+    }
+
+    /// Returns whether an `mremap` of a range of user addresses is selected.
+    pub fn is_selected(&self, address: u64, length: u64) -> bool {
+        self.emulated_ranges.is_selected(address, length)
+    }
+
+    /// Returns instructions that continue after their end unless the call is selected. The host may
+    /// let the kernel execute a selected call, so the allowlist must contain each.
+    pub(crate) fn compile_instructions(&self) -> Vec<sock_filter> {
+        if self.emulated_ranges.is_empty() {
+            return Vec::new();
+        }
+        // The kernel itself refuses MADV_FREE on a file mapping.
+        let (action, discards): (_, &[_]) = match self.listener_flags != 0 {
+            true => (
+                SECCOMP_RET_USER_NOTIF,
+                &[MADV_DONTNEED as u32, MADV_FREE as u32],
+            ),
+            false => (SECCOMP_RET_ERRNO | ENOSYS as u32, &[MADV_DONTNEED as u32]),
+        };
+        let selectors = [
+            CallSelector::new(SYS_mremap),
+            CallSelector::new(SYS_madvise).require_value(ARGUMENT_OFFSETS[2], discards),
+        ];
+        let compile = |selector: CallSelector| {
+            (selector.require_overlap(&self.emulated_ranges)).compile_instructions(action)
+        };
+        selectors.map(compile).concat()
+    }
+}
+
+/// Installs a filter that allows everything on the calling thread, which should then exit.
+fn create_thread_listener(flags: c_ulong) -> io::Result<OwnedFd> {
+    rustix::thread::set_no_new_privs(true)?;
+    let instruction = u64::from(BPF_RET) | (u64::from(SECCOMP_RET_ALLOW) << 32);
+    let header = [1, (&raw const instruction).expose_provenance()];
+    let mode = SECCOMP_SET_MODE_FILTER;
+    // SAFETY: `header` is a `struct sock_fprog` of one instruction, which the kernel only reads.
+    // A result that is not negative is a new descriptor that nothing else owns.
+    unsafe {
+        match RawFd::try_from(syscall(SYS_seccomp, mode, flags, &raw const header)) {
+            Ok(fd @ 0..) => Ok(OwnedFd::from_raw_fd(fd)),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+/// A call in which a guest's thread waits for the host. A signal may cancel it.
+pub struct MemoryCall {
+    id: u64,
+    /// In the host's PID namespace.
+    pub tid: u32,
+    pub number: c_long,
+    pub arguments: [u64; 6],
+}
+
+/// Receives the selected calls of all processes of one slot. It hangs up when the slot has ended.
+pub struct MemoryCallListener(pub(crate) OwnedFd);
+
+impl AsRawFd for MemoryCallListener {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}
+
+impl MemoryCallListener {
+    /// Returns `None` if no call arrives within `timeout`.
+    pub fn receive_call(&self, timeout: Duration) -> Option<MemoryCall> {
+        let timeout = Timespec::try_from(timeout).ok()?;
+        loop {
+            let mut fds = [PollFd::new(&self.0, PollFlags::IN)];
+            rustix::io::retry_on_intr(|| rustix::event::poll(&mut fds, Some(&timeout))).ok()?;
+            if !fds[0].revents().contains(PollFlags::IN) {
+                return None;
+            }
+            // SAFETY: the structure holds only integers, and the request writes exactly one.
+            let (result, notification) = unsafe {
+                let mut notification: seccomp_notif = std::mem::zeroed();
+                let request = SECCOMP_IOCTL_NOTIF_RECV;
+                let result = ioctl(self.as_raw_fd(), request, &raw mut notification);
+                (result, notification)
+            };
+            if result == 0 {
+                return Some(MemoryCall {
+                    id: notification.id,
+                    tid: notification.pid,
+                    number: notification.data.nr.into(),
+                    arguments: notification.data.args,
+                });
+            }
+            // ENOENT says that the call was cancelled after the poll.
+            let errno = io::Error::last_os_error().raw_os_error();
+            if !matches!(errno, Some(ENOENT | EINTR)) {
+                return None;
+            }
+        }
+    }
+
+    /// Returns whether the thread still waits, so that `call.tid` is still its ID.
+    pub fn is_pending(&self, call: &MemoryCall) -> bool {
+        let request = SECCOMP_IOCTL_NOTIF_ID_VALID;
+        // SAFETY: the request reads 8 bytes.
+        unsafe { ioctl(self.as_raw_fd(), request, &raw const call.id) == 0 }
+    }
+
+    /// Lets the kernel execute `call`.
+    pub fn continue_call(&self, call: &MemoryCall) {
+        let flags = u32::try_from(SECCOMP_USER_NOTIF_FLAG_CONTINUE).expect("the flag is 1");
+        self.send_response(call, 0, flags);
+    }
+
+    pub fn fail_call(&self, call: &MemoryCall, errno: c_int) {
+        self.send_response(call, -errno, 0);
+    }
+
+    fn send_response(&self, call: &MemoryCall, error: c_int, flags: u32) {
+        let response = seccomp_notif_resp {
+            id: call.id,
+            val: 0,
+            error,
+            flags,
+        };
+        let request = SECCOMP_IOCTL_NOTIF_SEND;
+        // SAFETY: the request reads one response. It fails only if the call was cancelled.
+        unsafe { ioctl(self.as_raw_fd(), request, &raw const response) };
+    }
+}

@@ -1,0 +1,45 @@
+# Zeroed allocations held an earlier request's data
+
+Found by the model tester for clones: under snmalloc, 18 of 20 committed amounts were wrong. Restored memory is a private mapping of the
+image, so the filter denied `mremap` and `MADV_DONTNEED`. The guess that every allocator handles their failure was wrong: snmalloc ignores it, and V8 aborts.
+
+Both calls now work. `tests/system/memory_calls.rs` runs seeded sequences of them in a worker and in a plain process, and compares the results.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Allow both calls | This is the negative control. Discarded and added pages hold the image's bytes, and `mremap` fails where a restore has split a mapping. |
+| Restore into anonymous memory | Every resume would pay for the page tables. |
+| `SECCOMP_RET_TRAP`, with a handler in the launcher's code | glibc discards a thread's stack with all signals blocked, and a blocked `SIGSYS` kills. `exec` keeps the filter and loses the handler. |
+| Let the init process make the calls | A forked child does not share its address space. |
+| A seccomp listener, and ptrace for the length of one call | Chosen. The thread runs `mmap` with its own privileges, and no task gains any. |
+
+## Decisions
+
+- **The filter compares addresses**, against at most 64 ranges. Other calls keep the kernel's cached verdict,
+  and a resume has no new step. A slot costs one more descriptor, and its creation one more round trip.
+- **A move copies.** Moving the mapping would be cheaper, but would take image pages out of the filter's
+  ranges. `realloc` copied before too.
+- **No bypass for injected calls.** A secret in an unused argument was the first idea. A guest could use it
+  too. No injected call is one that the filter selects.
+- **`maps`, not `smaps`.** The latter walks the page tables. The price is that replaced pages lose their advice and locks.
+- **Signals wait once the host has the call** (Linux 5.19). Otherwise a fast timer could cancel it again and again.
+- **Format 1 keeps the denial.** It stores a private mapping of a file in `/tmp` as anonymous memory, so a
+  discard would silently zero the file's contents. Format 2 lists those mappings.
+
+## Cost
+
+Medians in three workers of a small Python image, with a test build on a machine with a load average of 290.
+
+| Call | Time, µs |
+|---|---|
+| Discard a page of the image | 199 to 270 |
+| The same page again, which the host only inspects | 151 to 170 |
+| Discard a page that the worker mapped | 5.2 to 5.8 |
+| Grow 1 MiB of the image to 3 MiB | 1,385 to 1,737 |
+| The same for a mapping of the worker | 15 to 19 |
+
+The round trip and reading `maps` are most of a discard. `PROCMAP_QUERY` (Linux 6.11) was not tried.
