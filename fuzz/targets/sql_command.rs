@@ -4,11 +4,14 @@
 
 #[path = "../../crates/sql-endpoint/src/command.rs"]
 mod command;
+#[path = "../../crates/sql-endpoint/src/effects.rs"]
+mod effects;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
 
 libfuzzer_sys::fuzz_target!(|text: &[u8]| {
     command::parse_command(text);
+    effects::parse_effects(text);
     for range in lexer::split_statements(text) {
         let statement = &text[range];
         assert_eq!(lexer::split_statements(statement).count(), 1);

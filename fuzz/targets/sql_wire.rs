@@ -2,12 +2,16 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/sql-endpoint/src/binding.rs"]
+mod binding;
 #[path = "../../crates/sql-endpoint/src/budget.rs"]
 mod budget;
 #[path = "../../crates/sql-endpoint/src/command.rs"]
 mod command;
 #[path = "../../crates/sql-endpoint/src/connection.rs"]
 mod connection;
+#[path = "../../crates/sql-endpoint/src/effects.rs"]
+mod effects;
 #[path = "../../crates/sql-endpoint/src/endpoint.rs"]
 mod endpoint;
 #[path = "../../crates/sql-endpoint/src/error.rs"]
@@ -16,6 +20,8 @@ mod error;
 mod frames;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
+#[path = "../../crates/sql-endpoint/src/literals.rs"]
+mod literals;
 #[path = "../../crates/sql-endpoint/src/membership.rs"]
 mod membership;
 #[path = "../../crates/sql-endpoint/src/parser.rs"]
@@ -26,6 +32,8 @@ mod portal;
 mod remote;
 #[path = "../../crates/sql-endpoint/src/session.rs"]
 mod session;
+#[path = "../../crates/sql-endpoint/src/setting_changes.rs"]
+mod setting_changes;
 #[path = "../../crates/sql-endpoint/src/settings.rs"]
 mod settings;
 #[path = "../../crates/sql-endpoint/src/startup.rs"]

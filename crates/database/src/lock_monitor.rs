@@ -63,6 +63,8 @@ const CHECK_SQL: &str = "
             WHEN pg_has_role(usesysid, current_user, 'MEMBER') THEN false
             WHEN NOT pg_has_role(usesysid, 'MEMBER') THEN false
             WHEN relation IS NULL OR relation < 16384 THEN true
+            WHEN (SELECT pg_has_role(usesysid, relowner, 'USAGE') FROM pg_class WHERE oid = relation)
+                THEN false
             ELSE NOT has_table_privilege(
                 usesysid, relation, 'UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
         END) AS is_forbidden

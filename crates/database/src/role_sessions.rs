@@ -21,6 +21,7 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 /// Tells whether the server that a connection has reached is still the selected primary.
+#[derive(Clone)]
 pub struct PrimaryWatch(watch::Receiver<Option<Primary>>);
 
 impl PrimaryWatch {

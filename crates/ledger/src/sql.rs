@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use clonesafe_database::PrimaryWatch;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use clonesafe_protocol::rpc::sql_request::End;
@@ -119,6 +120,11 @@ impl SqlService {
         };
         let deadline = Instant::now() + Duration::from_millis(timeout_ms.into());
         let (mut request, mut reply) = calls.recv().await?;
+        if let (Some(End::Rollback(rollback)), []) = (&request.end, &request.statements[..]) {
+            let response =
+                self.add_stored_result(SqlResponse::default(), rollback.key.clone(), None);
+            return reply.send(response.await).ok();
+        }
         let function_name = &begin.function_name;
         let handler_timeout = Duration::from_millis(begin.handler_timeout_ms.into());
         let result = tokio::select! {
@@ -146,9 +152,13 @@ impl SqlService {
                 () = reply.closed() => return None,
             };
             if let Some(End::Rollback(rollback)) = request.end {
+                let primary = transaction.watch_primary();
                 drop(transaction);
                 return reply
-                    .send(self.add_stored_result(response, rollback.key).await)
+                    .send(
+                        self.add_stored_result(response, rollback.key, Some(primary))
+                            .await,
+                    )
                     .ok();
             }
             let has_failed = response.failure.is_some();
@@ -161,7 +171,7 @@ impl SqlService {
     async fn commit_transaction(
         &self,
         host_id: &str,
-        transaction: Transaction,
+        mut transaction: Transaction,
         statements: &[SqlStatement],
         item: CommitItem,
     ) -> SqlResponse {
@@ -174,6 +184,7 @@ impl SqlService {
             return report_failure(SqlError::IncompleteIndex);
         }
         let arguments = build_parameters(vec![CommitRow::build_row(&keys, commit.clone())]);
+        let primary = transaction.watch_primary();
         let outcome = match transaction.commit_request(statements, arguments).await {
             CommitVerdict::Unconfirmed if is_injected("skip_sql_confirmation") => {
                 return report_result(build_result(CommitStatus::Committed));
@@ -189,7 +200,9 @@ impl SqlService {
             }
             CommitVerdict::Failed(error) => {
                 let key = Some(commit.key.clone());
-                return self.add_stored_result(report_failure(error), key).await;
+                return self
+                    .add_stored_result(report_failure(error), key, Some(primary))
+                    .await;
             }
         };
         let record = self.find_record(commit.key.clone()).await;
@@ -199,15 +212,22 @@ impl SqlService {
 
     /// An execution can fail because another one of the same request has committed, for example on
     /// a unique constraint. Its client gets that one's response instead of the failure.
+    ///
+    /// The failure can also come from reads on a deposed primary. The lookup's replication barrier
+    /// rules that out only if it ran on the same server, which `primary` tells.
     async fn add_stored_result(
         &self,
         mut response: SqlResponse,
         key: Option<RequestKey>,
+        primary: Option<PrimaryWatch>,
     ) -> SqlResponse {
         let Some(key) = key.filter(|_| !is_injected("skip_sql_replay")) else {
             return response;
         };
         response.commit_result = match self.find_record(key).await {
+            Some(Record::Absent) if primary.is_some_and(|primary| primary.has_changed()) => {
+                return report_failure(SqlError::PrimaryChanged);
+            }
             Some(Record::Absent) => None,
             Some(Record::Stored { response, .. }) => Some(CommitResult {
                 stored_response: Some(response),

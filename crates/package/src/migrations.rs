@@ -8,8 +8,17 @@ use clonesafe_protocol::api::Migration;
 
 use crate::Manifest;
 
-/// The comments with which goose, dbmate and sql-migrate start the reverse of a migration.
-const DOWN_MARKERS: [&str; 3] = ["+goose down", "migrate:down", "+migrate down"];
+/// The comments with which goose, dbmate, sql-migrate, node-pg-migrate, tern, MyBatis and Play
+/// start the reverse of a migration. Only their letters and digits count.
+const DOWN_MARKERS: [&str; 7] = [
+    "goosedown",
+    "migratedown",
+    "downmigration",
+    "createabovedropbelow",
+    "undo",
+    "downs",
+    "down",
+];
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read the migrations at {path}: {source}")]
@@ -41,7 +50,10 @@ pub fn read_migrations(
             entry.path(),
         );
         let folded_name = name.to_ascii_lowercase();
-        if path.join("up.sql").exists() {
+        if ["up.sql", "migration.sql"]
+            .iter()
+            .any(|name| path.join(name).exists())
+        {
             let error = create_error("a migration must be one file, such as 1_create_items.sql");
             return Err(describe_error(&path)(error));
         }
@@ -70,9 +82,15 @@ fn read_script(path: &Path) -> io::Result<String> {
     let message = "the file is not UTF-8 text without NUL bytes; save it with that encoding";
     let script = script.ok_or_else(|| create_error(message))?;
     let is_marker = |line: &str| {
-        let comment = line.trim().strip_prefix("--").unwrap_or_default();
-        let comment = comment.trim_start().to_ascii_lowercase();
-        DOWN_MARKERS.iter().any(|text| comment.starts_with(text))
+        let line = line.trim().to_ascii_lowercase();
+        let comment = line.strip_prefix('#').unwrap_or(&line).trim_start();
+        let letters = comment.replace(|character: char| !character.is_alphanumeric(), "");
+        // goose, dbmate and sql-migrate allow options after their markers.
+        comment.starts_with("--")
+            && (DOWN_MARKERS.contains(&letters.as_str())
+                || DOWN_MARKERS[..2]
+                    .iter()
+                    .any(|marker| letters.starts_with(marker)))
     };
     match script.lines().position(is_marker) {
         Some(index) => Err(create_error(&format!(
@@ -116,7 +134,12 @@ mod tests {
 
     #[test]
     fn files_that_would_be_misread_are_refused_by_name() {
-        let cases: [(&str, &[u8], &str); 6] = [
+        let cases: [(&str, &[u8], &str); 11] = [
+            ("1_a/migration.sql", b"", "must be one file"),
+            ("1_a.sql", b"-- Down Migration", "line 1"),
+            ("1_a.sql", b"---- create above / drop below ----", "line 1"),
+            ("1_a.sql", b"-- //@UNDO", "line 1"),
+            ("1_a.sql", b"# --- !Downs", "line 1"),
             ("V10__a.sql", b"", "must start with the number"),
             ("1_a/up.sql", b"", "must be one file"),
             ("1_a.sql", b"S\0E\0", "not UTF-8"),

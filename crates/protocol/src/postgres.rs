@@ -48,8 +48,8 @@ pub fn split_messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub fn create_command(text: impl Into<Bytes>) -> SqlStatement {
     SqlStatement {
         text: text.into(),
-        parameter_types: Vec::new(),
         binding: EMPTY_BINDING,
         is_executed: true,
+        ..SqlStatement::default()
     }
 }

@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Set {
         name: String,
         is_local: bool,
+        /// The value is `DEFAULT`.
+        is_default: bool,
     },
     /// `None` stands for `ALL`.
     Reset(Option<String>),
@@ -126,7 +128,7 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
 }
 
 /// Folds case as the server does.
-fn convert_token(token: Token) -> String {
+pub(crate) fn convert_token(token: Token) -> String {
     let decode = |bytes: &[u8]| {
         String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_BYTES)]).into_owned()
     };
@@ -193,10 +195,18 @@ fn parse_block_end(is_commit: bool, words: &[&str]) -> Command {
 
 fn parse_set(words: &[&str]) -> Command {
     let (is_local, words) = match words {
-        [scope @ ("local" | "session"), rest @ ..] => (*scope == "local", rest),
+        [scope @ ("local" | "session"), rest @ ..] if rest.first() != Some(&".") => {
+            (*scope == "local", rest)
+        }
         _ => (false, words),
     };
+    let create_set = |name| Command::Set {
+        name,
+        is_local,
+        is_default: matches!(words, [.., "default"] | ["time", "zone", "local"]),
+    };
     match *words {
+        [_, ".", ..] => create_set(parse_setting_name(words)),
         [] | ["constraints", ..] => Command::Other,
         ["transaction", ref modes @ ..] => parse_transaction_modes(modes),
         ["characteristics", "as", "transaction", ref modes @ ..] => {
@@ -214,7 +224,7 @@ fn parse_set(words: &[&str]) -> Command {
             name if is_transaction_mode(&name, words.last().unwrap_or(&"").trim_matches('\'')) => {
                 Command::Unsupported(ISOLATION_MESSAGE)
             }
-            name => Command::Set { name, is_local },
+            name => create_set(name),
         },
     }
 }
@@ -229,8 +239,9 @@ pub(crate) fn is_transaction_mode(name: &str, value: &str) -> bool {
 fn parse_setting_name(words: &[&str]) -> String {
     match words {
         ["time", "zone", ..] => "timezone".to_owned(),
-        ["schema", ..] => "search_path".to_owned(),
-        ["names", ..] => "client_encoding".to_owned(),
+        ["xml", "option", ..] => "xmloption".to_owned(),
+        ["schema", rest @ ..] if rest.first() != Some(&".") => "search_path".to_owned(),
+        ["names", rest @ ..] if rest.first() != Some(&".") => "client_encoding".to_owned(),
         _ => {
             let parts = words
                 .iter()
@@ -249,6 +260,7 @@ mod tests {
         let create_set = |name: &str, is_local| Command::Set {
             name: name.to_owned(),
             is_local,
+            is_default: false,
         };
         let cases = [
             (" ; -- nothing", Command::Empty),
@@ -270,6 +282,7 @@ mod tests {
             ),
             ("release A", Command::Release("a".to_owned())),
             ("SET SESSION TIME ZONE 'UTC'", create_set("timezone", false)),
+            ("SET local.region = 1", create_set("local.region", false)),
             ("set local App.Tenant = 7", create_set("app.tenant", true)),
             (
                 "SET default_transaction_isolation = 'serializable'",

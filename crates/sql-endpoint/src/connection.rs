@@ -1,6 +1,6 @@
 //! The simple and the extended query protocol of one guest connection.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::CStr;
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use crate::command::Command;
 use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::frames::ConnectionId;
-use crate::parser::{parse_statement, take_statement};
+use crate::parser::{has_early_commit, parse_statement, take_statement};
 use crate::portal::{Portal, PreparedStatement, parse_types};
 use crate::session::Session;
 use crate::startup::{accept_startup, read_startup_message};
@@ -35,6 +35,8 @@ struct Connection {
     session: Session,
     statements: HashMap<Bytes, Arc<PreparedStatement>>,
     portals: HashMap<Bytes, Portal>,
+    /// The portals that have not run, and so have no snapshot yet.
+    bound_names: HashSet<Bytes>,
     /// A Describe of this portal waits for the next message, which is usually its Execute.
     described_portal: Option<(Bytes, Charge)>,
     /// After an error, messages are ignored up to the next Sync.
@@ -48,8 +50,11 @@ pub(crate) async fn serve_connection(
     worker: Arc<WorkerState>,
 ) -> Option<()> {
     stream.set_nodelay(true).ok()?;
-    let (message, mut output) = (read_startup_message(&mut stream).await?, BytesMut::new());
-    let settings = match accept_startup(&message, is_excess, &worker, &mut output).await {
+    let (message, mut output) = (
+        read_startup_message(&mut stream, &worker).await?,
+        BytesMut::new(),
+    );
+    let settings = match accept_startup(&message, id, is_excess, &worker, &mut output).await {
         Ok(settings) => settings,
         Err(error) => return stream.write_all(&error.0).await.ok(),
     };
@@ -60,16 +65,23 @@ pub(crate) async fn serve_connection(
         session: Session::new(worker, id, settings),
         statements: HashMap::new(),
         portals: HashMap::new(),
+        bound_names: HashSet::new(),
         described_portal: None,
         is_skipping: false,
     };
     connection.serve_messages().await;
-    connection.session.end_block(false).await.ok()
+    let result = connection.session.end_block(false).await;
+    connection.session.discard_tables().await;
+    result.ok()
 }
 
 impl Connection {
     /// Returns when the connection ends.
     async fn serve_messages(&mut self) -> Option<()> {
+        if let Err(error) = self.session.load_reported_settings().await {
+            self.output.put(error.0);
+            return self.flush_output().await;
+        }
         self.send_ready().await?;
         loop {
             let (tag, message) = self.read_message().await?;
@@ -127,7 +139,12 @@ impl Connection {
     async fn handle_message(&mut self, tag: u8, message: Message) -> Result<(), GuestError> {
         let Message { mut body, charge } = message;
         if let Some((name, _charge)) = self.described_portal.take() {
-            let is_executed = tag == b'E' && take_string(&mut body.clone())? == name;
+            let mut rest = body.clone();
+            let is_executed = tag == b'E' && take_string(&mut rest)? == name;
+            let max_row_count = rest.try_get_u32().ok().filter(|_| is_executed);
+            if is_executed {
+                self.take_snapshots(Some(&name)).await?;
+            }
             let mut cursor;
             let portal = match self.portals.get_mut(&name) {
                 Some(portal) => portal,
@@ -139,12 +156,15 @@ impl Connection {
             };
             self.output.put(
                 portal
-                    .describe_result(&mut self.session, is_executed)
+                    .describe_result(&mut self.session, max_row_count)
                     .await?,
             );
         }
         match tag {
-            b'Q' => self.run_simple_query(take_string(&mut body)?).await?,
+            b'Q' => {
+                self.take_snapshots(None).await?;
+                self.run_simple_query(take_string(&mut body)?).await?;
+            }
             b'P' => {
                 let (name, text) = (take_string(&mut body)?, take_string(&mut body)?);
                 if !name.is_empty() && self.statements.contains_key(&name) {
@@ -166,9 +186,12 @@ impl Connection {
                 if body.len() < EMPTY_BINDING.len() {
                     return Err(GuestError::create_malformed());
                 }
-                let portal = Portal::new(self.find_statement(&statement_name)?, body, Some(charge));
+                let mut portal =
+                    Portal::new(self.find_statement(&statement_name)?, body, Some(charge));
+                portal.depth = self.session.get_depth();
                 self.portals.remove(&name);
-                self.portals.insert(name, portal);
+                self.portals.insert(name.clone(), portal);
+                self.bound_names.replace(name);
                 write_message(&mut self.output, b'2', &[]);
             }
             b'D' | b'C' => {
@@ -179,7 +202,9 @@ impl Connection {
                     .await?;
             }
             b'E' => {
-                let portal = self.portals.get_mut(&take_string(&mut body)?);
+                let name = take_string(&mut body)?;
+                self.take_snapshots(Some(&name)).await?;
+                let portal = self.portals.get_mut(&name);
                 let portal = portal.ok_or_else(describe_missing_portal)?;
                 let max_row_count = body
                     .try_get_u32()
@@ -187,8 +212,10 @@ impl Connection {
                 portal
                     .write_rows(&mut self.session, max_row_count, &mut self.output)
                     .await?;
-                deallocate_statements(&mut self.statements, &portal.statement.command);
+                let statement = portal.statement.clone();
+                self.close_objects(&statement.command);
             }
+            b'S' if self.session.get_status() == b'T' => self.take_snapshots(None).await?,
             // Sync and Flush are answered by the caller. A server ignores stray COPY messages.
             b'S' | b'H' | b'd' | b'c' | b'f' => {}
             b'F' => {
@@ -197,6 +224,19 @@ impl Connection {
                 return Err(GuestError::new(FEATURE_NOT_SUPPORTED, text));
             }
             _ => return Err(GuestError::create_malformed()),
+        }
+        Ok(())
+    }
+
+    /// Prepares for a statement: the portal `executed_name`, or one that is not known yet.
+    async fn take_snapshots(&mut self, executed_name: Option<&Bytes>) -> Result<(), GuestError> {
+        for name in std::mem::take(&mut self.bound_names) {
+            if let Some(portal) = self.portals.get_mut(&name)
+                && Some(&name) != executed_name
+                && self.session.get_status() != b'E'
+            {
+                portal.take_snapshot(&mut self.session).await?;
+            }
         }
         Ok(())
     }
@@ -216,7 +256,7 @@ impl Connection {
             }
             (b'D', b'P') => self.described_portal = Some((name, charge)),
             (_, b'S') => drop(self.statements.remove(&name)),
-            (_, b'P') => drop(self.portals.remove(&name)),
+            (_, b'P') => drop((self.portals.remove(&name), self.bound_names.remove(&name))),
             _ => return Err(GuestError::create_malformed()),
         }
         if tag == b'C' {
@@ -226,19 +266,22 @@ impl Connection {
     }
 
     async fn run_simple_query(&mut self, mut script: Bytes) -> Result<(), GuestError> {
+        if has_early_commit(script.clone()).await {
+            self.session.check_syntax(script.clone()).await?;
+        }
         let mut is_empty = true;
         while let Some(parsed) = take_statement(&mut script).await {
             is_empty = false;
             let statement = PreparedStatement::new(parsed, Vec::new(), None);
             let mut portal = Portal::new(statement, EMPTY_BINDING, None);
-            let description = portal.describe_result(&mut self.session, true).await?;
+            let description = portal.describe_result(&mut self.session, Some(0)).await?;
             if description.first() == Some(&b'T') {
                 self.output.put(description);
             }
             portal
                 .write_rows(&mut self.session, 0, &mut self.output)
                 .await?;
-            deallocate_statements(&mut self.statements, &portal.statement.command);
+            self.close_objects(&portal.statement.command);
             let flushed = self.flush_large_output().await;
             flushed.ok_or_else(|| GuestError::new("08006", "the connection is closed"))?;
         }
@@ -246,6 +289,20 @@ impl Connection {
             write_message(&mut self.output, b'I', &[]);
         }
         Ok(())
+    }
+
+    /// Removes the prepared statements and the portals that `command` has ended.
+    fn close_objects(&mut self, command: &Command) {
+        let depth = self.session.get_depth();
+        match command {
+            Command::Deallocate(Some(name)) => drop(self.statements.remove(name.as_bytes())),
+            Command::Deallocate(None) | Command::DiscardAll => self.statements.clear(),
+            Command::Commit { .. } | Command::Rollback { .. } => self.portals.clear(),
+            Command::RollbackTo(_) => self.portals.retain(|_, portal| portal.depth < depth),
+            Command::Release(_) => (self.portals.values_mut())
+                .for_each(|portal| portal.depth = portal.depth.min(depth)),
+            _ => {}
+        }
     }
 
     fn find_statement(&self, name: &Bytes) -> Result<Arc<PreparedStatement>, GuestError> {
@@ -258,14 +315,18 @@ impl Connection {
         if let Err(error) = self.session.end_implicit_block().await {
             self.output.put(error.0);
         }
-        self.output.put(self.session.parameter_statuses.split());
+        self.session.write_statuses(&mut self.output);
+        self.session
+            .worker
+            .membership
+            .take_cancel_time(self.session.id);
         let status = self.session.get_status();
         write_message(&mut self.output, b'Z', &[&[status]]);
-        self.flush_output().await?;
         if status == b'I' {
             self.portals.clear();
+            self.bound_names.clear();
         }
-        Some(())
+        self.flush_output().await
     }
 
     async fn flush_large_output(&mut self) -> Option<()> {
@@ -283,17 +344,6 @@ impl Connection {
 
 fn describe_missing_portal() -> GuestError {
     GuestError::new("34000", "the portal does not exist")
-}
-
-fn deallocate_statements(
-    statements: &mut HashMap<Bytes, Arc<PreparedStatement>>,
-    command: &Command,
-) {
-    match command {
-        Command::Deallocate(Some(name)) => drop(statements.remove(name.as_bytes())),
-        Command::Deallocate(None) | Command::DiscardAll => statements.clear(),
-        _ => {}
-    }
 }
 
 /// Takes a NUL-terminated string.

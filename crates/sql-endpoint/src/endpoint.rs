@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use clonesafe_protocol::outbound::SQL_ENDPOINT_PORT;
 use clonesafe_protocol::rpc::SqlStatement;
 use parking_lot::Mutex;
@@ -45,7 +46,10 @@ pub(crate) struct WorkerState {
     pub(crate) budget: Budget,
     pub(crate) membership: Membership,
     invocation: Mutex<Option<Invocation>>,
-    has_abandoned_statements: AtomicBool,
+    /// See [`SqlEndpoint::is_worker_inconsistent`].
+    pub(crate) is_inconsistent: AtomicBool,
+    /// The backend closes these portals before its next statement.
+    pub(crate) closed_portal_names: Mutex<Vec<Bytes>>,
     /// Set in a clone under test.
     recording: Mutex<Option<Vec<u8>>>,
 }
@@ -72,18 +76,23 @@ impl WorkerState {
         Some(invocation.get_transaction(self).clone())
     }
 
-    async fn drain_invocation(&self, returned_at: Instant) -> Option<UsedTransaction> {
+    async fn drain_invocation(self: &Arc<Self>, returned_at: Instant) -> Option<UsedTransaction> {
         let deadline = self.invocation.lock().as_ref()?.begin.deadline;
         // A connection that is not drained by then counts as having lost a message.
         let _ = timeout_at(deadline, self.membership.wait_until_drained()).await;
         let remainder = self.membership.end_invocation();
         let mut invocation = self.invocation.lock().take()?;
         if remainder.has_lost_message || remainder.has_late_statement {
-            self.has_abandoned_statements.store(true, Ordering::Relaxed);
+            self.is_inconsistent.store(true, Ordering::Relaxed);
             invocation.get_transaction(self);
         }
         let transaction = invocation.transaction?;
-        Some(UsedTransaction::new(transaction, remainder, returned_at))
+        Some(UsedTransaction::new(
+            self.clone(),
+            transaction,
+            remainder,
+            returned_at,
+        ))
     }
 }
 
@@ -108,7 +117,8 @@ impl SqlEndpoint {
             budget: Budget::new(),
             membership: Membership::default(),
             invocation: Mutex::new(None),
-            has_abandoned_statements: AtomicBool::new(false),
+            is_inconsistent: AtomicBool::new(false),
+            closed_portal_names: Mutex::default(),
             recording: Mutex::new(None),
         });
         let mut acceptor = JoinSet::new();
@@ -154,10 +164,11 @@ impl SqlEndpoint {
         self.state.drain_invocation(Instant::now()).await
     }
 
-    /// Returns whether a handler has returned without waiting for its statements. The driver may
-    /// send more of them at any time, so the worker must not get another request.
-    pub fn has_abandoned_statements(&self) -> bool {
-        self.state.has_abandoned_statements.load(Ordering::Relaxed)
+    /// Returns whether the worker must not get another request. Either a handler has returned
+    /// without waiting for its statements, and the driver may send more of them at any time. Or
+    /// writes that the driver saw committed were rolled back, and the guest may remember them.
+    pub fn is_worker_inconsistent(&self) -> bool {
+        self.state.is_inconsistent.load(Ordering::Relaxed)
     }
 }
 

@@ -1,9 +1,10 @@
 //! The errors that a guest's driver receives.
 
 use bytes::{Bytes, BytesMut};
-use clonesafe_protocol::postgres::write_report;
+use clonesafe_protocol::postgres::{HEADER_BYTES, split_messages, write_report};
 
 pub(crate) const FEATURE_NOT_SUPPORTED: &str = "0A000";
+pub(crate) const QUERY_CANCELED: &str = "57014";
 pub(crate) const LIMIT_EXCEEDED: &str = "54000";
 
 /// Encoded messages, of which the last is an ErrorResponse.
@@ -21,7 +22,24 @@ impl GuestError {
         Self(output.freeze())
     }
 
+    pub(crate) fn create_cancelled() -> Self {
+        Self::new(QUERY_CANCELED, "canceling statement due to user request")
+    }
+
     pub(crate) fn create_malformed() -> Self {
         Self::new("08P01", "invalid message format")
     }
+}
+
+/// Returns a field of the ErrorResponse that ends `messages`.
+pub(crate) fn find_error_field(messages: &[u8], field_type: u8) -> Option<&str> {
+    let error = split_messages(messages)
+        .last()
+        .filter(|message| message[0] == b'E')?;
+    let mut fields = error[HEADER_BYTES..].split(|byte| *byte == 0);
+    str::from_utf8(fields.find_map(|field| field.strip_prefix(&[field_type]))?).ok()
+}
+
+pub(crate) fn find_error_code(messages: &[u8]) -> Option<&str> {
+    find_error_field(messages, b'C')
 }

@@ -40,6 +40,11 @@ impl<State> Frames<State> {
         self.find_frames(owner).count()
     }
 
+    /// Returns the number of savepoints below the owner's first one.
+    pub(crate) fn find_first_index(&self, owner: ConnectionId) -> Option<usize> {
+        self.find_frames(owner).next()
+    }
+
     pub(crate) fn get_top_owner(&self) -> Option<ConnectionId> {
         self.stack.last()?.owner
     }

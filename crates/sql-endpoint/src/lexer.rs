@@ -31,6 +31,19 @@ impl<'a> Lexer<'a> {
         Self { text, offset: 0 }
     }
 
+    /// Returns the end of the last token.
+    pub(crate) fn get_offset(&self) -> usize {
+        self.offset
+    }
+
+    /// Returns a lexer that ends after the next `count` tokens.
+    pub(crate) fn limit_token_count(mut self, count: usize) -> Self {
+        let mut end = self.clone();
+        end.by_ref().take(count).for_each(drop);
+        self.text = &self.text[..end.offset];
+        self
+    }
+
     fn get_rest(&self) -> &'a [u8] {
         &self.text[self.offset..]
     }
@@ -201,26 +214,27 @@ mod tests {
     ];
 
     proptest! {
-        #![proptest_config(create_proptest_config(256))]
+            #![proptest_config(create_proptest_config(256))]
 
-        #[test]
-        fn joined_statements_are_split_again(
-            expected in vec(select(&STATEMENTS[..]), 0..8),
-            separator in select(&[";", ";;", "; /* ; */ ;"][..]),
-        ) {
-            let text = expected.join(separator);
-            let actual: Vec<_> = split_statements(text.as_bytes()).map(|range| &text[range]).collect();
-            prop_assert_eq!(actual, expected);
-        }
+            #[test]
+            fn joined_statements_are_split_again(
+                expected in vec(select(&STATEMENTS[..]), 0..8),
+                separator in select(&[";", ";;", "; /* ; */ ;"][..]),
+            ) {
+                let text = expected.join(separator);
+                let actual: Vec<_> = split_statements(text.as_bytes()).map(|range| &text[range]).collect();
+                prop_assert_eq!(actual, expected);
+            }
 
-        #[test]
-        fn any_text_gives_ordered_ranges(text in "[;'\"$/*\\\\ eE1(\n-]{0,40}") {
-            let mut end = 0;
-            for range in split_statements(text.as_bytes()) {
-                prop_assert!(end <= range.start && range.start < range.end && range.end <= text.len());
-                end = range.end;
-                crate::command::parse_command(text[range].as_bytes());
+            #[test]
+            fn any_text_gives_ordered_ranges(text in "[;'\"$/*\\\\ eE1(\n-]{0,40}") {
+                let mut end = 0;
+                for range in split_statements(text.as_bytes()) {
+                    prop_assert!(end <= range.start && range.start < range.end && range.end <= text.len());
+                    end = range.end;
+                    crate::effects::parse_effects(text[range.clone()].as_bytes());
+    crate::command::parse_command(text[range].as_bytes());
+                }
             }
         }
-    }
 }

@@ -5,19 +5,23 @@
 //! one transaction. This crate recognizes commands in order to emulate them. Safety does not depend
 //! on that: whatever it lets through, the database refuses to commit.
 
+mod binding;
 mod budget;
 mod client;
 mod command;
 mod connection;
+mod effects;
 mod endpoint;
 mod error;
 mod frames;
 mod lexer;
+mod literals;
 mod membership;
 mod parser;
 mod portal;
 mod remote;
 mod session;
+mod setting_changes;
 mod settings;
 mod startup;
 mod stream;

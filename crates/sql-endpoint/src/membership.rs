@@ -13,6 +13,7 @@ use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::frames::ConnectionId;
 
@@ -33,6 +34,10 @@ pub(crate) struct Member {
     pub(crate) message_offset: u64,
     /// Where the invocation's input starts. `None` while the connection is in no invocation.
     invocation_offset: Option<u64>,
+    /// It runs a statement, or waits to run one.
+    pub(crate) is_in_statement: bool,
+    /// When the driver asked to cancel the messages that are being processed.
+    pub(crate) cancelled_at: Option<Instant>,
 }
 
 impl Member {
@@ -103,6 +108,8 @@ impl Membership {
             activity: Activity::Processing,
             waker: None,
             read_byte_count: 0,
+            is_in_statement: false,
+            cancelled_at: None,
             message_offset: 0,
             invocation_offset: (state.phase == Phase::Running).then_some(0),
         };
@@ -126,7 +133,7 @@ impl Membership {
         let member = member.expect("a connection is a member until its stream is dropped");
         let is_awaited = is_draining && member.invocation_offset.is_some();
         let result = update(member, is_awaited);
-        if member.activity != Activity::Processing {
+        if member.activity != Activity::Processing || member.is_in_statement {
             state.release_member(id);
             self.changed.notify_waiters();
         }
@@ -137,6 +144,38 @@ impl Membership {
     pub(crate) fn is_in_invocation(&self, id: ConnectionId) -> bool {
         let state = self.state.lock();
         state.members.get(&id).is_some_and(Member::is_in_invocation)
+    }
+
+    /// A server ignores the request if the connection is idle.
+    pub(crate) fn request_cancel(&self, id: ConnectionId) {
+        let mut state = self.state.lock();
+        if let Some(member) = state.members.get_mut(&id)
+            && !member.has_processed_input()
+        {
+            member.cancelled_at = Some(Instant::now());
+            self.changed.notify_waiters();
+        }
+    }
+
+    pub(crate) fn take_cancel_time(&self, id: ConnectionId) -> Option<Instant> {
+        self.update_member(id, |member, _| member.cancelled_at.take())
+    }
+
+    pub(crate) async fn wait_for_cancel(&self, id: ConnectionId) {
+        self.wait_for_members(|other, member| other != id || member.cancelled_at.is_some())
+            .await;
+    }
+
+    /// Waits until the connections have processed what they have received, up to their next
+    /// statement. The driver does not wait for an answer when it closes one.
+    pub(crate) async fn wait_for_input(&self, ids: &[ConnectionId]) {
+        self.wait_for_members(|id, member| {
+            !ids.contains(&id)
+                || member.is_in_statement
+                || member.activity == Activity::AwaitingOutput
+                || member.has_processed_input()
+        })
+        .await;
     }
 
     pub(crate) fn record_statement_end(&self, id: ConnectionId) {

@@ -1,6 +1,6 @@
 //! Parses a guest's SQL without stalling the runtime, whose threads serve every worker of the host.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::{Buf, Bytes};
 use tokio::sync::Semaphore;
@@ -8,7 +8,8 @@ use tokio::task::coop::consume_budget;
 use tokio::task::spawn_blocking;
 
 use crate::command::{Command, parse_command};
-use crate::lexer::split_statements;
+use crate::effects::{Effects, parse_effects};
+use crate::lexer::{Lexer, split_statements};
 
 /// Longer text is parsed on a blocking thread.
 const MAX_INLINE_BYTES: usize = 16 * 1024;
@@ -25,12 +26,18 @@ static THREAD_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
 pub(crate) struct ParsedStatement {
     pub(crate) text: Bytes,
     pub(crate) command: Command,
+    pub(crate) effects: Arc<Effects>,
 }
 
 impl ParsedStatement {
-    fn new(text: Bytes) -> Self {
+    pub(crate) fn new(text: Bytes) -> Self {
         let command = parse_command(&text);
-        Self { text, command }
+        let effects = Arc::new(parse_effects(&text));
+        Self {
+            text,
+            command,
+            effects,
+        }
     }
 }
 
@@ -47,6 +54,19 @@ pub(crate) async fn take_statement(script: &mut Bytes) -> Option<ParsedStatement
     let (length, statement) = run_parser(script.clone(), parse_first).await?;
     script.advance(length);
     Some(statement)
+}
+
+/// Returns whether a statement of `script` may commit before a later one.
+pub(crate) async fn has_early_commit(script: Bytes) -> bool {
+    let find_commit = |script: Bytes| {
+        let mut statements = split_statements(&script);
+        let has_commit = statements.any(|range| {
+            let first_token = Lexer::new(&script[range]).next();
+            first_token.is_some_and(|token| token.is_keyword("commit") || token.is_keyword("end"))
+        });
+        has_commit && statements.next().is_some()
+    };
+    run_parser(script, find_commit).await
 }
 
 async fn run_parser<T: Send + 'static>(text: Bytes, parse: fn(Bytes) -> T) -> T {

@@ -1,6 +1,8 @@
-//! Prepared statements and portals. They exist only in the host: a backend parses each execution
-//! anew, so any backend can serve any connection and none keeps a plan that a migration outdates.
+//! Prepared statements and portals. They exist in the host: a backend parses each execution anew, so
+//! any backend can serve any connection and none keeps a plan that a migration outdates. Only a query
+//! that has effects and is fetched in parts gets a portal on the backend.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -8,11 +10,15 @@ use clonesafe_protocol::postgres::{
     EMPTY_BINDING, HEADER_BYTES, get_message_size, split_messages, write_message,
 };
 use clonesafe_protocol::rpc::SqlStatement;
+use parking_lot::Mutex;
 use postgres_protocol::escape::escape_identifier;
 
+use crate::binding::{Binding, TEXT_FORMAT};
 use crate::budget::Charge;
 use crate::command::Command;
-use crate::error::GuestError;
+use crate::effects::{Effects, Kind};
+use crate::endpoint::WorkerState;
+use crate::error::{GuestError, find_error_code};
 use crate::parser::ParsedStatement;
 use crate::session::Session;
 
@@ -25,10 +31,13 @@ type Column<'a> = (&'a [u8], &'a [u8]);
 pub(crate) struct PreparedStatement {
     text: Bytes,
     pub(crate) command: Command,
+    effects: Arc<Effects>,
     declared_types: Vec<u32>,
     /// What the driver was told, and therefore relies on.
     description: OnceLock<Description>,
-    _charge: Option<Charge>,
+    /// The columns of the last portal that was described. Some drivers rely on these instead.
+    portal_description: Mutex<Option<(Bytes, Charge)>>,
+    charge: Option<Charge>,
 }
 
 struct Description {
@@ -47,9 +56,11 @@ impl PreparedStatement {
         Arc::new(Self {
             command: parsed.command,
             text: parsed.text,
+            effects: parsed.effects,
+            portal_description: Mutex::default(),
             declared_types,
             description: OnceLock::new(),
-            _charge: charge,
+            charge,
         })
     }
 
@@ -58,11 +69,9 @@ impl PreparedStatement {
             return Ok(description.messages.clone());
         }
         let statement = self.create_statement(Bytes::new(), false);
-        let messages = session.run_command(&self.command, statement).await?;
-        let types = split_messages(&messages).find(|message| message[0] == b't');
-        let types = types.and_then(|message| message.get(HEADER_BYTES + 2..));
+        let messages = self.run_command(session, statement).await?;
         let description = Description {
-            parameter_types: parse_types(types.unwrap_or_default()),
+            parameter_types: parse_parameter_types(&messages),
             _charge: session.worker.budget.charge_bytes(messages.len())?,
             // A slice would keep the whole buffer of the ledger's stream alive.
             messages: Bytes::copy_from_slice(&messages),
@@ -78,8 +87,40 @@ impl PreparedStatement {
             parameter_types: described_types.unwrap_or(&self.declared_types).clone(),
             binding,
             is_executed,
+            ..SqlStatement::default()
         }
     }
+
+    async fn run_command(
+        &self,
+        session: &mut Session,
+        statement: SqlStatement,
+    ) -> Result<Bytes, GuestError> {
+        session
+            .run_command(&self.command, &self.effects, statement)
+            .await
+    }
+
+    /// Returns the RowDescription or NoData that the driver has last received.
+    fn get_known_description(&self) -> Option<Bytes> {
+        let portal_description = self.portal_description.lock();
+        let of_portal = portal_description
+            .as_ref()
+            .map(|(description, _)| description);
+        of_portal
+            .or(self.description.get().map(|known| &known.messages))
+            .cloned()
+    }
+}
+
+/// Returns the types in the ParameterDescription among `messages`.
+pub(crate) fn parse_parameter_types(messages: &[u8]) -> Vec<u32> {
+    let description = split_messages(messages).find(|message| message[0] == b't');
+    parse_types(
+        description
+            .and_then(|message| message.get(HEADER_BYTES + 2..))
+            .unwrap_or_default(),
+    )
 }
 
 pub(crate) fn parse_types(bytes: &[u8]) -> Vec<u32> {
@@ -92,9 +133,27 @@ pub(crate) struct Portal {
     binding: Bytes,
     /// The driver has the portal's own description, so the statement's does not apply.
     is_described: bool,
-    /// `None` until the portal has run, which it does to completion.
+    /// `None` until the portal has run, and again once a suspended one has sent its rows.
     result: Option<PortalResult>,
+    backend_portal: Option<BackendPortal>,
+    /// The depth of the savepoint whose rollback closes it.
+    pub(crate) depth: usize,
     _charge: Option<Charge>,
+}
+
+/// Dropping it closes the portal on the backend.
+struct BackendPortal {
+    name: Bytes,
+    worker: Arc<WorkerState>,
+}
+
+impl Drop for BackendPortal {
+    fn drop(&mut self) {
+        self.worker
+            .closed_portal_names
+            .lock()
+            .push(self.name.clone());
+    }
 }
 
 struct PortalResult {
@@ -111,9 +170,21 @@ impl Portal {
         binding: Bytes,
         charge: Option<Charge>,
     ) -> Self {
+        // One format for all columns also fits those that a migration appends.
+        let uniform_binding =
+            Binding::parse(&binding).and_then(|parsed| match parsed.result_formats {
+                [first, rest @ ..]
+                    if !rest.is_empty() && rest.iter().all(|format| format == first) =>
+                {
+                    Some(parsed.encode_with_formats(&[*first]))
+                }
+                _ => None,
+            });
         Self {
             statement,
-            binding,
+            binding: uniform_binding.unwrap_or(binding),
+            backend_portal: None,
+            depth: 0,
             is_described: false,
             result: None,
             _charge: charge,
@@ -123,10 +194,7 @@ impl Portal {
     /// Returns a portal with the columns of the cursor that `DECLARE name` has left on the backend.
     pub(crate) fn from_cursor(name: &[u8]) -> Self {
         let name = escape_identifier(&String::from_utf8_lossy(name));
-        let parsed = ParsedStatement {
-            text: format!("FETCH 0 FROM {name}").into(),
-            command: Command::Other,
-        };
+        let parsed = ParsedStatement::new(format!("FETCH 0 FROM {name}").into());
         Self::new(
             PreparedStatement::new(parsed, Vec::new(), None),
             EMPTY_BINDING,
@@ -134,20 +202,51 @@ impl Portal {
         )
     }
 
-    /// Returns a RowDescription or NoData. With `is_executed`, the same round trip runs the portal.
+    /// Returns a RowDescription or NoData. With the `max_row_count` of an Execute that follows, the
+    /// same round trip runs the portal.
     pub(crate) async fn describe_result(
         &mut self,
         session: &mut Session,
-        is_executed: bool,
+        max_row_count: Option<u32>,
     ) -> Result<Bytes, GuestError> {
         self.is_described = true;
-        if is_executed || self.result.is_some() {
-            return Ok(self.run_once(session).await?.description.clone());
+        let description = if max_row_count.is_some() || self.result.is_some() {
+            let result = self.run_once(session, max_row_count.unwrap_or(0)).await?;
+            result.description.clone()
+        } else {
+            let statement = self.statement.create_statement(self.binding.clone(), false);
+            self.run_statement(session, statement).await?
+        };
+        // Only a statement that has a charge outlives its portal.
+        if self.statement.charge.is_some() {
+            let charge = session.worker.budget.charge_bytes(description.len())?;
+            *self.statement.portal_description.lock() =
+                Some((Bytes::copy_from_slice(&description), charge));
         }
-        let statement = self.statement.create_statement(self.binding.clone(), false);
-        session
-            .run_command(&self.statement.command, statement)
-            .await
+        Ok(description)
+    }
+
+    /// A server takes a query's snapshot at Bind. Call this before any other statement can run.
+    pub(crate) async fn take_snapshot(&mut self, session: &mut Session) -> Result<(), GuestError> {
+        let PreparedStatement {
+            command, effects, ..
+        } = &*self.statement;
+        let is_query = *command == Command::Other && effects.kind <= Kind::Lock;
+        if !is_query || self.result.is_some() || self.backend_portal.is_some() {
+            return Ok(());
+        }
+        if !effects.may_take_locks() && effects.setting_calls.is_empty() {
+            return self.run_once(session, 0).await.map(drop);
+        }
+        let mut statement = self.statement.create_statement(self.binding.clone(), false);
+        statement.portal_name = create_portal_name();
+        let name = statement.portal_name.clone();
+        self.run_statement(session, statement).await?;
+        let worker = session.worker.clone();
+        self.backend_portal = session
+            .has_transaction()
+            .then(|| BackendPortal { name, worker });
+        Ok(())
     }
 
     /// Writes the next `max_row_count` rows, or all for 0, and the message that follows them.
@@ -157,11 +256,11 @@ impl Portal {
         max_row_count: u32,
         output: &mut BytesMut,
     ) -> Result<(), GuestError> {
-        let result = self.run_once(session).await?;
+        let result = self.run_once(session, max_row_count).await?;
         if result.unsent.is_empty() {
             write_message(output, b'C', &[b"SELECT 0\0"]);
         }
-        let mut row_count = 0;
+        let (mut row_count, mut is_suspended) = (0, false);
         while let Some(size) = get_message_size(&result.unsent) {
             let message = result
                 .unsent
@@ -181,25 +280,81 @@ impl Portal {
                 _ => output.put_slice(message),
             }
             row_count += u32::from(message[0] == b'D');
+            is_suspended = message[0] == b's';
             result.unsent.advance(size);
         }
+        self.result.take_if(|_| is_suspended);
         Ok(())
     }
 
-    async fn run_once(&mut self, session: &mut Session) -> Result<&mut PortalResult, GuestError> {
+    async fn run_statement(
+        &self,
+        session: &mut Session,
+        statement: SqlStatement,
+    ) -> Result<Bytes, GuestError> {
+        let error = match self.statement.run_command(session, statement.clone()).await {
+            Err(error) if find_error_code(&error.0) == Some("08P01") => error,
+            result => return result,
+        };
+        // The server refuses one format for each column once their number has changed.
+        let known = self.statement.get_known_description().unwrap_or_default();
+        let known_count = list_columns(find_description(&known)).len();
+        let binding = Binding::parse(&self.binding);
+        let Some(binding) = binding
+            .filter(|binding| known_count > 1 && binding.result_formats.len() == known_count)
+        else {
+            return Err(error);
+        };
+        let describe = self.statement.create_statement(Bytes::new(), false);
+        let description = self.statement.run_command(session, describe).await?;
+        let column_count = list_columns(find_description(&description)).len();
+        if column_count < known_count {
+            return Err(session.reject_outdated_statement().await);
+        }
+        let mut formats = binding.result_formats.to_vec();
+        formats.resize(column_count, TEXT_FORMAT);
+        let binding = binding.encode_with_formats(&formats);
+        self.statement
+            .run_command(
+                session,
+                SqlStatement {
+                    binding,
+                    ..statement
+                },
+            )
+            .await
+    }
+
+    /// Fetches `max_row_count` rows of a query with effects, and all rows of any other statement.
+    async fn run_once(
+        &mut self,
+        session: &mut Session,
+        max_row_count: u32,
+    ) -> Result<&mut PortalResult, GuestError> {
         if let Some(result) = self.result.take() {
             return Ok(self.result.insert(result));
         }
-        let statement = self.statement.create_statement(self.binding.clone(), true);
-        let messages = session
-            .run_command(&self.statement.command, statement)
-            .await?;
+        let mut statement = self.statement.create_statement(self.binding.clone(), true);
+        let effects = &self.statement.effects;
+        if let Some(portal) = &self.backend_portal {
+            (statement.portal_name, statement.is_continued) = (portal.name.clone(), true);
+            statement.max_row_count = max_row_count;
+        } else if max_row_count > 0 && effects.kind <= Kind::Lock && effects.may_take_locks() {
+            (statement.portal_name, statement.max_row_count) =
+                (create_portal_name(), max_row_count);
+        }
+        let name = statement.portal_name.clone();
+        let messages = self.run_statement(session, statement).await?;
+        if !name.is_empty() && self.backend_portal.is_none() && session.has_transaction() {
+            let worker = session.worker.clone();
+            self.backend_portal = Some(BackendPortal { name, worker });
+        }
         let description = find_description(&messages);
         let mut known_column_count = None;
-        if let Some(known) = self.statement.description.get()
+        if let Some(known) = self.statement.get_known_description()
             && !self.is_described
         {
-            let known_columns = list_columns(find_description(&known.messages));
+            let known_columns = list_columns(find_description(&known));
             let columns = list_columns(description);
             if !columns.starts_with(&known_columns)
                 && !clonesafe_faults::is_injected("skip_result_type_check")
@@ -217,6 +372,15 @@ impl Portal {
             unsent: messages,
         }))
     }
+}
+
+fn create_portal_name() -> Bytes {
+    static PORTAL_COUNT: AtomicU64 = AtomicU64::new(0);
+    format!(
+        "clonesafe_portal_{}",
+        PORTAL_COUNT.fetch_add(1, Ordering::Relaxed)
+    )
+    .into()
 }
 
 fn find_description(messages: &[u8]) -> &[u8] {

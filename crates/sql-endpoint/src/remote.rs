@@ -1,8 +1,6 @@
 //! The host's handle to a transaction that a ledger node holds.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{SqlBegin, SqlRequest, SqlResponse, SqlRollback, SqlStatement};
@@ -10,9 +8,6 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::client::{Route, SqlClient};
 use crate::endpoint::WorkerState;
-
-/// A first request that takes longer has presumably waited for another execution or for a backend.
-const SLOW_BEGIN_DURATION: Duration = Duration::from_millis(100);
 
 /// The parameters of a transaction.
 #[derive(Clone)]
@@ -28,8 +23,8 @@ pub(crate) struct RemoteTransaction {
     client: Arc<SqlClient>,
     function_name: String,
     pub(crate) begin: Begin,
-    /// When the first request was sent, and when it was answered.
-    first_round_trip: Option<Range<Instant>>,
+    /// When the first request was answered, if it has waited for another execution of the request.
+    wait_end: Option<Instant>,
     /// Set while the ledger node has the transaction open.
     route: Option<Route>,
 }
@@ -40,7 +35,7 @@ impl RemoteTransaction {
             client: worker.client.clone(),
             function_name: worker.function_name.clone(),
             begin,
-            first_round_trip: None,
+            wait_end: None,
             route: None,
         }
     }
@@ -52,7 +47,6 @@ impl RemoteTransaction {
         end: Option<End>,
     ) -> Option<SqlResponse> {
         let (deadline, is_last) = (self.begin.deadline, end.is_some());
-        let sent_at = Instant::now();
         let send = async {
             let (route, begin) = match self.route.clone() {
                 Some(route) => (route, None),
@@ -69,7 +63,7 @@ impl RemoteTransaction {
             };
             let route = self.route.insert(route);
             let response = self.client.send_request(route, request).await?;
-            self.first_round_trip.get_or_insert(sent_at..Instant::now());
+            self.wait_end = self.wait_end.or(response.has_waited.then(Instant::now));
             self.route
                 .take_if(|_| is_last || response.failure.is_some());
             Some(response)
@@ -77,10 +71,9 @@ impl RemoteTransaction {
         timeout_at(deadline, send).await.ok()?
     }
 
-    /// Returns whether the transaction was slow to begin, and had not begun at `time`.
+    /// Returns whether the transaction has waited for another execution, perhaps beyond `time`.
     pub(crate) fn was_waiting_at(&self, time: Instant) -> bool {
-        let round_trip = self.first_round_trip.as_ref();
-        round_trip.is_some_and(|range| range.start + SLOW_BEGIN_DURATION < time && time < range.end)
+        self.wait_end.is_some_and(|end| time < end)
     }
 
     fn describe_begin(&self) -> SqlBegin {

@@ -1,18 +1,23 @@
 //! One connection's transaction block and settings, as its driver expects them from a server.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
 use clonesafe_protocol::postgres::{create_command, write_message, write_report};
 use clonesafe_protocol::rpc::SqlStatement;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, sleep_until};
 
 use crate::command::Command;
+use crate::effects::Effects;
 use crate::endpoint::WorkerState;
-use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
+use crate::error::{
+    FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED, find_error_code, find_error_field,
+};
 use crate::frames::ConnectionId;
-use crate::settings::{Scope, Setting, Settings};
-use crate::transaction::{Caller, SharedTransaction, Transaction};
+use crate::setting_changes::list_set_config_names;
+use crate::settings::{REPORTED_SETTINGS, Scope, Settings};
+use crate::transaction::{Attempt, Caller, SharedTransaction, Transaction};
 
 const MAX_SAVEPOINT_COUNT: usize = 256;
 
@@ -24,18 +29,27 @@ enum BlockState {
     Failed,
 }
 
+/// The start of a block or one of its savepoints, with the state that a rollback to it restores.
+#[derive(Default)]
+struct Level {
+    name: String,
+    settings: Settings,
+    is_read_only: bool,
+}
+
 pub(crate) struct Session {
     pub(crate) worker: Arc<WorkerState>,
-    id: ConnectionId,
+    pub(crate) id: ConnectionId,
     state: BlockState,
     is_read_only: bool,
     settings: Settings,
-    /// The start of the block and then its savepoints, each with its name and the settings there.
-    levels: Vec<(String, Settings)>,
+    levels: Vec<Level>,
     /// The transaction in which the block has run a statement.
     transaction: Option<SharedTransaction>,
-    /// ParameterStatus messages for the driver.
-    pub(crate) parameter_statuses: BytesMut,
+    /// What the driver was last told.
+    reported_settings: Settings,
+    /// The last transaction in which a statement may have created a temporary table.
+    table_transaction: Weak<Mutex<Transaction>>,
 }
 
 impl Session {
@@ -45,11 +59,70 @@ impl Session {
             id,
             state: BlockState::Implicit,
             is_read_only: false,
-            levels: vec![(String::new(), settings.clone())],
+            levels: vec![Level {
+                settings: settings.clone(),
+                ..Level::default()
+            }],
             settings,
             transaction: None,
-            parameter_statuses: BytesMut::new(),
+            reported_settings: Settings::default(),
+            table_transaction: Weak::new(),
         }
+    }
+
+    /// Has the server check and normalize those settings of the handshake that it would report. A
+    /// driver encodes its values by them.
+    pub(crate) async fn load_reported_settings(&mut self) -> Result<(), GuestError> {
+        let names = REPORTED_SETTINGS
+            .iter()
+            .filter(|(name, _)| self.settings.get_value(name).is_some());
+        let names = Vec::from_iter(names.map(|(name, _)| (Scope::Startup, (*name).to_owned())));
+        if !names.is_empty() {
+            self.run_statement(create_command(""), &Effects::default(), &names)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Writes a ParameterStatus message for each change since the last call.
+    pub(crate) fn write_statuses(&mut self, output: &mut BytesMut) {
+        self.settings
+            .write_statuses(&self.reported_settings, output);
+        self.reported_settings.clone_from(&self.settings);
+    }
+
+    /// Returns whether the block's statements run in an invocation's transaction.
+    pub(crate) fn has_transaction(&self) -> bool {
+        self.transaction.is_some()
+    }
+
+    /// A server parses all of `script` before it runs any of it.
+    pub(crate) async fn check_syntax(&mut self, script: Bytes) -> Result<(), GuestError> {
+        let Some(mut transaction) = self.join_transaction().await.unwrap_or_default() else {
+            return Ok(());
+        };
+        let describe = SqlStatement {
+            text: script,
+            ..SqlStatement::default()
+        };
+        let response = transaction
+            .run_isolated(&self.settings, true, vec![describe])
+            .await?;
+        // The server refuses a valid script too, for having several statements, but names no position.
+        match response.outputs.into_iter().next_back() {
+            Some(output)
+                if find_error_code(&output) == Some("42601")
+                    && find_error_field(&output, b'P').is_some() =>
+            {
+                Err(GuestError(output))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns 1, plus the number of savepoints.
+    pub(crate) fn get_depth(&self) -> usize {
+        self.levels.len()
     }
 
     /// Returns the status for ReadyForQuery.
@@ -65,6 +138,7 @@ impl Session {
     pub(crate) async fn run_command(
         &mut self,
         command: &Command,
+        effects: &Effects,
         statement: SqlStatement,
     ) -> Result<Bytes, GuestError> {
         let can_run_after_failure = matches!(
@@ -84,7 +158,16 @@ impl Session {
             Command::Unsupported(message) => {
                 return Err(GuestError::new(FEATURE_NOT_SUPPORTED, message));
             }
-            Command::Other => return self.run_statement(statement).await,
+            Command::Other if statement.is_executed => {
+                self.worker.record_statement(&statement);
+                let names = list_set_config_names(effects, &statement);
+                return self.run_statement(statement, effects, &names).await;
+            }
+            Command::Other => {
+                return self
+                    .run_statement(statement, &Effects::default(), &[])
+                    .await;
+            }
             _ if statement.binding.is_empty() => write_message(&mut output, b't', &[&[0, 0]]),
             _ => {}
         }
@@ -110,7 +193,8 @@ impl Session {
     ) -> Result<&'static str, GuestError> {
         let is_in_block = self.state != BlockState::Implicit;
         Ok(match command {
-            Command::Begin { .. } if is_in_block => {
+            Command::Begin { is_read_only } if is_in_block => {
+                self.is_read_only |= *is_read_only;
                 write_report(
                     output,
                     "WARNING",
@@ -155,7 +239,11 @@ impl Session {
                 return Err(GuestError::new(LIMIT_EXCEEDED, &message));
             }
             Command::Savepoint(name) => {
-                self.levels.push((name.clone(), self.settings.clone()));
+                self.levels.push(Level {
+                    name: name.clone(),
+                    settings: self.settings.clone(),
+                    is_read_only: self.is_read_only,
+                });
                 "SAVEPOINT"
             }
             Command::Release(name) => {
@@ -172,15 +260,41 @@ impl Session {
                     transaction.roll_back_frames(self.id, index)?;
                 }
                 self.levels.truncate(index + 1);
-                (self.state, self.settings) = (BlockState::Explicit, self.levels[index].1.clone());
+                let level = &self.levels[index];
+                (self.settings, self.is_read_only) = (level.settings.clone(), level.is_read_only);
+                self.state = BlockState::Explicit;
                 "ROLLBACK"
             }
             Command::SetTransaction { is_read_only } => {
                 self.is_read_only = is_read_only.unwrap_or(self.is_read_only);
                 "SET"
             }
-            Command::Set { name, is_local } => {
-                self.apply_setting(name, *is_local, statement).await?;
+            Command::Set {
+                name,
+                is_local,
+                is_default,
+            } => {
+                let scope = if *is_local {
+                    Scope::Block
+                } else {
+                    Scope::Session
+                };
+                match self
+                    .settings
+                    .get_startup_value(name)
+                    .filter(|_| *is_default)
+                {
+                    Some(value) => {
+                        let value = value.to_owned();
+                        self.settings
+                            .add_setting(scope, name, &value, &self.worker.budget)?;
+                    }
+                    None => {
+                        let names = [(scope, name.clone())];
+                        self.run_statement(statement, &Effects::default(), &names)
+                            .await?;
+                    }
+                }
                 "SET"
             }
             Command::Reset(name) => {
@@ -189,6 +303,7 @@ impl Session {
             }
             Command::DiscardAll => {
                 self.reset_settings(None);
+                self.discard_tables().await;
                 "DISCARD ALL"
             }
             Command::Deallocate(None) => "DEALLOCATE ALL",
@@ -215,7 +330,7 @@ impl Session {
 
     pub(crate) async fn end_block(&mut self, is_commit: bool) -> Result<(), GuestError> {
         let result = match (self.lock_transaction().await, is_commit) {
-            (Ok(Some(mut transaction)), true) => transaction.release_frames(self.id, 0),
+            (Ok(Some(mut transaction)), true) => transaction.commit_block(self.id, &self.settings),
             (Ok(Some(mut transaction)), false) => transaction.roll_back_frames(self.id, 0),
             (Err(error), true) => Err(error),
             _ => Ok(()),
@@ -223,12 +338,18 @@ impl Session {
         self.levels.truncate(1);
         if is_commit && result.is_ok() {
             self.settings.remove_settings(Scope::Block, None);
-            self.levels[0].1.clone_from(&self.settings);
+            self.levels[0].settings.clone_from(&self.settings);
         } else {
-            self.settings.clone_from(&self.levels[0].1);
+            self.settings.clone_from(&self.levels[0].settings);
         }
         (self.state, self.is_read_only, self.transaction) = (BlockState::Implicit, false, None);
         result
+    }
+
+    pub(crate) async fn discard_tables(&mut self) {
+        if let Some(transaction) = std::mem::take(&mut self.table_transaction).upgrade() {
+            transaction.lock().await.discard_tables(self.id);
+        }
     }
 
     /// Returns the error for a statement whose result no longer has its described columns.
@@ -242,36 +363,97 @@ impl Session {
         )
     }
 
-    async fn run_statement(&mut self, statement: SqlStatement) -> Result<Bytes, GuestError> {
-        if statement.is_executed {
-            self.worker.record_statement(&statement);
-        }
-        let mut transaction = self.lock_transaction().await?;
-        if transaction.is_none() {
-            self.transaction = self.worker.join_transaction(self.id);
-            if let Some(joined) = self.transaction.clone() {
-                let joined = joined.lock_owned().await;
-                transaction = joined.has_discarded_writes.is_none().then_some(joined);
-                self.transaction.take_if(|_| transaction.is_none());
-            }
-        }
-        let caller = Caller {
-            id: self.id,
-            depth: self.levels.len(),
-            is_read_only: self.is_read_only,
-            is_implicit: self.state == BlockState::Implicit,
-            settings: &self.settings,
+    async fn run_statement(
+        &mut self,
+        statement: SqlStatement,
+        effects: &Effects,
+        setting_names: &[(Scope, String)],
+    ) -> Result<Bytes, GuestError> {
+        let (worker, id) = (self.worker.clone(), self.id);
+        let set_in_statement = |value| {
+            worker
+                .membership
+                .update_member(id, |member, _| member.is_in_statement = value)
         };
-        let output = match transaction {
-            Some(mut transaction) => {
-                let result = transaction.run_statement(&caller, statement).await;
-                self.worker.membership.record_statement_end(self.id);
-                result?
+        set_in_statement(true);
+        let result = self
+            .repeat_statement(statement, effects, setting_names)
+            .await;
+        set_in_statement(false);
+        worker.membership.record_statement_end(id);
+        result
+    }
+
+    /// Runs the statement once no other connection's block is in its way.
+    async fn repeat_statement(
+        &mut self,
+        mut statement: SqlStatement,
+        effects: &Effects,
+        setting_names: &[(Scope, String)],
+    ) -> Result<Bytes, GuestError> {
+        let (started_at, mut has_waited_for_input) = (Instant::now(), false);
+        let output = loop {
+            let transaction = self.join_transaction().await?;
+            let caller = Caller {
+                id: self.id,
+                depth: self.levels.len(),
+                is_read_only: self.is_read_only,
+                is_implicit: self.state == BlockState::Implicit,
+                settings: &self.settings,
+                worker: &self.worker,
+                effects,
+                setting_names,
+                started_at,
+            };
+            let Some(mut transaction) = transaction else {
+                // The portal would end with this statement's own transaction.
+                if !statement.is_continued {
+                    (statement.portal_name, statement.max_row_count) = Default::default();
+                }
+                break Transaction::run_standalone(&caller, statement).await?;
+            };
+            let (membership, stateful_ids) = (
+                &self.worker.membership,
+                transaction.list_stateful_ids(self.id),
+            );
+            if !stateful_ids.is_empty() && !std::mem::replace(&mut has_waited_for_input, true) {
+                drop(transaction);
+                membership.wait_for_input(&stateful_ids).await;
+                continue;
             }
-            None => Transaction::run_standalone(&self.worker, &self.settings, statement).await?,
+            transaction.check_cancellation(&caller)?;
+            let retry_time = match transaction.run_statement(&caller, &statement).await? {
+                Attempt::Finished(output) => break output,
+                Attempt::Blocked(time) => time,
+            };
+            let mut block_end = transaction.block_end_signal.subscribe();
+            drop(transaction);
+            tokio::select! {
+                _ = block_end.changed() => {}
+                () = sleep_until(retry_time) => {}
+                () = membership.wait_for_cancel(self.id) => {}
+            }
         };
-        self.parameter_statuses.extend(output.parameter_statuses);
+        if let Some(transaction) = self
+            .transaction
+            .as_ref()
+            .filter(|_| effects.may_take_locks())
+        {
+            self.table_transaction = Arc::downgrade(transaction);
+        }
+        self.settings = output.settings;
         Ok(output.messages)
+    }
+
+    /// Returns the transaction for the current message, or `None` outside an invocation.
+    async fn join_transaction(
+        &mut self,
+    ) -> Result<Option<OwnedMutexGuard<Transaction>>, GuestError> {
+        if let Some(transaction) = self.lock_transaction().await? {
+            return Ok(Some(transaction));
+        }
+        self.transaction = self.worker.join_transaction(self.id);
+        self.lock_transaction().await
     }
 
     /// Returns the transaction that holds the block's frames. A block that only read continues
@@ -283,7 +465,8 @@ impl Session {
             return Ok(None);
         };
         let transaction = transaction.lock_owned().await;
-        match transaction.has_discarded_writes {
+        let discarded_ids = transaction.discarded_ids.as_ref();
+        match discarded_ids.map(|ids| ids.contains(&self.id)) {
             None => Ok(Some(transaction)),
             Some(false) => {
                 self.transaction = None;
@@ -297,41 +480,15 @@ impl Session {
         }
     }
 
-    async fn apply_setting(
-        &mut self,
-        name: &str,
-        is_local: bool,
-        statement: SqlStatement,
-    ) -> Result<(), GuestError> {
-        let mut settings = self.settings.clone();
-        settings.add_setting(Setting {
-            scope: if is_local {
-                Scope::Block
-            } else {
-                Scope::Session
-            },
-            name: name.to_owned(),
-            _charge: self.worker.budget.charge_bytes(statement.text.len())?,
-            text: Bytes::copy_from_slice(&statement.text),
-        })?;
-        // The server reports only net changes, so it must have this connection's values first.
-        self.run_statement(create_command("")).await?;
-        let previous = std::mem::replace(&mut self.settings, settings);
-        // Applying the new list validates the setting.
-        if let Err(error) = self.run_statement(create_command("")).await {
-            self.settings = previous;
-            return Err(error);
-        }
-        Ok(())
-    }
-
     fn reset_settings(&mut self, name: Option<&str>) {
         self.settings.remove_settings(Scope::Session, name);
         self.settings.remove_settings(Scope::Block, name);
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize, GuestError> {
-        let index = self.levels[1..].iter().rposition(|level| level.0 == name);
+        let index = self.levels[1..]
+            .iter()
+            .rposition(|level| level.name == name);
         let message = || format!("savepoint \"{name}\" does not exist");
         Ok(1 + index.ok_or_else(|| GuestError::new("3B001", &message()))?)
     }

@@ -1,13 +1,27 @@
 //! A connection's settings. They are applied again before each of its statements that needs them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::BytesMut;
+use clonesafe_protocol::postgres::{create_command, write_message};
+use clonesafe_protocol::rpc::SqlStatement;
 
-use crate::budget::Charge;
-use crate::error::{GuestError, LIMIT_EXCEEDED};
+use crate::budget::{Budget, Charge};
+use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
+use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
+use crate::literals::quote_text;
 
 const MAX_SETTING_COUNT: usize = 64;
+
+/// The settings whose changes a server reports, with the values with which every backend starts.
+pub(crate) const REPORTED_SETTINGS: [(&str, &str); 5] = [
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("standard_conforming_strings", "on"),
+];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Scope {
@@ -16,35 +30,45 @@ pub(crate) enum Scope {
     Block,
 }
 
-pub(crate) struct Setting {
-    pub(crate) scope: Scope,
-    pub(crate) name: String,
-    /// The statement that applies it.
-    pub(crate) text: Bytes,
-    pub(crate) _charge: Charge,
+struct Setting {
+    scope: Scope,
+    /// In lower case.
+    name: String,
+    value: String,
+    _charge: Charge,
 }
 
-impl PartialEq for Setting {
-    fn eq(&self, other: &Self) -> bool {
-        self.text == other.text
-    }
-}
-
-/// Lets `Arc` compare addresses before it compares texts.
-impl Eq for Setting {}
-
-/// In the order in which they apply.
-#[derive(Clone, Default, PartialEq)]
+/// The last setting with a name is in effect.
+#[derive(Clone, Default)]
 pub(crate) struct Settings(Vec<Arc<Setting>>);
 
 impl Settings {
-    pub(crate) fn add_setting(&mut self, setting: Setting) -> Result<(), GuestError> {
-        self.remove_settings(setting.scope, Some(&setting.name));
+    pub(crate) fn add_setting(
+        &mut self,
+        scope: Scope,
+        name: &str,
+        value: &str,
+        budget: &Budget,
+    ) -> Result<(), GuestError> {
+        let (name, value) = (name.to_ascii_lowercase(), value.to_owned());
+        if is_transaction_mode(&name, &value) {
+            return Err(GuestError::new(FEATURE_NOT_SUPPORTED, ISOLATION_MESSAGE));
+        }
+        // These describe one transaction, and a backend refuses them after its first query.
+        if name.starts_with("transaction_") && !name.ends_with("timeout") || name == "seed" {
+            return Ok(());
+        }
+        self.remove_settings(scope, Some(&name));
         if self.0.len() == MAX_SETTING_COUNT {
             let message = format!("a connection can have {MAX_SETTING_COUNT} settings");
             return Err(GuestError::new(LIMIT_EXCEEDED, &message));
         }
-        self.0.push(Arc::new(setting));
+        self.0.push(Arc::new(Setting {
+            _charge: budget.charge_bytes(name.len() + value.len())?,
+            scope,
+            name,
+            value,
+        }));
         Ok(())
     }
 
@@ -56,16 +80,54 @@ impl Settings {
         self.0.retain(is_kept);
     }
 
-    /// Returns the statements that lead from `applied` to these settings.
-    pub(crate) fn list_changes(&self, applied: &Self) -> Vec<Bytes> {
-        if self == applied {
-            return Vec::new();
-        }
-        // A reset also discards what the function has set with set_config(), so it is avoided.
-        let is_overridden = |old: &Arc<Setting>| self.0.iter().any(|new| new.name == old.name);
-        let is_reset = !applied.0.iter().all(is_overridden);
-        let reset = is_reset.then_some(Bytes::from_static(b"RESET ALL"));
-        let texts = self.0.iter().map(|setting| setting.text.clone());
-        reset.into_iter().chain(texts).collect()
+    pub(crate) fn get_value(&self, name: &str) -> Option<&str> {
+        let mut settings = self.0.iter().rev();
+        let setting = settings.find(|setting| setting.name.eq_ignore_ascii_case(name))?;
+        Some(&setting.value)
     }
+
+    pub(crate) fn get_startup_value(&self, name: &str) -> Option<&str> {
+        let is_match =
+            |setting: &&Arc<Setting>| setting.scope == Scope::Startup && setting.name == name;
+        Some(&self.0.iter().find(is_match)?.value)
+    }
+
+    /// Returns the statement that leads from `applied` to these settings, if they differ.
+    pub(crate) fn create_change(&self, applied: &Self) -> Option<SqlStatement> {
+        let settings = self.0.iter().chain(&applied.0);
+        let names = BTreeSet::from_iter(settings.map(|setting| &setting.name));
+        let calls = names.into_iter().filter_map(|name| {
+            let value = self.get_value(name);
+            (value != applied.get_value(name)).then(|| format_set_config(name, value))
+        });
+        let calls = Vec::from_iter(calls).join(", ");
+        (!calls.is_empty()).then(|| create_command(format!("SELECT {calls}")))
+    }
+
+    /// Writes a ParameterStatus message for each value that differs from the one in `reported`.
+    pub(crate) fn write_statuses(&self, reported: &Self, output: &mut BytesMut) {
+        for (name, default) in REPORTED_SETTINGS {
+            let value = self.get_value(name).unwrap_or(default);
+            if value != reported.get_value(name).unwrap_or(default) {
+                write_status(output, name, value);
+            }
+        }
+    }
+}
+
+/// Without a `value`, the call resets the setting.
+fn format_set_config(name: &str, value: Option<&str>) -> String {
+    let value = value.map_or("NULL".to_owned(), quote_text);
+    format!(
+        "pg_catalog.set_config({}, {value}, false)",
+        quote_text(name)
+    )
+}
+
+pub(crate) fn write_status(output: &mut BytesMut, name: &str, value: &str) {
+    write_message(
+        output,
+        b'S',
+        &[name.as_bytes(), b"\0", value.as_bytes(), b"\0"],
+    );
 }

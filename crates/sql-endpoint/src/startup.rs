@@ -4,34 +4,32 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use clonesafe_protocol::postgres::write_message;
-use postgres_protocol::escape::escape_literal;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
 use crate::endpoint::{MAX_CONNECTION_COUNT, WorkerState};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
-use crate::settings::{Scope, Setting, Settings};
+use crate::frames::ConnectionId;
+use crate::settings::{REPORTED_SETTINGS, Scope, Settings, write_status};
 
 const MAX_STARTUP_BYTES: u32 = 10_000;
 const PROTOCOL_VERSION: u32 = 3 << 16;
+const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 const ENCRYPTION_REQUESTS: [u32; 2] = [1234 << 16 | 5679, 1234 << 16 | 5680];
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The values with which every backend starts.
-const SERVER_PARAMETERS: [(&str, &str); 8] = [
+/// The values that no connection can change.
+const SERVER_PARAMETERS: [(&str, &str); 3] = [
     ("server_encoding", "UTF8"),
-    ("client_encoding", "UTF8"),
-    ("DateStyle", "ISO, MDY"),
-    ("IntervalStyle", "postgres"),
-    ("TimeZone", "UTC"),
     ("integer_datetimes", "on"),
-    ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
 ];
 
-/// Returns the startup message after its length, or `None` for a cancel request or a broken client.
+/// Returns the startup message after its length, or `None` for a broken client or a cancel
+/// request, which it passes on. The key of a connection is its ID, since only one worker can use it.
 pub(crate) async fn read_startup_message(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    worker: &WorkerState,
 ) -> Option<Vec<u8>> {
     for _ in 0..=ENCRYPTION_REQUESTS.len() {
         let length = stream.read_u32().await.ok()?;
@@ -42,6 +40,11 @@ pub(crate) async fn read_startup_message(
         stream.read_exact(&mut message).await.ok()?;
         match u32::from_be_bytes(*message.first_chunk()?) {
             code if ENCRYPTION_REQUESTS.contains(&code) => stream.write_all(b"N").await.ok()?,
+            CANCEL_REQUEST => {
+                let id = ConnectionId::from_be_bytes(*message.last_chunk()?);
+                worker.membership.request_cancel(id);
+                return None;
+            }
             code => return (code >> 16 == PROTOCOL_VERSION >> 16).then_some(message),
         }
     }
@@ -51,6 +54,7 @@ pub(crate) async fn read_startup_message(
 /// Writes the answer to `message`, up to its ReadyForQuery, and returns the requested settings.
 pub(crate) async fn accept_startup(
     message: &[u8],
+    id: ConnectionId,
     is_excess: bool,
     worker: &WorkerState,
     output: &mut BytesMut,
@@ -69,14 +73,7 @@ pub(crate) async fn accept_startup(
         if is_transaction_mode(&name, &value) {
             return Err(refuse(FEATURE_NOT_SUPPORTED, ISOLATION_MESSAGE));
         }
-        let (quoted_name, quoted_value) = (escape_literal(&name), escape_literal(&value));
-        let text = format!("SELECT pg_catalog.set_config({quoted_name}, {quoted_value}, false)");
-        settings.add_setting(Setting {
-            scope: Scope::Startup,
-            name,
-            _charge: worker.budget.charge_bytes(text.len())?,
-            text: text.into(),
-        })?;
+        settings.add_setting(Scope::Startup, &name, &value, &worker.budget)?;
     }
     let server_version = tokio::time::timeout(LEDGER_TIMEOUT, worker.client.get_server_version());
     let server_version = server_version.await;
@@ -89,15 +86,12 @@ pub(crate) async fn accept_startup(
     write_message(output, b'R', &[&[0; 4]]);
     for (name, value) in SERVER_PARAMETERS
         .into_iter()
+        .chain(REPORTED_SETTINGS)
         .chain([("server_version", server_version)])
     {
-        write_message(
-            output,
-            b'S',
-            &[name.as_bytes(), b"\0", value.as_bytes(), b"\0"],
-        );
+        write_status(output, name, value);
     }
-    write_message(output, b'K', &[&[0; 8]]);
+    write_message(output, b'K', &[&id.to_be_bytes()]);
     Ok(settings)
 }
 
@@ -123,10 +117,14 @@ fn parse_parameters(fields: &str) -> Vec<(String, String)> {
             known.eq_ignore_ascii_case(name) && default.eq_ignore_ascii_case(value)
         };
         match (name.as_str(), value.as_str()) {
-            ("" | "user" | "database" | "application_name", _) => false,
+            ("" | "user" | "database", _) | ("application_name", "") => false,
+            ("datestyle", "ISO") | ("client_encoding", "'utf-8'" | "utf-8" | "UTF-8") => false,
             // Every positive value selects the shortest exact form, as the default does.
             ("extra_float_digits", "1" | "2" | "3") => false,
-            _ => !SERVER_PARAMETERS.iter().any(is_default),
+            _ => !SERVER_PARAMETERS
+                .iter()
+                .chain(&REPORTED_SETTINGS)
+                .any(is_default),
         }
     });
     parameters

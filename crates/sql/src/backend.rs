@@ -20,10 +20,18 @@ const READ_BYTES: usize = 16 * 1024;
 const EXIT_TIMEOUT: Duration = Duration::from_millis(200);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The process ID could be reused, but not by the same role with the same start time.
+/// Migrations and invocations must read a value in the same way. The endpoint reports the first four
+/// settings to its clients.
+const COMMON_OPTIONS: &str = "-c DateStyle=ISO,MDY -c IntervalStyle=postgres -c TimeZone=UTC \
+    -c standard_conforming_strings=on -c search_path=\"$user\",public \
+    -c client_connection_check_interval=1s";
+
+/// Has no row on a standby, to which the primary's address can lead during a switchover. The process ID
+/// could be reused, but not by the same role with the same start time.
 const IDENTITY_SQL: &str = "
     SELECT pid || ' ' || extract(epoch FROM backend_start)
-    FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())";
+    FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
+    WHERE NOT pg_catalog.pg_is_in_recovery()";
 const TERMINATION_SQL: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(split_part($1, ' ', 1)::integer)
     WHERE pid || ' ' || extract(epoch FROM backend_start) = $1";
@@ -38,7 +46,7 @@ pub(crate) struct Backend {
     reader: ReadHalf<Box<dyn Socket>>,
     writer: WriteHalf<Box<dyn Socket>>,
     input: BytesMut,
-    primary: PrimaryWatch,
+    pub(crate) primary: PrimaryWatch,
     identity: String,
     pub(crate) login: RoleLogin,
     /// The status from the last ReadyForQuery, or `None` while an exchange is unfinished.
@@ -60,7 +68,8 @@ impl Backend {
         if login.is_suspended {
             return Err(SqlError::Suspended);
         }
-        let (socket, primary) = database.open_role_socket(&login, options).await?;
+        let options = format!("{COMMON_OPTIONS} {options}");
+        let (socket, primary) = database.open_role_socket(&login, &options).await?;
         let (reader, writer) = tokio::io::split(socket);
         let mut backend = Self {
             reader,
@@ -72,6 +81,9 @@ impl Backend {
             status: None,
         };
         backend.identity = backend.run_query(IDENTITY_SQL).await?.concat();
+        if backend.identity.is_empty() {
+            return Err(SqlError::PrimaryChanged);
+        }
         Ok(backend)
     }
 

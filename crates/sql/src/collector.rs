@@ -48,8 +48,8 @@ impl Collector {
                 let statuses = &mut self.response.parameter_statuses;
                 *statuses = [statuses, message].concat().into();
             }
-            // ParseComplete, BindComplete, NotificationResponse.
-            b'1' | b'2' | b'A' => {}
+            // ParseComplete, BindComplete, CloseComplete, NotificationResponse.
+            b'1' | b'2' | b'3' | b'A' => {}
             _ if self.response.has_error => {}
             b'n' if self.is_check_next => self.is_check_next = false,
             _ => self.add_output(message, is_truncated),
@@ -76,9 +76,9 @@ impl Collector {
             self.output.put_slice(message);
         }
         self.response.has_error = is_too_large || message[0] == b'E';
-        let last_tags = match self.executions.get(self.response.outputs.len()) {
-            // CommandComplete, EmptyQueryResponse.
-            Some(true) => b"CI",
+        let last_tags: &[u8] = match self.executions.get(self.response.outputs.len()) {
+            // CommandComplete, EmptyQueryResponse, PortalSuspended.
+            Some(true) => b"CIs",
             // RowDescription, NoData.
             _ => b"Tn",
         };

@@ -20,6 +20,8 @@ pub enum SqlError {
     EndedByStatement,
     #[error("the transaction failed with {0}")]
     Server(ServerError),
+    #[error("the transaction could not begin: {0}")]
+    Begin(ServerError),
     #[error("the transaction passed its deadline")]
     Deadline,
     #[error("the transaction got no database connection in time")]

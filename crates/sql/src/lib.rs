@@ -7,6 +7,7 @@ mod backend;
 mod collector;
 mod error;
 mod migrate;
+mod migration_order;
 mod permits;
 mod pool;
 mod queue;

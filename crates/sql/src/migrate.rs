@@ -10,6 +10,7 @@ use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::Backend;
+use crate::migration_order::list_new_scripts;
 use crate::{ServerError, SqlError};
 
 const MAX_IDENTIFIER_BYTES: usize = 63;
@@ -19,8 +20,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Invocations queue behind a statement that waits for a table's lock, so that wait is short. It
 /// also ends before the server would choose an invocation as the victim of a deadlock.
-const MIGRATION_OPTIONS: &str = "-c lock_timeout=500ms -c statement_timeout=0 \
-    -c search_path=\"$user\",public -c client_connection_check_interval=1s";
+const MIGRATION_OPTIONS: &str = "-c lock_timeout=500ms -c statement_timeout=0";
 
 /// The lock excludes a concurrent creation, which `IF NOT EXISTS` does not see.
 const HISTORY_SQL: &str = "
@@ -39,6 +39,16 @@ pub enum MigrationError {
     Role(String, String),
     #[error("migration {0} has changed since it was applied; restore it and add a new one")]
     Changed(String),
+    #[error(
+        "migration {0} is new, but its number is not above that of {1}; give it a higher one. If it \
+         undoes a migration, end its name in .down.sql. If it replaces an applied file, restore that"
+    )]
+    Order(String, String),
+    #[error(
+        "migration {0} has the text of {1}, which is applied and no longer exists; restore that name, \
+         or keep both files to run the script again"
+    )]
+    Renumbered(String, String),
     #[error("migration {name} failed and was rolled back: {message} (SQLSTATE {code})")]
     Script {
         name: String,
@@ -100,24 +110,13 @@ async fn apply_scripts(
     applied_names: &mut Vec<String>,
 ) -> Result<(), MigrationError> {
     let mut history = backend.run_query(HISTORY_SQL).await?;
-    for Migration { name, script } in migrations {
-        // A checkout with other line endings is the same migration.
-        let script = script.trim_start_matches('\u{feff}').replace("\r\n", "\n");
-        let checksum = blake3::hash(script.as_bytes()).to_hex();
+    for script in list_new_scripts(migrations, &history)? {
         let retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
-        loop {
-            let mut records = history
-                .iter()
-                .filter_map(|row| row.split_at_checked(checksum.len()));
-            match records.find(|(_, applied_name)| applied_name == name) {
-                Some((applied, _)) if applied == checksum.as_str() => break,
-                Some(_) => return Err(MigrationError::Changed(name.clone())),
-                None => {}
-            }
-            let text = format_transaction(name, &checksum, &script);
+        while !history.contains(&script.format_record()) {
+            let text = format_transaction(script.name, &script.checksum, &script.text);
             let error = match backend.run_query(&text).await {
                 Ok(_) => {
-                    applied_names.push(name.clone());
+                    applied_names.push(script.name.to_owned());
                     backend.run_query("RESET ALL").await?;
                     break;
                 }
@@ -126,10 +125,12 @@ async fn apply_scripts(
             };
             let previous_count = history.len();
             history = backend.run_query(HISTORY_SQL).await?;
+            // A concurrent run may have applied this script with another text.
+            list_new_scripts(migrations, &history)?;
             let is_lock_failure = matches!(error.code.as_str(), "55P03" | "40P01");
             let was_concurrent = error.code == "23505" && history.len() > previous_count;
             if !(is_lock_failure || was_concurrent) || Instant::now() > retry_deadline {
-                return Err(describe_script_error(name.clone(), error));
+                return Err(describe_script_error(script.name.to_owned(), error));
             }
             sleep(LOCK_RETRY_DELAY).await;
         }

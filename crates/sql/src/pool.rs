@@ -18,13 +18,10 @@ use crate::{SqlError, Transaction};
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RESET_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The endpoint reports the first four settings to its clients. The timeouts apply only after a
-/// `RESET`, since each transaction sets its own.
-const BACKEND_OPTIONS: &str = "-c DateStyle=ISO,MDY -c IntervalStyle=postgres -c TimeZone=UTC \
-    -c standard_conforming_strings=on -c search_path=\"$user\",public \
-    -c default_transaction_isolation=read\\ committed -c default_transaction_read_only=off \
-    -c client_min_messages=notice -c idle_session_timeout=0 -c statement_timeout=30s \
-    -c idle_in_transaction_session_timeout=10s -c client_connection_check_interval=1s \
+/// The timeouts apply only after a `RESET`, since each transaction sets its own.
+const BACKEND_OPTIONS: &str = "-c default_transaction_isolation=read\\ committed \
+    -c default_transaction_read_only=off -c client_min_messages=notice -c idle_session_timeout=0 \
+    -c statement_timeout=30s -c idle_in_transaction_session_timeout=10s \
     -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s";
 
 /// `DISCARD ALL`, but without `DISCARD PLANS`, after which the next commit would plan every

@@ -9,9 +9,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use clonesafe_database::Parameters;
+use clonesafe_database::{Parameters, PrimaryWatch};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message};
+use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, split_messages, write_message};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, timeout_at};
@@ -20,7 +20,7 @@ use tokio_postgres::types::{ToSql, Type};
 use crate::backend::Backend;
 use crate::collector::Collector;
 use crate::queue::Permit;
-use crate::wire::{write_parse, write_statement};
+use crate::wire::{read_first_column, write_parse, write_statement};
 use crate::{BackendPool, SqlError};
 
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
@@ -74,6 +74,8 @@ pub struct Transaction {
     deadline: Instant,
     /// The timeout that the server enforces. `None` until the transaction has begun.
     server_timeout_ms: Option<i32>,
+    /// When the server's timeouts were last shortened.
+    limited_at: Instant,
     request_id: Option<String>,
 }
 
@@ -89,6 +91,7 @@ impl Transaction {
             parts: Some((backend, permit)),
             deadline,
             server_timeout_ms: None,
+            limited_at: Instant::now(),
             request_id: None,
         }
     }
@@ -97,6 +100,11 @@ impl Transaction {
     /// statement's result depends on a lock of the same request.
     pub fn set_request_id(&mut self, request_id: String) {
         self.request_id = Some(request_id).filter(|_| !is_injected("skip_request_lock"));
+    }
+
+    /// Tells whether the selected primary is still the server on which the statements have run.
+    pub fn watch_primary(&mut self) -> PrimaryWatch {
+        self.get_backend().primary.clone()
     }
 
     fn get_backend(&mut self) -> &mut Backend {
@@ -110,8 +118,15 @@ impl Transaction {
         statements: &[SqlStatement],
     ) -> Result<SqlResponse, SqlError> {
         let mut request = BytesMut::new();
-        let prologue = self.write_prologue(&mut request);
-        let all_statements = || prologue.iter().chain(statements);
+        let mut prologue = self.write_prologue(&mut request);
+        // The timeouts release the transaction's locks if this node is paused. The first limit is for
+        // the statements, and the second for the time after them.
+        let limit = self.create_timeout_limit();
+        if prologue.is_empty() && self.is_limit_outdated() {
+            prologue.push(limit.clone());
+        }
+        self.limited_at = Instant::now();
+        let all_statements = || prologue.iter().chain(statements).chain([&limit]);
         all_statements().for_each(|statement| write_checked_statement(&mut request, statement));
         let mut collector = Collector::new(all_statements());
         self.exchange_messages(request, &mut collector).await?;
@@ -122,7 +137,7 @@ impl Transaction {
         let mut response = collector.response;
         match collector.error {
             // The function has not seen this error, or could not avoid it.
-            Some(error) if response.outputs.len() <= prologue.len() => Err(SqlError::Server(error)),
+            Some(error) if response.outputs.len() <= prologue.len() => Err(SqlError::Begin(error)),
             // The handler would turn it into a function error or a response, which no client retries.
             Some(error) if error.is_server_failure() && !is_injected("skip_sql_server_failure") => {
                 Err(SqlError::Server(error))
@@ -135,10 +150,40 @@ impl Transaction {
                 Err(SqlError::Deadline)
             }
             _ => {
-                response.outputs.drain(..prologue.len());
+                // Only `lock_request` returns a boolean.
+                let mut outputs = response.outputs.drain(..prologue.len());
+                let has_waited = outputs.any(|output| {
+                    split_messages(&output).any(|message| {
+                        message[0] == b'D' && read_first_column(message) == Some("t")
+                    })
+                });
+                drop(outputs);
+                response.has_waited = has_waited;
+                response.outputs.pop_if(|_| !response.has_error);
                 Ok(response)
             }
         }
+    }
+
+    fn get_remaining_ms(&self) -> i32 {
+        let remaining = self.deadline.saturating_duration_since(Instant::now());
+        i32::try_from(remaining.as_millis() + SERVER_TIMEOUT_MARGIN_MS).unwrap_or(i32::MAX)
+    }
+
+    fn create_timeout_limit(&self) -> SqlStatement {
+        let (timeout_ms, remaining_ms) = (
+            self.server_timeout_ms.unwrap_or(i32::MAX),
+            self.get_remaining_ms(),
+        );
+        create_command(format!(
+            "SELECT clonesafe_api.limit_timeouts({timeout_ms}, {remaining_ms})"
+        ))
+    }
+
+    /// No statement but a rollback can run in the failed state.
+    fn is_limit_outdated(&mut self) -> bool {
+        self.limited_at.elapsed().as_millis() > SERVER_TIMEOUT_MARGIN_MS
+            && self.get_backend().status == Some(b'T')
     }
 
     /// The server's timers follow its real-time clock. After a jump of that clock, the runner's
@@ -197,9 +242,7 @@ impl Transaction {
         }
         write_parse(request, b"", &[]);
         write_message(request, b'B', &[GUARD_PORTAL, b"\0", &EMPTY_BINDING]);
-        let remaining = self.deadline.saturating_duration_since(Instant::now());
-        let timeout_ms =
-            i32::try_from(remaining.as_millis() + SERVER_TIMEOUT_MARGIN_MS).unwrap_or(i32::MAX);
+        let timeout_ms = self.get_remaining_ms();
         self.server_timeout_ms = Some(timeout_ms);
         let guard = format!("SELECT clonesafe_api.begin_invocation({timeout_ms})");
         let mut prologue = vec![create_command("BEGIN"), create_command(guard)];
@@ -265,5 +308,6 @@ fn create_authorization(secret: &[u8], arguments: &Parameters) -> io::Result<Sql
         parameter_types: AUTHORIZATION_TYPES.iter().map(Type::oid).collect(),
         binding: binding.freeze(),
         is_executed: true,
+        ..SqlStatement::default()
     })
 }

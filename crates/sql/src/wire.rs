@@ -4,17 +4,27 @@ use bytes::{BufMut, BytesMut};
 use clonesafe_protocol::postgres::{HEADER_BYTES, write_message};
 use clonesafe_protocol::rpc::SqlStatement;
 
-/// Appends the messages for `statement`. They use the unnamed statement and portal, which SQL can
-/// neither list nor replace, and which a schema change cannot outdate.
+/// Appends the messages for `statement`. They use the unnamed statement, which SQL can neither list
+/// nor replace, and which a schema change cannot outdate.
 pub(crate) fn write_statement(output: &mut BytesMut, statement: &SqlStatement) {
-    write_parse(output, &statement.text, &statement.parameter_types);
-    if statement.binding.is_empty() {
-        return write_message(output, b'D', &[b"S\0"]);
+    for name in &statement.closed_portal_names {
+        write_message(output, b'C', &[b"P", name, b"\0"]);
     }
-    write_message(output, b'B', &[b"\0\0", &statement.binding]);
-    write_message(output, b'D', &[b"P\0"]);
+    let portal_name = &statement.portal_name;
+    if !statement.is_continued {
+        write_parse(output, &statement.text, &statement.parameter_types);
+        if statement.binding.is_empty() {
+            return write_message(output, b'D', &[b"S\0"]);
+        }
+        write_message(output, b'B', &[portal_name, b"\0\0", &statement.binding]);
+    }
+    write_message(output, b'D', &[b"P", portal_name, b"\0"]);
     if statement.is_executed {
-        write_message(output, b'E', &[&[0; 5]]);
+        write_message(
+            output,
+            b'E',
+            &[portal_name, b"\0", &statement.max_row_count.to_be_bytes()],
+        );
     }
 }
 

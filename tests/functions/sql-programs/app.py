@@ -1,11 +1,11 @@
 """Runs a program of protocol messages on named connections, which last as long as the worker.
 
-A step is [connection, method, arguments...], or ["threads", program, program, ...].
+A step is [connection, method, arguments...].
 """
 
 import socket
+import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 
@@ -89,6 +89,9 @@ class Connection:
             connection.sendall(encode_message(b"", b"\x04\xd2\x16\x2e" + self.cancel_key))
             connection.recv(1)
 
+    def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
     def get_parameter(self, name: str) -> str:
         return self.parameters[name]
 
@@ -97,11 +100,10 @@ connections: dict[str, Connection] = {}
 
 
 def run_step(step: list[Any]) -> Any:
-    if step[0] == "threads":
-        with ThreadPoolExecutor(len(step)) as executor:
-            return list(executor.map(run_program, step[1:]))
     name, method, *arguments = step
     if method == "connect":
+        if name in connections:
+            run_step([name, "close"])
         connections[name] = Connection(*arguments)
         return connections[name].startup_result
     if method == "close":
@@ -112,12 +114,8 @@ def run_step(step: list[Any]) -> Any:
     return getattr(connections[name], method)(*arguments)
 
 
-def run_program(steps: list[list[Any]]) -> list[Any]:
-    return [run_step(step) for step in steps]
-
-
 def handler(event: dict[str, Any], context: Any) -> list[Any]:
-    results = run_program(event["steps"])
+    results = [run_step(step) for step in event["steps"]]
     if event.get("raises"):
         raise ValueError(results)
     return results

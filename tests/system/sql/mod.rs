@@ -1,14 +1,18 @@
 //! The SQL endpoint, through drivers inside real sandboxes.
 
 mod boundaries;
+mod comparison;
 mod credentials;
 mod drivers;
 mod failures;
 mod isolation;
 mod load;
 mod locks;
+mod operations;
+mod overlap;
 mod programs;
 mod request_lock;
+mod session_state;
 mod transactions;
 
 use std::sync::atomic::{AtomicU64, Ordering};

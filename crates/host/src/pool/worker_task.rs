@@ -340,7 +340,7 @@ impl WorkerTask {
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
         self.worker
-            .take_if(|worker| worker.sql.iter().any(SqlEndpoint::has_abandoned_statements));
+            .take_if(|worker| worker.sql.iter().any(SqlEndpoint::is_worker_inconsistent));
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
             return None;

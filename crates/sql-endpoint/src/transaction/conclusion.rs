@@ -1,19 +1,24 @@
 //! Commits or rolls back the transaction of an invocation whose handler has returned.
 
-use clonesafe_protocol::postgres::{create_command, split_messages};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::sql_request::End;
-use clonesafe_protocol::rpc::{CommitItem, CommitResult, RequestKey, SqlFailure, SqlRollback};
+use clonesafe_protocol::rpc::{
+    CommitItem, CommitResult, CommitStatus, RequestKey, SqlFailure, SqlRollback,
+};
 
 use tokio::time::Instant;
 
 use super::{SharedTransaction, Transaction};
+use crate::endpoint::WorkerState;
+use crate::literals::list_values;
 use crate::membership::Remainder;
 
 /// A savepoint gets a transaction ID, and a lock on it, with its first write.
 const WRITE_COUNT_SQL: &str = "SELECT pg_catalog.count(transactionid) FROM pg_catalog.pg_locks \
     WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()";
-/// The DataRow of that query when only the outermost transaction has an ID.
-const SINGLE_WRITER_ROW: &[u8] = b"D\0\0\0\x0b\0\x01\0\0\0\x011";
 
 pub enum Conclusion {
     /// The ledger's result for the request. Its status is unspecified if the outcome is unknown.
@@ -29,6 +34,7 @@ pub enum Conclusion {
 
 /// The transaction of an invocation whose handler has returned.
 pub struct UsedTransaction {
+    worker: Arc<WorkerState>,
     transaction: SharedTransaction,
     remainder: Remainder,
     returned_at: Instant,
@@ -36,11 +42,13 @@ pub struct UsedTransaction {
 
 impl UsedTransaction {
     pub(crate) fn new(
+        worker: Arc<WorkerState>,
         transaction: SharedTransaction,
         remainder: Remainder,
         returned_at: Instant,
     ) -> Self {
         Self {
+            worker,
             transaction,
             remainder,
             returned_at,
@@ -60,11 +68,7 @@ impl UsedTransaction {
     async fn conclude_transaction(self, end: End) -> Conclusion {
         let mut transaction = self.transaction.lock().await;
         let has_lost_statement = transaction.close_blocks().await;
-        if transaction.remote.was_waiting_at(self.returned_at) {
-            // Its result would be a consequence of another execution's lock.
-            let message = "the handler returned while its transaction was waiting to begin";
-            transaction.fail_invocation(message, false);
-        }
+        transaction.check_begin_wait(self.returned_at);
         if (has_lost_statement || self.remainder.has_lost_message) && matches!(end, End::Commit(_))
         {
             let message = "the handler returned before its driver had sent a whole statement and \
@@ -72,58 +76,95 @@ impl UsedTransaction {
             let has_time_left = Instant::now() < transaction.remote.begin.deadline;
             transaction.fail_invocation(message, has_time_left);
         }
-        let mut failure = transaction.failure.clone();
-        if failure.is_none() {
-            let statements = match end {
-                End::Commit(_) => transaction.take_commands(),
-                End::Rollback(_) => Vec::new(),
-            };
-            // The other party can be an execution of the same request, which commits only after
-            // this rollback. So the request is retried, instead of answered with the handler's error.
-            let is_retried = transaction.is_deadlock_victim && matches!(end, End::Rollback(_));
-            let Some(response) = transaction.remote.send_request(statements, Some(end)).await
-            else {
+        let conclusion = transaction.send_end(end).await;
+        let is_committed = matches!(&conclusion, Conclusion::Decided(result) if result.status() == CommitStatus::Committed);
+        if transaction.has_committed_writes && !is_committed {
+            self.worker.is_inconsistent.store(true, Ordering::Relaxed);
+        }
+        conclusion
+    }
+}
+
+impl Transaction {
+    async fn send_end(&mut self, end: End) -> Conclusion {
+        let mut statements = Vec::new();
+        if matches!(end, End::Commit(_))
+            && self.verify_failures().await.is_ok()
+            && let Ok(trigger_statements) = self.list_trigger_statements().await
+        {
+            statements = self.take_commands();
+            statements.extend(trigger_statements);
+        }
+        let mut failure = self.failure.clone();
+        // A function error is final, so the ledger must confirm that the request is not committed.
+        let end = match (&failure, end) {
+            (Some(failure), _) if !failure.is_function_fault => None,
+            (Some(_), End::Commit(item)) => Some(End::Rollback(SqlRollback { key: item.key })),
+            (_, end) => Some(end),
+        };
+        if let Some(end) = end {
+            // The other party of a deadlock can commit only after this rollback. So the request is
+            // retried, instead of answered with the handler's error.
+            let retry_cause = self
+                .transient_error
+                .filter(|_| matches!(end, End::Rollback(_)));
+            let Some(response) = self.remote.send_request(statements, Some(end)).await else {
                 return Conclusion::Decided(CommitResult::default());
             };
             if let Some(result) = response.commit_result {
                 return Conclusion::Decided(result);
             }
-            failure = response.failure.or(is_retried.then(|| SqlFailure {
-                message: "the handler failed after a deadlock".to_owned(),
-                is_function_fault: false,
-            }));
+            failure = response
+                .failure
+                .or(failure)
+                .or(retry_cause.map(|cause| SqlFailure {
+                    message: cause.to_owned(),
+                    is_function_fault: false,
+                }));
         }
-        transaction.remote.roll_back_in_background();
+        self.remote.roll_back_in_background();
         failure.map_or(Conclusion::RolledBack, |failure| Conclusion::Failed {
             failure,
-            is_worker_outdated: transaction.is_worker_outdated,
+            is_worker_outdated: self.is_worker_outdated,
         })
     }
-}
 
-impl Transaction {
     /// Rolls back the blocks that are still open, as a server does when their connections close.
     /// Returns whether that includes an implicit block's write, which the driver takes as committed.
     async fn close_blocks(&mut self) -> bool {
-        let has_open_block = self.frames.get_top_owner().is_some();
-        self.has_discarded_writes = Some(has_open_block);
-        if has_open_block {
+        let mut id_count = usize::MAX;
+        self.discarded_ids = Some(self.locks.blocks.keys().copied().collect());
+        if !self.locks.blocks.is_empty() {
             let mut statements = self.take_commands();
             statements.push(create_command(WRITE_COUNT_SQL));
             if let Ok(response) = self.send_statements(statements, None).await {
-                let mut rows = response
+                let value = response
                     .outputs
                     .last()
-                    .into_iter()
-                    .flat_map(|output| split_messages(output));
-                self.has_discarded_writes = Some(!rows.any(|row| row == SINGLE_WRITER_ROW));
+                    .and_then(|output| list_values(output).next());
+                id_count = value
+                    .and_then(|value| value.parse().ok())
+                    .unwrap_or(id_count);
             }
         }
-        let has_implicit_block =
-            (self.implicit_ids.iter()).any(|id| self.frames.count_frames(*id) > 0);
+        // The transaction has the first ID, and a savepoint gets one only after all below it.
+        let has_written = |id| {
+            self.frames
+                .find_first_index(id)
+                .is_some_and(|index| index + 1 < id_count)
+        };
+        let blocks = Vec::from_iter(
+            self.locks
+                .blocks
+                .iter()
+                .filter(|(id, block)| has_written(**id) || block.has_advisory_lock()),
+        );
+        let has_implicit_block = blocks.iter().any(|(_, block)| block.is_implicit);
+        self.discarded_ids = Some(blocks.into_iter().map(|(id, _)| *id).collect());
         while let Some(owner) = self.frames.get_top_owner()
             && self.roll_back_frames(owner, 0).is_ok()
         {}
-        has_implicit_block && self.has_discarded_writes == Some(true)
+        self.block_end_signal.send_replace(());
+        has_implicit_block
     }
 }

@@ -1,23 +1,34 @@
 //! The host's half of an invocation's transaction, which all of the worker's connections share.
 
+mod block_end;
 pub(crate) mod conclusion;
+mod overlap;
+mod row_check;
+mod usage;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
+use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{SqlFailure, SqlResponse, SqlRollback, SqlStatement};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
+use self::block_end::BlockEnds;
+use self::overlap::{Admission, Locks};
+use self::usage::{USAGE_SQL, Usage};
+use crate::binding::Binding;
+use crate::effects::Effects;
 use crate::endpoint::WorkerState;
-use crate::error::GuestError;
+use crate::error::{GuestError, QUERY_CANCELED, find_error_code};
 use crate::frames::{ConnectionId, Frames};
 use crate::remote::{Begin, RemoteTransaction};
-use crate::settings::Settings;
+use crate::setting_changes::{
+    add_queried_settings, add_reported_settings, create_setting_query, has_setting_query,
+};
+use crate::settings::{Scope, Settings};
 
 /// Bounds a statement outside an invocation.
 const STANDALONE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,6 +38,9 @@ const STANDALONE_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_COUNT_SQL: &str = "SELECT pg_catalog.count(*) FROM pg_catalog.pg_locks \
     WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() \
     AND mode OPERATOR(pg_catalog.<>) ALL ('{AccessShareLock,RowShareLock,RowExclusiveLock}')";
+
+/// Owns the savepoints of the endpoint's own queries.
+const ISOLATED_ID: ConnectionId = ConnectionId::MAX;
 
 pub(crate) type SharedTransaction = Arc<Mutex<Transaction>>;
 
@@ -39,11 +53,23 @@ pub(crate) struct Caller<'a> {
     /// Its block ends with the next Sync.
     pub(crate) is_implicit: bool,
     pub(crate) settings: &'a Settings,
+    pub(crate) worker: &'a WorkerState,
+    pub(crate) effects: &'a Effects,
+    /// The settings that the statement changes, as far as its text shows.
+    pub(crate) setting_names: &'a [(Scope, String)],
+    pub(crate) started_at: Instant,
+}
+
+pub(crate) enum Attempt {
+    Finished(StatementOutput),
+    /// The statement has had no effect. Repeat it when a block ends, or at this time.
+    Blocked(Instant),
 }
 
 pub(crate) struct StatementOutput {
     pub(crate) messages: Bytes,
-    pub(crate) parameter_statuses: Bytes,
+    /// The connection's settings after the statement.
+    pub(crate) settings: Settings,
 }
 
 /// Dropping it rolls it back.
@@ -51,15 +77,21 @@ pub(crate) struct Transaction {
     remote: RemoteTransaction,
     frames: Frames<Settings>,
     applied_settings: Settings,
-    /// The connections whose last statement was in an implicit block.
-    implicit_ids: HashSet<ConnectionId>,
+    locks: Locks,
+    block_ends: BlockEnds,
+    /// Changes when a block that may hold locks ends.
+    pub(crate) block_end_signal: watch::Sender<()>,
+    /// The connection to which `currval` and `lastval` would answer.
+    sequence_user_id: Option<ConnectionId>,
+    /// A driver has been told that a block with writes is committed.
+    has_committed_writes: bool,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
     is_worker_outdated: bool,
-    /// The server has failed a statement to end a deadlock.
-    is_deadlock_victim: bool,
-    /// Set by the invocation's end: whether that rolled back writes of a block that was still open.
-    pub(crate) has_discarded_writes: Option<bool>,
+    /// Set if a statement's error may not repeat in another execution.
+    transient_error: Option<&'static str>,
+    /// Set by the invocation's end: the connections whose open blocks lost writes by it.
+    pub(crate) discarded_ids: Option<Vec<ConnectionId>>,
 }
 
 impl Transaction {
@@ -68,19 +100,22 @@ impl Transaction {
             remote: RemoteTransaction::new(worker, begin),
             frames: Frames::new(),
             applied_settings: Settings::default(),
-            implicit_ids: HashSet::new(),
+            locks: Locks::default(),
+            block_ends: BlockEnds::default(),
+            block_end_signal: watch::Sender::default(),
+            sequence_user_id: None,
+            has_committed_writes: false,
             failure: None,
             is_worker_outdated: false,
-            is_deadlock_victim: false,
-            has_discarded_writes: None,
+            transient_error: None,
+            discarded_ids: None,
         }
     }
 
     /// Runs `statement` outside an invocation, in a transaction that the same request rolls back.
     /// It is read-only so that a write fails instead of disappearing.
     pub(crate) async fn run_standalone(
-        worker: &WorkerState,
-        settings: &Settings,
+        caller: &Caller<'_>,
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
         let deadline = Instant::now() + STANDALONE_TIMEOUT;
@@ -89,74 +124,230 @@ impl Transaction {
             deadline,
             handler_deadline: deadline,
         };
-        let mut transaction = Self::new(worker, begin);
+        let mut transaction = Self::new(caller.worker, begin);
         let mut statements = match clonesafe_faults::is_injected("skip_sql_read_only") {
             true => Vec::new(),
             false => vec![create_command("SET TRANSACTION READ ONLY")],
         };
-        let changes = settings.list_changes(&Settings::default());
-        statements.extend(changes.into_iter().map(create_command));
+        statements.extend(transaction.apply_settings(caller.settings));
         let index = statements.len();
         statements.push(statement);
+        statements.extend(create_setting_query(caller.setting_names, caller.effects));
         let end = End::Rollback(SqlRollback::default());
         let response = transaction.send_statements(statements, Some(end)).await?;
-        extract_output(response, index)
+        extract_output(caller, &response, index)
     }
 
     /// After an error, the caller's innermost level may be rolled back already.
     pub(crate) async fn run_statement(
         &mut self,
         caller: &Caller<'_>,
-        statement: SqlStatement,
-    ) -> Result<StatementOutput, GuestError> {
-        match caller.is_implicit {
-            true => self.implicit_ids.insert(caller.id),
-            false => self.implicit_ids.remove(&caller.id),
+        statement: &SqlStatement,
+    ) -> Result<Attempt, GuestError> {
+        self.verify_failures().await?;
+        self.finish_blocks().await?;
+        let target_ids = match self.admit_statement(caller, statement).await? {
+            Admission::Blocked(time) => return Ok(Attempt::Blocked(time)),
+            Admission::Alone => None,
+            Admission::Overlapping { target_ids } => Some(target_ids),
         };
-        let (id, frames) = (caller.id, &mut self.frames);
+        let (id, is_overlapping) = (caller.id, target_ids.is_some());
+        let may_take_locks = self.may_take_locks(caller);
+        let is_first_lock = may_take_locks && !self.locks.blocks.contains_key(&id);
+        // So far the block has nothing to undo, and newer savepoints have no other write above them.
+        if is_first_lock && !self.frames.can_roll_back(id, 0) {
+            self.frames.release_frames(id, 0);
+        }
+        let (frames, frame_count) = (&self.frames, self.frames.count_frames(id));
         let is_write_recorded = frames.is_shared(id) && statement.is_executed;
         // An error must be undone before another connection continues. Where the caller's own frame
         // cannot do that, the statement gets one, whose end also lifts a read-only mode.
         let has_own_frame = frames.is_shared(id)
+            || is_overlapping
             || caller.is_read_only
+            // It is repeated if a migration has appended a column.
+            || Binding::parse(&statement.binding).is_some_and(|binding| binding.result_formats.len() > 1)
             || !frames.can_roll_back(id, caller.depth - 1);
         let depth = caller.depth + usize::from(has_own_frame);
-        for _ in frames.count_frames(id)..depth {
-            frames.push_frame(id, self.applied_settings.clone());
+        for _ in frame_count..depth {
+            self.frames.push_frame(id, self.applied_settings.clone());
         }
         let mut statements = self.take_commands();
         let command_count = statements.len();
-        let changes = caller.settings.list_changes(&self.applied_settings);
-        statements.extend(changes.into_iter().map(create_command));
-        self.applied_settings.clone_from(caller.settings);
+        // Tells the block's tables from those of earlier blocks, if another one overlaps it later.
+        let has_baseline =
+            is_first_lock && !is_overlapping && !caller.is_implicit && self.has_committed_writes;
+        statements.extend(has_baseline.then(|| create_command(USAGE_SQL)));
+        if may_take_locks
+            && self
+                .sequence_user_id
+                .replace(id)
+                .is_some_and(|user_id| user_id != id)
+        {
+            statements.push(create_command("DISCARD SEQUENCES"));
+        }
+        statements.extend(self.apply_settings(caller.settings));
+        let read_only = caller.is_read_only.then_some("SET TRANSACTION READ ONLY");
+        statements.extend(read_only.map(create_command));
         let lock_count = is_write_recorded.then(|| create_command(LOCK_COUNT_SQL));
-        statements.extend(
-            caller
-                .is_read_only
-                .then(|| create_command("SET TRANSACTION READ ONLY")),
-        );
         statements.extend(lock_count.clone());
         let index = statements.len();
-        statements.extend([statement].into_iter().chain(lock_count));
+        statements.push(SqlStatement {
+            closed_portal_names: std::mem::take(&mut caller.worker.closed_portal_names.lock()),
+            ..statement.clone()
+        });
+        statements.extend(create_setting_query(caller.setting_names, caller.effects));
+        statements.extend(is_overlapping.then(|| create_command(USAGE_SQL)));
+        let usage_index = statements.len() - 1;
+        statements.extend(lock_count);
 
-        let response = self.send_statements(statements, None).await?;
-        if response.has_error && response.outputs.len() <= command_count {
-            let is_cancelled = has_error_code(&response, "57014");
-            let message = "a savepoint of the invocation's transaction was lost";
-            return Err(self.fail_invocation(message, !is_cancelled));
-        }
-        if response.has_error {
-            self.is_deadlock_victim |= has_error_code(&response, "40P01");
-            self.roll_back_frames(id, depth - 1)?;
-        } else {
-            if is_write_recorded
-                && response.outputs.get(index - 1) != response.outputs.get(index + 1)
-            {
-                self.frames.record_write(id);
+        let response = self.send_commands(statements, command_count).await?;
+        let result = extract_output(caller, &response, index);
+        let output = match self.check_cancellation(caller).and(result) {
+            Ok(output) => output,
+            Err(error) => {
+                self.roll_back_frames(id, depth - 1)?;
+                // The ledger node can shorten the timeouts only outside the failed state.
+                let commands = self.take_commands();
+                self.send_commands(commands, usize::MAX).await?;
+                self.record_error(caller, statement, &error, is_overlapping)?;
+                return Err(error);
             }
-            self.frames.release_frames(id, caller.depth);
+        };
+        self.applied_settings.clone_from(&output.settings);
+        let get_usage =
+            |index: usize| Usage::parse(response.outputs.get(index).map_or(&[], |output| output));
+        if let Some(target_ids) = &target_ids {
+            if !(self.locks).accept_overlap(
+                caller,
+                target_ids,
+                &output.messages,
+                get_usage(usage_index),
+            ) {
+                self.undo_frames(id, frame_count)?;
+                return self.block_statement(caller).map(Attempt::Blocked);
+            }
+        } else if may_take_locks {
+            self.locks
+                .record_unmeasured(id, has_baseline.then(|| get_usage(command_count)));
         }
-        extract_output(response, index)
+        if may_take_locks {
+            self.locks.record_statement(caller, statement);
+            if self
+                .block_ends
+                .record_statement(caller, &statement.text)
+                .is_err()
+            {
+                let message =
+                    "the definitions of temporary tables exceed the worker's memory for SQL";
+                return Err(self.fail_invocation(message, true));
+            }
+        }
+        // A statement that has changed no row can still have missed one that the other block deleted.
+        if is_write_recorded
+            && (response.outputs.get(index - 1) != response.outputs.last()
+                || caller.effects.is_notifying
+                || is_overlapping && caller.effects.takes_locks())
+        {
+            self.frames.record_write(id);
+        }
+        self.frames.release_frames(id, caller.depth);
+        Ok(Attempt::Finished(output))
+    }
+
+    /// The backend is not interrupted, so a cancelled statement is rolled back when it has ended.
+    pub(crate) fn check_cancellation(&mut self, caller: &Caller) -> Result<(), GuestError> {
+        let Some(time) = caller.worker.membership.take_cancel_time(caller.id) else {
+            return Ok(());
+        };
+        self.check_begin_wait(time);
+        Err(GuestError::create_cancelled())
+    }
+
+    /// Fails the invocation if the handler has stopped waiting at `time` for the transaction to
+    /// begin. Its result would be a consequence of another execution's lock.
+    fn check_begin_wait(&mut self, time: Instant) {
+        if self.remote.was_waiting_at(time) {
+            self.fail_invocation(
+                "the handler did not wait for its transaction to begin",
+                false,
+            );
+        }
+    }
+
+    fn record_error(
+        &mut self,
+        caller: &Caller,
+        statement: &SqlStatement,
+        error: &GuestError,
+        is_overlapping: bool,
+    ) -> Result<(), GuestError> {
+        match find_error_code(&error.0) {
+            Some("40P01") => self.transient_error = Some("the handler failed after a deadlock"),
+            Some("XX000") => {
+                self.transient_error =
+                    Some("the handler failed after an internal error of the server (XX000)")
+            }
+            Some(QUERY_CANCELED | "55P03") | None => {}
+            Some(code) if is_overlapping => return self.record_failure(caller, statement, code),
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Runs `statements` in a savepoint that is rolled back, and returns only their outputs.
+    pub(crate) async fn run_isolated(
+        &mut self,
+        settings: &Settings,
+        is_read_only: bool,
+        statements: Vec<SqlStatement>,
+    ) -> Result<SqlResponse, GuestError> {
+        self.frames
+            .push_frame(ISOLATED_ID, self.applied_settings.clone());
+        let mut request = self.take_commands();
+        let command_count = request.len();
+        request.extend(self.apply_settings(settings));
+        request.extend(is_read_only.then(|| create_command("SET TRANSACTION READ ONLY")));
+        let index = request.len();
+        request.extend(statements);
+        let mut response = self.send_commands(request, command_count).await?;
+        self.undo_frames(ISOLATED_ID, 0)?;
+        if response.outputs.len() <= index {
+            return Err(get_error(&response));
+        }
+        response.outputs.drain(..index);
+        Ok(response)
+    }
+
+    /// Returns the other connections whose pending input can change the result of a statement.
+    pub(crate) fn list_stateful_ids(&self, id: ConnectionId) -> Vec<ConnectionId> {
+        let ids = self
+            .locks
+            .blocks
+            .keys()
+            .copied()
+            .chain(self.block_ends.list_table_owners());
+        ids.filter(|other| *other != id).collect()
+    }
+
+    /// Drops the connection's temporary tables before the next statement.
+    pub(crate) fn discard_tables(&mut self, owner: ConnectionId) {
+        self.block_ends.record_discard(owner);
+    }
+
+    pub(crate) fn commit_block(
+        &mut self,
+        owner: ConnectionId,
+        settings: &Settings,
+    ) -> Result<(), GuestError> {
+        if let Some(block) = self.locks.remove_block(owner) {
+            self.block_end_signal.send_replace(());
+            if block.may_have_written {
+                self.has_committed_writes = true;
+                self.block_ends.record_commit(owner, settings);
+            }
+        }
+        self.release_frames(owner, 0)
     }
 
     pub(crate) fn release_frames(
@@ -173,6 +364,18 @@ impl Transaction {
         owner: ConnectionId,
         kept_count: usize,
     ) -> Result<(), GuestError> {
+        if let Some(block) = self.locks.blocks.get_mut(&owner) {
+            self.locks
+                .unverified_failures
+                .append(&mut block.failed_statements);
+        }
+        if kept_count == 0 && self.locks.remove_block(owner).is_some() {
+            self.block_end_signal.send_replace(());
+        }
+        self.undo_frames(owner, kept_count)
+    }
+
+    fn undo_frames(&mut self, owner: ConnectionId, kept_count: usize) -> Result<(), GuestError> {
         match self.frames.roll_back_frames(owner, kept_count) {
             Ok(None) => {}
             Ok(Some(settings)) => self.applied_settings.clone_from(settings),
@@ -187,6 +390,14 @@ impl Transaction {
         Ok(())
     }
 
+    /// Returns the statement that gives the backend `settings`, unless it has them.
+    fn apply_settings(&mut self, settings: &Settings) -> Option<SqlStatement> {
+        settings.create_change(&std::mem::replace(
+            &mut self.applied_settings,
+            settings.clone(),
+        ))
+    }
+
     /// Has the request served by a new worker, whose driver prepares its statements again.
     pub(crate) fn reject_outdated_worker(&mut self) {
         self.is_worker_outdated = true;
@@ -199,10 +410,34 @@ impl Transaction {
     /// Ends the transaction, and returns the error for the guest.
     fn fail_invocation(&mut self, message: &str, is_function_fault: bool) -> GuestError {
         self.remote.roll_back_in_background();
+        self.block_end_signal.send_replace(());
         describe_failure(self.failure.get_or_insert(SqlFailure {
             message: message.to_owned(),
             is_function_fault,
         }))
+    }
+
+    fn fail_with_response(&mut self, message: &str, response: &SqlResponse) -> GuestError {
+        let error = get_error(response);
+        let code = find_error_code(&error.0).unwrap_or_default();
+        self.fail_invocation(
+            &format!("{message} with SQLSTATE {code}"),
+            code != QUERY_CANCELED,
+        )
+    }
+
+    /// The invocation fails unless the first `command_count` of `statements` succeed.
+    async fn send_commands(
+        &mut self,
+        statements: Vec<SqlStatement>,
+        command_count: usize,
+    ) -> Result<SqlResponse, GuestError> {
+        let response = self.send_statements(statements, None).await?;
+        if response.has_error && response.outputs.len() <= command_count {
+            let message = "a savepoint of the invocation's transaction was lost";
+            return Err(self.fail_with_response(message, &response));
+        }
+        Ok(response)
     }
 
     fn take_commands(&mut self) -> Vec<SqlStatement> {
@@ -235,15 +470,9 @@ impl Transaction {
     }
 }
 
-fn has_error_code(response: &SqlResponse, expected_code: &str) -> bool {
-    let error = response
-        .outputs
-        .last()
-        .and_then(|output| split_messages(output).last());
-    let mut fields = error
-        .map_or(&[][..], |error| &error[HEADER_BYTES..])
-        .split(|byte| *byte == 0);
-    fields.any(|field| field.strip_prefix(b"C") == Some(expected_code.as_bytes()))
+fn get_error(response: &SqlResponse) -> GuestError {
+    let output = response.outputs.last().cloned();
+    output.map_or_else(GuestError::create_malformed, GuestError)
 }
 
 fn describe_failure(failure: &SqlFailure) -> GuestError {
@@ -259,19 +488,25 @@ fn describe_failure(failure: &SqlFailure) -> GuestError {
     )
 }
 
-fn extract_output(mut response: SqlResponse, index: usize) -> Result<StatementOutput, GuestError> {
-    match response
-        .outputs
-        .get_mut(index)
-        .filter(|_| !response.has_error)
+/// The output after the one at `index` is that of the caller's setting query, if it has one.
+fn extract_output(
+    caller: &Caller,
+    response: &SqlResponse,
+    index: usize,
+) -> Result<StatementOutput, GuestError> {
+    let messages = response.outputs.get(index).filter(|_| !response.has_error);
+    let messages = messages.ok_or_else(|| get_error(response))?.clone();
+    let (mut settings, budget) = (caller.settings.clone(), &caller.worker.budget);
+    if has_setting_query(caller.setting_names, caller.effects)
+        && let Some(output) = response.outputs.get(index + 1)
     {
-        Some(messages) => Ok(StatementOutput {
-            messages: std::mem::take(messages),
-            parameter_statuses: response.parameter_statuses,
-        }),
-        None => Err(response
-            .outputs
-            .pop()
-            .map_or_else(GuestError::create_malformed, GuestError)),
+        add_queried_settings(&mut settings, output, budget)?;
     }
+    let scope = if caller.is_implicit {
+        Scope::Session
+    } else {
+        Scope::Block
+    };
+    add_reported_settings(&mut settings, &response.parameter_statuses, scope, budget)?;
+    Ok(StatementOutput { messages, settings })
 }

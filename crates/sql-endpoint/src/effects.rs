@@ -1,0 +1,330 @@
+//! Reads from a statement's text what it may do besides returning rows. Where the text leaves that
+//! open, as for a function call, the database is asked.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::command::convert_token;
+use crate::lexer::{Lexer, Token};
+
+/// A statement that calls more functions, or has more `set_config` calls, counts as [`Kind::Other`].
+const MAX_CALL_COUNT: usize = 64;
+/// Enough for the three arguments of `set_config`, with casts.
+const MAX_ARGUMENT_TOKEN_COUNT: usize = 256;
+const MAX_NAME_BYTES: usize = 255;
+
+/// Keywords and built-in functions that precede a parenthesis and take no lock. Any other name only
+/// costs a question to the database.
+const PLAIN_NAMES: &str = "all and any array as by cast coalesce conflict count current_setting \
+    exists filter from in join lateral max min not now on or over row select set set_config sum \
+    using values when where";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub(crate) enum Kind {
+    #[default]
+    Read,
+    /// A query with a clause such as `FOR UPDATE`.
+    Lock,
+    /// `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+    Write,
+    Other,
+}
+
+/// The one table whose rows a statement changes or locks. The ranges are in the statement's text.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Target {
+    pub(crate) name: Range<usize>,
+    pub(crate) rows: TargetRows,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum TargetRows {
+    Inserted,
+    /// An insert with `ON CONFLICT`.
+    Upserted,
+    /// The table with its alias, and the `WHERE` clause, which can be empty.
+    Selected([Range<usize>; 2]),
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Argument {
+    Constant(String),
+    /// Its index, from 0.
+    Parameter(usize),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Effects {
+    pub(crate) kind: Kind,
+    pub(crate) target: Option<Target>,
+    pub(crate) called_names: BTreeSet<String>,
+    pub(crate) advisory_call_count: usize,
+    /// The name and the `is_local` argument of each `set_config` call.
+    pub(crate) setting_calls: Vec<[Argument; 2]>,
+    pub(crate) has_locking_clause: bool,
+    pub(crate) is_table_lock: bool,
+    pub(crate) is_notifying: bool,
+    pub(crate) is_setting_constraints: bool,
+    pub(crate) is_creating_temporary_table: bool,
+}
+
+impl Effects {
+    /// Returns whether the text itself shows a write, a lock or a notification.
+    pub(crate) fn takes_locks(&self) -> bool {
+        self.kind != Kind::Read || self.advisory_call_count > 0 || self.is_notifying
+    }
+
+    pub(crate) fn may_take_locks(&self) -> bool {
+        self.takes_locks() || !self.called_names.is_empty()
+    }
+
+    /// Visits each token with the two before it. A `DO` block's body is scanned too.
+    fn scan_tokens(&mut self, text: &[u8], is_body: bool) -> usize {
+        let (mut lexer, mut write_count) = (Lexer::new(text), 0);
+        let mut previous = [Token::Symbol(b';'); 2];
+        let is_block = !is_body && starts_with(text, &["do"]);
+        while let Some(token) = lexer.next() {
+            let follows = |keywords: &[&str]| is_any_keyword(previous[1], keywords);
+            match token {
+                Token::Literal(body) if is_block => drop(self.scan_tokens(body, true)),
+                Token::Symbol(b'(') if !previous[0].is_keyword("into") => {
+                    self.record_call(previous[1], &lexer)
+                }
+                _ if is_any_keyword(token, &["update", "share"]) && follows(&["for", "key"]) => {
+                    self.has_locking_clause = true
+                }
+                _ if is_any_keyword(token, &["insert", "update", "delete", "merge"]) => {
+                    write_count += usize::from(!follows(&["do"]))
+                }
+                _ if token.is_keyword("table") && follows(&["temp", "temporary"]) => {
+                    self.is_creating_temporary_table = true
+                }
+                _ => {}
+            }
+            previous = [previous[1], token];
+        }
+        write_count
+    }
+
+    /// `arguments` is the lexer after the opening parenthesis.
+    fn record_call(&mut self, token: Token, arguments: &Lexer) {
+        if !matches!(token, Token::Word(_) | Token::QuotedIdentifier(_)) {
+            return;
+        }
+        let name = convert_token(token);
+        if self.called_names.len().max(self.setting_calls.len()) == MAX_CALL_COUNT {
+            self.kind = Kind::Other;
+        } else if name == "set_config" {
+            self.setting_calls
+                .extend(parse_setting_call(arguments.clone()));
+        } else if name.starts_with("pg_") && name.contains("advisory_xact_lock") {
+            self.advisory_call_count += 1;
+        } else if !PLAIN_NAMES.split(' ').any(|plain| plain == name) {
+            self.is_notifying |= name == "pg_notify";
+            self.called_names.insert(name);
+        }
+    }
+}
+
+pub(crate) fn parse_effects(text: &[u8]) -> Effects {
+    let mut effects = Effects::default();
+    if clonesafe_faults::is_injected("skip_sql_parsing") {
+        return effects;
+    }
+    let write_count = effects.scan_tokens(text, false);
+    let first_word = Lexer::new(text).find(|token| *token != Token::Symbol(b'('));
+    let first_word = first_word.map(convert_token).unwrap_or_default();
+    let is_query = matches!(
+        first_word.as_str(),
+        "" | "select" | "with" | "values" | "table" | "declare" | "explain" | "copy"
+    );
+    let kind = match first_word.as_str() {
+        "insert" | "update" | "delete" | "merge" => Kind::Write,
+        _ if is_query && write_count > 0 => Kind::Write,
+        _ if is_query && effects.has_locking_clause => Kind::Lock,
+        "set" if starts_with(text, &["set", "constraints"]) => {
+            effects.is_setting_constraints = true;
+            Kind::Other
+        }
+        "show" | "fetch" | "move" | "close" | "set" | "reset" | "unlisten" | "notify" => Kind::Read,
+        _ if is_query => Kind::Read,
+        _ => Kind::Other,
+    };
+    if effects.kind != Kind::Other {
+        effects.kind = kind;
+    }
+    effects.is_notifying |= first_word == "notify";
+    effects.is_table_lock = first_word == "lock";
+    if (write_count, effects.has_locking_clause) == (1, false) || effects.kind == Kind::Lock {
+        effects.target = parse_target(text, effects.has_locking_clause);
+    }
+    effects
+}
+
+fn is_any_keyword(token: Token, keywords: &[&str]) -> bool {
+    keywords.iter().any(|keyword| token.is_keyword(keyword))
+}
+
+fn starts_with(text: &[u8], keywords: &[&str]) -> bool {
+    let mut lexer = Lexer::new(text);
+    (keywords.iter()).all(|keyword| lexer.next().is_some_and(|token| token.is_keyword(keyword)))
+}
+
+/// Returns the tokens outside parentheses, with their ranges, which include the space before them.
+/// It ends at an unmatched closing parenthesis or at a semicolon.
+fn list_outer_tokens(mut lexer: Lexer<'_>) -> impl Iterator<Item = (Token<'_>, Range<usize>)> {
+    std::iter::from_fn(move || {
+        let (start, mut depth) = (lexer.get_offset(), 0_usize);
+        loop {
+            let token = lexer.next()?;
+            match token {
+                Token::Symbol(b'(') => depth += 1,
+                Token::Symbol(b')') => depth = depth.checked_sub(1)?,
+                Token::Symbol(b';') => return None,
+                _ => {}
+            }
+            if depth == 0 {
+                return Some((token, start..lexer.get_offset()));
+            }
+        }
+    })
+}
+
+/// Returns `None` unless the name and `is_local` are constants or parameters.
+fn parse_setting_call(lexer: Lexer) -> Option<[Argument; 2]> {
+    let tokens = list_outer_tokens(lexer.limit_token_count(MAX_ARGUMENT_TOKEN_COUNT))
+        .map(|(token, _)| token);
+    let tokens = Vec::from_iter(tokens);
+    let arguments = Vec::from_iter(tokens.split(|token| *token == Token::Symbol(b',')));
+    let parse_argument =
+        |tokens: &[Token]| match *tokens.split(|token| *token == Token::Symbol(b':')).next()? {
+            [Token::Literal(text) | Token::Word(text)] if text.len() <= MAX_NAME_BYTES => {
+                Some(Argument::Constant(String::from_utf8_lossy(text).into()))
+            }
+            [Token::Symbol(b'$'), Token::Word(number)] => {
+                let number: usize = str::from_utf8(number).ok()?.parse().ok()?;
+                Some(Argument::Parameter(number.checked_sub(1)?))
+            }
+            _ => None,
+        };
+    match arguments[..] {
+        [name, _, is_local] => Some([parse_argument(name)?, parse_argument(is_local)?]),
+        _ => None,
+    }
+}
+
+/// Recognizes the statements that name one table, without a join.
+fn parse_target(text: &[u8], has_locking_clause: bool) -> Option<Target> {
+    const END_KEYWORDS: [&str; 6] = ["returning", "order", "limit", "offset", "fetch", "for"];
+    let mut tokens = list_outer_tokens(Lexer::new(text)).peekable();
+    let verb = convert_token(tokens.next()?.0);
+    match verb.as_str() {
+        "update" => {}
+        "insert" | "delete" => _ = tokens.next()?,
+        "select" if has_locking_clause => _ = tokens.find(|(token, _)| token.is_keyword("from"))?,
+        _ => return None,
+    }
+    let table_start = tokens.peek()?.1.start;
+    tokens.next_if(|(token, _)| token.is_keyword("only"));
+    let is_name = |(token, _): &(Token, Range<usize>)| {
+        matches!(token, Token::Word(_) | Token::QuotedIdentifier(_))
+            && !is_any_keyword(*token, &END_KEYWORDS)
+            && !is_any_keyword(*token, &["set", "where"])
+    };
+    let mut name = tokens.next_if(is_name)?.1;
+    while (tokens.next_if(|(token, _)| *token == Token::Symbol(b'.'))).is_some() {
+        name.end = tokens.next_if(is_name)?.1.end;
+    }
+    if verb == "insert" {
+        let rows = match tokens.any(|(token, _)| token.is_keyword("conflict")) {
+            true => TargetRows::Upserted,
+            false => TargetRows::Inserted,
+        };
+        return Some(Target { name, rows });
+    }
+    tokens.next_if(|(token, _)| token.is_keyword("as"));
+    let table = table_start
+        ..tokens
+            .next_if(is_name)
+            .map_or(name.end, |alias| alias.1.end);
+    let mut clauses = tokens.take_while(|(token, _)| !is_any_keyword(*token, &END_KEYWORDS));
+    let mut condition = table.end..table.end;
+    while let Some((token, range)) = clauses.next() {
+        if token.is_keyword("where") {
+            condition = range.start..clauses.last()?.1.end;
+            break;
+        } else if verb != "update" || token.is_keyword("from") {
+            return None;
+        }
+    }
+    // A subquery can have a locking clause of its own.
+    let locks_subquery = |range: Range<usize>| {
+        Lexer::new(&text[range]).any(|token| is_any_keyword(token, &["update", "share"]))
+    };
+    if has_locking_clause && locks_subquery(0..condition.end) {
+        return None;
+    }
+    let rows = TargetRows::Selected([table, condition]);
+    Some(Target { name, rows })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_known_only_for_statements_on_one_table() {
+        for (text, expected) in [
+            (
+                "UPDATE t SET a = (SELECT 1 FROM u) WHERE (b = $1) RETURNING a;",
+                Some("t WHERE (b = $1)"),
+            ),
+            (
+                "update only s.\"T\" as x set a = 1",
+                Some("only s.\"T\" as x"),
+            ),
+            (
+                "DELETE FROM t x WHERE a IN (1, 2) -- end",
+                Some("t x WHERE a IN (1, 2)"),
+            ),
+            (
+                "SELECT a FROM t WHERE b ORDER BY 1 LIMIT 1 FOR NO KEY UPDATE",
+                Some("t WHERE b"),
+            ),
+            ("SELECT a FROM t FOR SHARE", Some("t")),
+            ("SELECT a FROM t WHERE b", None),
+            ("SELECT a FROM t JOIN u USING (a) FOR UPDATE", None),
+            ("SELECT a FROM t, u FOR UPDATE", None),
+            (
+                "SELECT a FROM t WHERE a IN (SELECT a FROM u FOR UPDATE)",
+                None,
+            ),
+            ("UPDATE t SET a = 1 FROM u WHERE b", None),
+            (
+                "UPDATE t SET a = 1 WHERE b IN (SELECT b FROM u FOR UPDATE)",
+                None,
+            ),
+            ("DELETE FROM t USING u WHERE b", None),
+            ("WITH d AS (DELETE FROM t) UPDATE t SET a = 1", None),
+        ] {
+            let actual = parse_effects(text.as_bytes())
+                .target
+                .map(|target| match target.rows {
+                    TargetRows::Selected(ranges) => ranges.map(|range| &text[range]).concat(),
+                    rows => format!("{rows:?}"),
+                });
+            assert_eq!(
+                actual.as_deref().map(str::trim),
+                expected,
+                "wrong rows for {text}"
+            );
+        }
+    }
+
+    #[test]
+    fn arguments_of_set_config_are_constants_or_parameters() {
+        let text = "SELECT set_config('a.b'::text, f(1, 2), $2), set_config('a' || 'b', '', true)";
+        let expected = [[Argument::Constant("a.b".into()), Argument::Parameter(1)]];
+        assert_eq!(parse_effects(text.as_bytes()).setting_calls, expected);
+    }
+}

@@ -1,0 +1,20 @@
+# `ON COMMIT` was ignored, and a row limit ran the whole statement
+
+**Found by** the model testers for the connectors and for the clients.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With `ON COMMIT DELETE ROWS`, 20 payouts became 50. A closed connection's temporary table took another one's inserts. | A released savepoint runs no such action. | No catalog has the action, so it is read from the connection's statements and from the source of functions, and applied before the next statement. |
+| `fetchval` paid out 10 rows instead of 1. | Every portal ran to completion. | A query that calls a function or locks gets a portal on the backend. Others are still buffered, so another connection's rollback cannot close them. |
+| A cursor saw rows written after it was opened, and survived `ROLLBACK TO`. | It ran at its first Execute. | It runs or is bound before any other statement. |
+| A cancelled insert committed under the answer "declined". | Cancel requests were dropped. | The statement is rolled back when it ends, and fails with 57014. |
+| Another connection's rollback discarded a `NOTIFY`. | It takes no lock, so it did not count as a write. | It counts, by its text. |
+| XX000 became a function error. | Some invalid input causes it too, so it did not abort the invocation. | As after a deadlock, the handler sees it, and its error is retried. |
+| `BEGIN; INSERT; COMMIT; SELEC` kept the insert. | Statements were parsed one by one. | The server parses such a script first. |
+| `BEGIN READ ONLY` in a block was ignored, and `SET TRANSACTION` survived `ROLLBACK TO`. | Savepoints did not keep the mode. | They do. |
+
+Another connection's rollback can still close a declared cursor, which then fails with 34000. `txid_current()` is the same in all blocks.
+
+**Tests.** `sql::comparison::programs_have_the_results_of_a_server`, `sql::session_state`, `sql::overlap` and `sql::operations`.
+
+**Cost.** `SqlStatement` has four new fields. An older ledger node ignores them and runs the whole statement, as before.

@@ -1,0 +1,169 @@
+//! The locks of one connection's block, as the invocation's other connections meet them.
+
+use super::programs::*;
+use super::*;
+
+const ROW_LOCK: &str = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
+
+/// Sends `statement` while the block of `lock` is open, and then has that block change the balance
+/// to 7. Returns the balance that the second connection reads right after `statement`.
+async fn read_balance_after(
+    cluster: &Cluster,
+    earlier_statement: &str,
+    lock: &str,
+    statement: &str,
+) -> String {
+    let steps = json!([
+        ["a", "connect"],
+        ["b", "connect"],
+        ["a", "query", "UPDATE accounts SET balance = 100"],
+        ["b", "query", earlier_statement],
+        ["a", "query", format!("BEGIN; {lock}")],
+        [
+            "b",
+            "send",
+            [
+                "query",
+                format!("{statement}; SELECT 'balance ' || get_balance(1)")
+            ]
+        ],
+        ["a", "sleep", 0.3],
+        [
+            "a",
+            "query",
+            "UPDATE accounts SET balance = 7 WHERE id = 1; COMMIT"
+        ],
+        ["b", "read"],
+    ]);
+    let results = run_program(cluster, steps).await;
+    let result = results[8].as_str().unwrap();
+    result.rsplit("balance ").next().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn statement_waits_for_the_lock_of_another_connection() {
+    let mut cluster = start_program_cluster(Cluster::create_builder()).await;
+    let advisory_lock = "SELECT pg_advisory_xact_lock(5)";
+    for (lock, statement) in [
+        (ROW_LOCK, ROW_LOCK),
+        (
+            ROW_LOCK,
+            "SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+        ),
+        (
+            ROW_LOCK,
+            "UPDATE accounts SET balance = balance WHERE id < 3",
+        ),
+        (
+            ROW_LOCK,
+            "INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 1",
+        ),
+        (ROW_LOCK, "SELECT add_amount(1, 0)"),
+        (
+            ROW_LOCK,
+            "SELECT FROM accounts, generate_series(1, 1) FOR UPDATE OF accounts",
+        ),
+        (ROW_LOCK, "LOCK accounts"),
+        ("SELECT add_amount(1, 0)", ROW_LOCK),
+        (
+            "LOCK items IN SHARE MODE",
+            "INSERT INTO items VALUES (gen_random_uuid())",
+        ),
+        (advisory_lock, advisory_lock),
+    ] {
+        // A row that an earlier block has locked shows no trace of a second lock.
+        for earlier_statement in ["", ROW_LOCK] {
+            let balance = read_balance_after(&cluster, earlier_statement, lock, statement).await;
+            assert_eq!(balance, "7", "{statement} did not wait for {lock}");
+        }
+    }
+
+    restart_with_faults(&mut cluster, &["skip_overlap_check"]).await;
+    wait_until("the negative control reads the old balance", async || {
+        read_balance_after(&cluster, "", ROW_LOCK, ROW_LOCK).await == "100"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let insert = insert_item("a");
+    for (first, second, expected_message) in [
+        (
+            "SELECT pg_try_advisory_xact_lock(5)",
+            "SELECT pg_try_advisory_xact_lock(5)",
+            "end that block first",
+        ),
+        (
+            &insert,
+            &insert,
+            "failed because of a write that another connection then rolled back",
+        ),
+        (
+            "DELETE FROM accounts",
+            "UPDATE accounts SET balance = 0",
+            "do not overlap",
+        ),
+    ] {
+        let steps = json!([
+            ["a", "connect"],
+            ["b", "connect"],
+            ["b", "query", insert_item("b")],
+            ["a", "query", format!("BEGIN; {first}")],
+            ["b", "query", second],
+            ["a", "query", "ROLLBACK"],
+        ]);
+        assert_program_fails(&cluster, steps, expected_message).await;
+        let items = take_program_items(&cluster).await;
+        assert!(items.is_empty(), "a failed request has committed {items:?}");
+    }
+    let steps = json!([
+        ["a", "query", "BEGIN"],
+        ["b", "query", "NOTIFY events"],
+        ["a", "query", "ROLLBACK"]
+    ]);
+    run_program(&cluster, steps).await;
+    let steps = json!([
+        ["a", "query", "BEGIN; SELECT 1"],
+        ["b", "query", "NOTIFY events"],
+        ["a", "query", "ROLLBACK"]
+    ]);
+    assert_program_fails(&cluster, steps, "do not overlap").await;
+}
+
+#[tokio::test]
+async fn connection_sees_nothing_of_a_closed_one_and_no_sequence_value_of_another() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    // The endpoint processes these messages before it finds the end of the connection.
+    let padding = Vec::from_iter(std::iter::repeat_n(json!(["parse", "", "SELECT 1"]), 2000));
+    let send_padding = [vec![json!("a"), json!("send")], padding].concat();
+    let steps = json!([
+        ["b", "connect"],
+        ["a", "query", "CREATE TEMP TABLE items (name text)"],
+        ["a", "query", "BEGIN; UPDATE accounts SET balance = 0"],
+        send_padding,
+        ["a", "close"],
+        ["b", "query", "SELECT balance FROM accounts WHERE id = 1"],
+        ["b", "query", insert_item("b")],
+        ["b", "query", "INSERT INTO audits DEFAULT VALUES"],
+        [
+            "c",
+            "query",
+            "INSERT INTO audits DEFAULT VALUES; SELECT lastval()"
+        ],
+        ["b", "query", "SELECT lastval()"],
+    ]);
+    let results = run_program(&cluster, steps).await;
+    assert_eq!(results[5], "100", "an abandoned write was read");
+    assert_eq!(
+        take_program_items(&cluster).await,
+        ["b"],
+        "a temporary table has outlived its connection"
+    );
+    assert_eq!(
+        [&results[8], &results[9]],
+        ["2", "error 55000"],
+        "lastval is another connection's"
+    );
+}

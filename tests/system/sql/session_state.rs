@@ -1,0 +1,264 @@
+//! What a connection keeps from one invocation to the next, and what its driver is told.
+
+use super::programs::*;
+use super::*;
+
+/// Runs each invocation's steps, which are paired with their expected results, on one worker.
+async fn assert_invocations(cluster: &Cluster, invocations: &[Value]) {
+    for pairs in invocations {
+        let [steps, expected] = [0, 1].map(|index| {
+            Value::from_iter(
+                pairs
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .map(|pair| pair[index].clone()),
+            )
+        });
+        assert_eq!(
+            run_program(cluster, steps).await,
+            expected,
+            "the results differ: {pairs}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn settings_last_as_on_a_server_and_are_reported() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let first = json!([
+        [
+            [
+                "a",
+                "connect",
+                "client_encoding",
+                "latin1",
+                "options",
+                "-c timezone=asia/tokyo",
+                "application_name",
+                "billing"
+            ],
+            ""
+        ],
+        [["a", "get_parameter", "client_encoding"], "LATIN1"],
+        [["a", "get_parameter", "TimeZone"], "Asia/Tokyo"],
+        [
+            [
+                "a",
+                "query",
+                "SET TIME ZONE 'UTC'; SET TIME ZONE DEFAULT; SHOW timezone"
+            ],
+            "Asia/Tokyo"
+        ],
+        [
+            ["a", "query", "BEGIN; SET LOCAL TIME ZONE 'Europe/Rome'"],
+            ""
+        ],
+        [["a", "get_parameter", "TimeZone"], "Europe/Rome"],
+        [["a", "query", "COMMIT"], ""],
+        [["a", "get_parameter", "TimeZone"], "Asia/Tokyo"],
+        [
+            [
+                "b",
+                "exchange",
+                ["parse", "", "SELECT set_config($1, $2, $3)"],
+                ["bind", "", "", ["TimeZone", "Asia/Tbilisi", "f"], []],
+                ["execute", "", 0]
+            ],
+            "Asia/Tbilisi"
+        ],
+        [
+            [
+                "b",
+                "query",
+                "SELECT set_config('default_transaction_isolation', 'serializable', false)"
+            ],
+            "error 0A000"
+        ],
+        [["b", "query", "SET seed = 0.5"], ""],
+    ]);
+    let second = json!([
+        [["b", "query", "SHOW timezone"], "Asia/Tbilisi"],
+        [
+            [
+                "b",
+                "query",
+                "SELECT first = random() FROM (SELECT random() AS first, setseed(0.5) OFFSET 0) AS drawn"
+            ],
+            "f"
+        ],
+        [
+            ["a", "query", "SHOW timezone; SHOW application_name"],
+            "Asia/Tokyo billing"
+        ],
+    ]);
+    assert_invocations(&cluster, &[first, second]).await;
+}
+
+#[tokio::test]
+async fn open_block_that_has_only_read_continues_in_the_next_invocation() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let first = json!([
+        [["a", "query", format!("BEGIN; {}", insert_item("a"))], ""],
+        [["b", "query", "BEGIN; SELECT get_balance(1)"], "100"],
+        [["a", "query", "COMMIT"], ""],
+    ]);
+    assert_invocations(
+        &cluster,
+        &[first, json!([[["b", "query", "SELECT 1"], "1"]])],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn portal_has_the_snapshot_of_its_bind_and_evaluates_only_fetched_rows() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let total = json!(["a", "query", "SELECT sum(balance) FROM accounts"]);
+    let pairs = json!([
+        [["a", "query", "BEGIN"], ""],
+        [
+            [
+                "a",
+                "exchange",
+                [
+                    "parse",
+                    "pay",
+                    "SELECT add_amount(id, 1) FROM generate_series(1, 9) AS id"
+                ],
+                ["bind", "pay", "pay", [], []],
+                ["execute", "pay", 1]
+            ],
+            "101"
+        ],
+        [total, "901"],
+        [["a", "exchange", ["execute", "pay", 2]], "101 101"],
+        [total, "903"],
+        [
+            [
+                "a",
+                "exchange",
+                ["parse", "", "SELECT balance FROM accounts WHERE id = 9"],
+                ["bind", "plain", "", [], []],
+                [
+                    "parse",
+                    "",
+                    "SELECT abs(balance) FROM accounts WHERE id = 9"
+                ],
+                ["bind", "call", "", [], []]
+            ],
+            ""
+        ],
+        [["a", "query", "UPDATE accounts SET balance = 0"], ""],
+        [
+            [
+                "a",
+                "exchange",
+                ["execute", "plain", 5],
+                ["execute", "call", 5]
+            ],
+            "100 100"
+        ],
+        [["a", "query", "COMMIT"], ""],
+        [["a", "query", "TRUNCATE accounts"], ""],
+    ]);
+    assert_invocations(&cluster, &[pairs]).await;
+}
+
+#[tokio::test]
+async fn cancelled_statement_is_rolled_back() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let pairs = json!([
+        [["a", "query", insert_item("kept")], ""],
+        [["a", "cancel"], null],
+        [["a", "query", "BEGIN; LOCK accounts"], ""],
+        [
+            [
+                "b",
+                "send",
+                [
+                    "query",
+                    format!("{}; UPDATE accounts SET balance = 0", insert_item("b"))
+                ]
+            ],
+            null
+        ],
+        [["b", "cancel"], null],
+        [["b", "read"], "error 57014"],
+        [["a", "query", "COMMIT"], ""],
+    ]);
+    assert_invocations(&cluster, &[pairs]).await;
+    assert_eq!(
+        take_program_items(&cluster).await,
+        ["kept"],
+        "a cancelled block has committed"
+    );
+}
+
+#[tokio::test]
+async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migration() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let execute = |formats: Value| {
+        json!([
+            "a",
+            "exchange",
+            ["bind", "", "all", [], formats],
+            ["execute", "", 0]
+        ])
+    };
+    let prepare = json!([[
+        "a",
+        "exchange",
+        ["parse", "all", "SELECT * FROM accounts WHERE id = 1"],
+        ["bind", "", "all", [], []],
+        ["describe", ""],
+        ["execute", "", 0]
+    ]]);
+    // After a change of a type, another worker serves the request. It has not prepared the statement.
+    for (change, formats, expected) in [
+        ("ADD note text", json!([0, 0]), "1"),
+        ("ADD other_note text", json!([0, 0, 1]), "1"),
+        ("ALTER id TYPE numeric", json!([]), "error 26000"),
+    ] {
+        let steps = json!([["a", "connect"], prepare[0]]);
+        run_program(&cluster, steps).await;
+        execute_script(
+            &cluster,
+            &format!("ALTER TABLE fn_sql_programs.accounts {change}"),
+        )
+        .await;
+        let results = run_program(&cluster, json!([execute(formats)])).await;
+        assert_eq!(results[0], expected, "wrong result after {change}");
+    }
+}
+
+#[tokio::test]
+async fn worker_terminates_if_a_write_that_it_saw_committed_is_rolled_back() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    for (text, is_terminated) in [("SELECT 1".to_owned(), false), (insert_item("a"), true)] {
+        let payload = json!({"steps": [["a", "query", text]], "raises": true});
+        invoke_until_answered(&cluster, PROGRAM_FUNCTION, payload).await;
+        let next = invoke_program(&cluster, &json!([])).await;
+        assert_eq!(
+            next.is_cold_start(),
+            is_terminated,
+            "wrong worker after {text}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn deferred_trigger_refuses_a_commit_by_the_settings_of_its_block() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let block = "BEGIN; SET LOCAL app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (1, 'x'); COMMIT";
+    for (last_statement, expected_message) in [
+        ("", "SQLSTATE 23514"),
+        ("SELECT 1", "SQLSTATE 23514"),
+        (
+            "INSERT INTO items VALUES ('a')",
+            "have left deferred triggers",
+        ),
+    ] {
+        let steps = json!([["a", "query", block], ["b", "query", last_statement]]);
+        assert_program_fails(&cluster, steps, expected_message).await;
+    }
+}
