@@ -2,6 +2,8 @@
 //! line, the same input keeps no card number and no control character.
 #![no_main]
 
+#[path = "../../crates/host/src/guest/card_numbers.rs"]
+mod card_numbers;
 #[allow(dead_code)]
 #[path = "../../crates/host/src/guest/parser.rs"]
 mod parser;
@@ -35,7 +37,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(segmented, parse_segments(input, usize::MAX));
     let line = redaction::redact_card_numbers(input, input.len().is_multiple_of(2));
     assert!(!line.contains(char::is_control));
-    let mut digit_runs = line.split(|character: char| !character.is_ascii_digit());
-    // An escape such as `\0` adds one digit to a run.
-    assert!(digit_runs.all(|run| run.len() <= 13));
+    let is_json = |text: &str| serde_json::from_str::<serde_json::Value>(text).is_ok();
+    if str::from_utf8(input).is_ok_and(is_json) {
+        assert!(is_json(&redaction::redact_card_numbers(input, false)));
+    }
+    let (before, after) = input.split_at(input.len() / 2);
+    let with_card = [before, b" 4111111111111111 ", after].concat();
+    assert!(!redaction::redact_card_numbers(&with_card, false).contains(" 4111111111111111 "));
 });

@@ -1,9 +1,11 @@
 //! The secrets of one version. They exist on a host only in this cache's memory.
 
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use aho_corasick::{AhoCorasick, MatchKind};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use bytes::Bytes;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
 use clonesafe_protocol::rpc::{GetSecretsRequest, SecretValue};
@@ -25,13 +27,18 @@ const MIN_REDACTED_BYTES: usize = 6;
 const MAX_REDACTED_LINE_COUNT: usize = 4096;
 
 #[derive(Default)]
-pub struct FunctionSecrets(RwLock<Option<Snapshot>>);
+pub struct FunctionSecrets {
+    snapshot: RwLock<Option<Snapshot>>,
+    /// The values that initialization read. The image holds them, however often they are rotated.
+    image_values: Vec<Bytes>,
+}
 
 struct Snapshot {
     values: Vec<SecretValue>,
     requested_at: Instant,
     /// The oldest is first.
     redacted_lines: Vec<Bytes>,
+    sorted_lines: BTreeSet<Bytes>,
     matcher: AhoCorasick,
 }
 
@@ -41,8 +48,12 @@ impl FunctionSecrets {
         service: &ReplicaSet,
         function_name: &str,
         names: &[String],
+        image_values: &[String],
     ) -> Result<Arc<Self>, Status> {
-        let secrets = Arc::<Self>::default();
+        let secrets = Arc::new(Self {
+            image_values: image_values.iter().cloned().map(Bytes::from).collect(),
+            ..Self::default()
+        });
         if !names.is_empty() {
             let request = GetSecretsRequest {
                 function_name: function_name.to_owned(),
@@ -58,15 +69,16 @@ impl FunctionSecrets {
         Ok(secrets)
     }
 
-    pub fn has_secret(&self, name: &str) -> bool {
-        let snapshot = self.0.read();
+    pub fn find_value(&self, name: &str) -> Option<String> {
+        let snapshot = self.snapshot.read();
         let mut values = snapshot.iter().flat_map(|snapshot| &snapshot.values);
-        values.any(|secret| secret.name == name)
+        let secret = values.find(|secret| secret.name == name)?;
+        Some(String::from_utf8_lossy(&secret.value).into_owned())
     }
 
     /// Returns the response to a guest's call for the secret `name`.
     pub fn describe_secret(&self, name: &str) -> Response {
-        let snapshot = self.0.read();
+        let snapshot = self.snapshot.read();
         if snapshot
             .as_ref()
             .is_some_and(|snapshot| snapshot.requested_at.elapsed() > MAX_AGE)
@@ -96,7 +108,7 @@ impl FunctionSecrets {
 
     /// Replaces every line of a secret in `text`. If `is_truncated`, also a start of one at the end.
     pub fn redact_text(&self, text: &[u8], is_truncated: bool) -> Option<Vec<u8>> {
-        let snapshot = self.0.read();
+        let snapshot = self.snapshot.read();
         let snapshot = snapshot.as_ref()?;
         let mut redacted = Vec::with_capacity(text.len());
         (snapshot.matcher).replace_all_with_bytes(text, &mut redacted, |_, _, output| {
@@ -105,8 +117,10 @@ impl FunctionSecrets {
         });
         if is_truncated {
             let is_prefix = |start: &usize| {
-                let mut lines = snapshot.redacted_lines.iter();
-                lines.any(|line| line.starts_with(&redacted[*start..]))
+                let tail = &redacted[*start..];
+                let mut lines =
+                    (snapshot.sorted_lines).range::<[u8], _>((Included(tail), Unbounded));
+                lines.next().is_some_and(|line| line.starts_with(tail))
             };
             redacted.truncate(
                 (0..redacted.len())
@@ -131,30 +145,31 @@ impl FunctionSecrets {
     }
 
     fn store_values(&self, values: Vec<SecretValue>, requested_at: Instant) {
-        let mut snapshot = self.0.write();
+        let mut snapshot = self.snapshot.write();
         if let Some(current) = snapshot.as_mut().filter(|current| current.values == values) {
             current.requested_at = requested_at;
             return;
         }
-        let current_lines = Vec::from_iter(values.iter().flat_map(|secret| {
-            let lines = secret
-                .value
-                .split(|byte| *byte == b'\n')
-                .map(<[u8]>::trim_ascii);
+        let current_values = (values.iter().map(|secret| &secret.value)).chain(&self.image_values);
+        let current_lines = HashSet::<Bytes>::from_iter(current_values.flat_map(|value| {
+            let lines = value.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii);
             let lines = lines.filter(|line| line.len() >= MIN_REDACTED_BYTES);
-            lines.map(|line| secret.value.slice_ref(line))
+            lines.map(|line| value.slice_ref(line))
         }));
         let mut redacted_lines = snapshot.take().map_or(Vec::new(), |old| old.redacted_lines);
         redacted_lines.retain(|line| !current_lines.contains(line));
         redacted_lines.drain(..redacted_lines.len().saturating_sub(MAX_REDACTED_LINE_COUNT));
         redacted_lines.extend(current_lines);
         let mut builder = AhoCorasick::builder();
+        // The default for up to 100 lines is a DFA, which takes 1 KiB for each byte of them.
         let matcher = builder
+            .kind(Some(AhoCorasickKind::ContiguousNFA))
             .match_kind(MatchKind::LeftmostLongest)
             .build(&redacted_lines);
         *snapshot = Some(Snapshot {
             values,
             requested_at,
+            sorted_lines: redacted_lines.iter().cloned().collect(),
             redacted_lines,
             matcher: matcher.expect("the lines are far below the automaton's size limit"),
         });
@@ -206,6 +221,20 @@ mod tests {
         let text = b"earlier-value, second line, ab, first li";
         let redacted = secrets.redact_text(text, true).unwrap();
         assert_eq!(redacted, b"[redacted], [redacted], ab, ");
+    }
+
+    #[test]
+    fn matcher_for_the_largest_secrets_is_proportional_to_their_size() {
+        let mut generator = fastrand::Rng::with_seed(1);
+        let values = (0..64).map(|index| SecretValue {
+            name: format!("KEY_{index}"),
+            version: 1,
+            value: String::from_iter((0..32 << 10).map(|_| generator.alphanumeric())).into(),
+        });
+        let secrets = FunctionSecrets::default();
+        secrets.store_values(values.collect(), Instant::now());
+        let byte_count = (secrets.snapshot.read().as_ref().unwrap().matcher).memory_usage();
+        assert!(byte_count < 64 << 20, "the matcher has {byte_count} bytes");
     }
 
     #[test]

@@ -39,6 +39,9 @@ pub struct GuestState {
     pub is_closing: bool,
     /// The guest can report that it has reseeded its generators.
     pub reports_reseeding: bool,
+    /// The secrets that initialization read, and that the image's memory therefore holds too.
+    #[serde(default)]
+    pub secret_values: Vec<String>,
 }
 
 impl GuestState {
@@ -93,8 +96,9 @@ impl Version {
         let guest = GuestState::load_from_image(&directory)?;
         let limits = create_engine_limits(config, config.memory_mib);
         let routes = Routes::new(config)?;
+        let (names, image_values) = (&config.secret_names, &guest.secret_values);
         let secrets =
-            FunctionSecrets::load_and_refresh(lease_service, function_name, &config.secret_names)
+            FunctionSecrets::load_and_refresh(lease_service, function_name, names, image_values)
                 .await?;
         Ok(Arc::new(Self {
             id,

@@ -12,7 +12,9 @@ use crate::bundle::{Bundle, MOUNT_POINTS};
 use crate::libraries::add_libraries;
 use crate::process::run_command;
 use crate::programs::Programs;
-use crate::system_files::{CERTIFICATE_PATH, add_hosts_file, add_system_files};
+use crate::system_files::{
+    CERTIFICATE_PATH, TIME_ZONE_DIRECTORY, add_hosts_file, add_system_files, add_time_zones,
+};
 use crate::task_files::add_task_files;
 use crate::{Manifest, PackageError, pinned, python};
 
@@ -110,11 +112,15 @@ fn assemble_from_this_machine(
         interpreter.add_libraries(bundle)?;
         environment.extend([
             ("PYTHONUNBUFFERED", "1"),
-            ("PYTHONTZPATH", python::TIME_ZONE_DIRECTORY),
+            ("PYTHONTZPATH", TIME_ZONE_DIRECTORY),
         ]);
     }
     add_libraries(bundle, &programs.executables)?;
-    Ok(manifest.create_build_config(command, &environment))
+    let config = manifest.create_build_config(command, &environment);
+    if programs.python.is_none() && config.environment.contains_key("TZ") {
+        add_time_zones(bundle, [])?;
+    }
+    Ok(config)
 }
 
 fn assemble_on_pinned_root(

@@ -1,6 +1,6 @@
 //! The system files that libraries expect.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use clonesafe_protocol::outbound::parse_destinations;
 
@@ -10,6 +10,8 @@ use crate::{Manifest, PackageError};
 const HOSTS_PATH: &str = "/etc/hosts";
 
 pub(crate) const CERTIFICATE_PATH: &str = "/etc/ssl/certs/ca-certificates.crt";
+
+pub(crate) const TIME_ZONE_DIRECTORY: &str = "/usr/share/zoneinfo";
 
 /// Where distributions keep their CA certificates.
 const CERTIFICATE_DISK_PATHS: [&str; 4] = [
@@ -49,6 +51,23 @@ pub(crate) fn add_system_files(bundle: &mut Bundle) -> Result<(), PackageError> 
         Some(disk_path) => bundle.add_file(CERTIFICATE_PATH, disk_path),
         None => Ok(()),
     }
+}
+
+/// Adds the first directory of time zones in `search_path`, or else the distribution's.
+pub(crate) fn add_time_zones(
+    bundle: &mut Bundle,
+    search_path: impl IntoIterator<Item = PathBuf>,
+) -> Result<(), PackageError> {
+    let mut directories = search_path.into_iter().chain([TIME_ZONE_DIRECTORY.into()]);
+    let Some(disk_path) = directories.find(|directory| directory.is_dir()) else {
+        return Ok(());
+    };
+    bundle.add_recursively(TIME_ZONE_DIRECTORY, &disk_path, |entry| {
+        matches!(
+            entry.file_name().to_str(),
+            Some("localtime" | "posix" | "right")
+        )
+    })
 }
 
 /// Makes each outbound destination's name resolve to its listener in the sandbox. A pinned root

@@ -1,6 +1,7 @@
 //! Selects the function's own files.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -34,6 +35,9 @@ const EXCLUSION_MARKERS: [&str; 3] = ["CACHEDIR.TAG", "conda-meta", "pyvenv.cfg"
 /// What `clonesafe init-cluster` writes.
 const CLUSTER_SECRET_NAMES: [&str; 2] = ["api-token", "root-key"];
 
+/// These hold a cluster's passwords. A function's own file of that name is not private.
+const CLUSTER_FILE_NAMES: [&str; 2] = ["cluster.json", "replication.json"];
+
 /// Each marks its directory as that of `clonesafe up`. A stopped cluster has only the second.
 const DATA_DIRECTORY_MARKERS: [&str; 2] = ["cluster.json", "secrets/api-token"];
 
@@ -50,13 +54,17 @@ pub(crate) fn add_task_files(
         .root_filesystem
         .as_ref()
         .map(|path| directory.join(path));
-    let secret_paths = RefCell::new(Vec::new());
+    let secret_paths = RefCell::new(BTreeSet::new());
+    let record_if_secret = |path: &Path| {
+        is_secret(path) && {
+            secret_paths.borrow_mut().insert(path.to_owned());
+            true
+        }
+    };
     let is_excluded = |entry: &DirEntry| {
-        let is_secret = is_secret(entry);
-        secret_paths
-            .borrow_mut()
-            .extend(is_secret.then(|| entry.path().to_owned()));
-        is_secret || is_development_file(entry) || pinned_root.as_deref() == Some(entry.path())
+        record_if_secret(entry.path())
+            || is_development_file(entry)
+            || pinned_root.as_deref() == Some(entry.path())
     };
 
     bundle.add_entry(TASK_DIRECTORY, SourceEntry::Directory)?;
@@ -72,7 +80,20 @@ pub(crate) fn add_task_files(
         })?;
     }
     for pattern in manifest.include.iter().flatten() {
-        for matched_path in expand_pattern(&directory, pattern.trim())? {
+        let pattern = pattern.trim();
+        let is_literal = directory.join(pattern).exists();
+        let matched_paths = match is_literal {
+            true => vec![pattern.into()],
+            false => expand_pattern(&directory, pattern)?,
+        };
+        for matched_path in matched_paths {
+            // A wildcard does not name what it matches. The last ancestor is `directory` or `/`.
+            let mut ancestors = matched_path
+                .ancestors()
+                .filter(|path| path.parent().is_some());
+            if !is_literal && ancestors.any(|path| record_if_secret(&directory.join(path))) {
+                continue;
+            }
             let path = bundle
                 .tree
                 .resolve_path(&Path::new(TASK_DIRECTORY).join(&matched_path))?;
@@ -86,7 +107,7 @@ pub(crate) fn add_task_files(
         let path = path.strip_prefix(&directory).unwrap_or(&path);
         if !bundle.contains_path(Path::new(TASK_DIRECTORY).join(path)) {
             bundle.report_notice(format!(
-                "{} may hold secrets and is not bundled; `include` overrides this",
+                "{} may hold secrets and is not bundled; its path in `include`, without wildcards, overrides this",
                 path.display()
             ));
         }
@@ -96,9 +117,6 @@ pub(crate) fn add_task_files(
 
 /// Returns the matching paths, relative to `directory` unless `pattern` is absolute.
 fn expand_pattern(directory: &Path, pattern: &str) -> Result<Vec<PathBuf>, PackageError> {
-    if directory.join(pattern).exists() {
-        return Ok(vec![pattern.into()]);
-    }
     let absolute_pattern = Path::new(&Pattern::escape(&directory.to_string_lossy())).join(pattern);
     let options = MatchOptions {
         require_literal_leading_dot: true,
@@ -141,15 +159,16 @@ fn is_development_file(entry: &DirEntry) -> bool {
         || entry.file_type().is_dir() && (is_cargo_output() || has_marker())
 }
 
-/// Returns whether `entry` is a dotenv file, one of a cluster's secrets, or a local cluster's data.
-fn is_secret(entry: &DirEntry) -> bool {
-    if entry.file_type().is_dir() {
+/// Returns whether `path` is a dotenv file, one of a cluster's secrets, or a local cluster's data.
+fn is_secret(path: &Path) -> bool {
+    if path.is_dir() {
         return DATA_DIRECTORY_MARKERS
             .iter()
-            .any(|marker| is_private_file(&entry.path().join(marker)));
+            .any(|marker| is_private_file(&path.join(marker)));
     }
-    let name = entry.file_name().to_string_lossy();
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
     CLUSTER_SECRET_NAMES.contains(&&*name)
+        || CLUSTER_FILE_NAMES.contains(&&*name) && is_private_file(path)
         || name == ".envrc"
         || name.starts_with(".env.")
         || name.ends_with(".env")

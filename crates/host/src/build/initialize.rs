@@ -1,5 +1,6 @@
 //! Runs a function's initialization under a generation of its own, and checkpoints it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,15 +64,17 @@ impl Build {
         let mut session = Session::new(endpoints, grant, log);
 
         let init_timeout = Duration::from_millis(self.settings.init_timeout_ms.into());
-        let (guest, pending_call) = timeout(
+        let mut secret_values = BTreeSet::new();
+        let (mut guest, pending_call) = timeout(
             init_timeout,
             wait_for_pending_call(&mut initializer, &mut session, &mut outbound, |name| {
-                self.describe_init_secret(&secrets, name)
+                self.describe_init_secret(&secrets, name, &mut secret_values)
             }),
         )
         .await
         .unwrap_or(Err(InitializationError::Timeout(init_timeout)))
         .map_err(|error| BuildError::describe_failure(error, &session.server.output.take_tail()))?;
+        guest.secret_values.extend(secret_values);
         // The session keeps all connections open during the checkpoint.
         let (directory, report) = initializer
             .write_checkpoint(pending_call, Box::new(|_| None))
@@ -87,9 +90,9 @@ impl Build {
     async fn load_secrets(&self) -> Result<Arc<FunctionSecrets>, BuildError> {
         let (function_name, names) = (&self.function_name, &self.config.secret_names);
         let secrets =
-            FunctionSecrets::load_and_refresh(&self.pool.grants.service, function_name, names);
+            FunctionSecrets::load_and_refresh(&self.pool.grants.service, function_name, names, &[]);
         let secrets = secrets.await.map_err(VersionError::Secrets)?;
-        match names.iter().find(|name| !secrets.has_secret(name)) {
+        match names.iter().find(|name| secrets.find_value(name).is_none()) {
             Some(name) => Err(BuildError::Function(format!(
                 "the secret {name} is not set; run `clonesafe secrets set {function_name} {name}`"
             ))),
@@ -97,14 +100,23 @@ impl Build {
         }
     }
 
-    fn describe_init_secret(&self, secrets: &FunctionSecrets, name: &str) -> Response {
+    fn describe_init_secret(
+        &self,
+        secrets: &FunctionSecrets,
+        name: &str,
+        read_values: &mut BTreeSet<String>,
+    ) -> Response {
         if self
             .settings
             .init_secret_names
             .iter()
             .any(|listed| listed == name)
         {
-            return secrets.describe_secret(name);
+            // A rotation can fall between two of these calls.
+            read_values.extend(secrets.find_value(name));
+            let response = secrets.describe_secret(name);
+            read_values.extend(secrets.find_value(name));
+            return response;
         }
         let message = "initialization would put the secret into the image; read it in a handler \
                        or a restore hook, or list it in `init_secrets` in function.toml";
@@ -117,7 +129,7 @@ async fn wait_for_pending_call(
     initializer: &mut Initializer,
     session: &mut Session,
     outbound: &mut Outbound,
-    describe_secret: impl Fn(&str) -> Response,
+    mut describe_secret: impl FnMut(&str) -> Response,
 ) -> Result<(GuestState, PendingCall), InitializationError> {
     loop {
         let (connection, call) = tokio::select! {
@@ -152,6 +164,7 @@ async fn wait_for_pending_call(
                     pending_route: route,
                     is_closing: session.server.is_closing(connection),
                     reports_reseeding: reseed_thread_id.is_some(),
+                    secret_values: Vec::new(),
                 },
                 PendingCall {
                     client_port,

@@ -109,6 +109,9 @@ mod tests {
             card in "[0-9]([ -]?[0-9]){12,18}",
             offset in prop_oneof![0..20usize, MAX_LINE_BYTES - 40..MAX_LINE_BYTES + 5],
         ) {
+            // A Unix time in s, ms, µs or ns, from 2017 to 2039.
+            let is_timestamp = |group: &str| group.len() % 3 == 1 && group.len() >= 10 && ("15".."22").contains(&group);
+            prop_assume!(!card.split([' ', '-']).any(is_timestamp));
             let text = sanitize_text(format!("{}{card} end", "x".repeat(offset)).as_bytes());
             assert!(!text.contains(|character: char| character.is_ascii_digit()), "{text}");
         }

@@ -1,6 +1,7 @@
 //! The host's side of `docs/guest-protocol.md`. Everything that a guest sends is untrusted.
 
 mod api;
+mod card_numbers;
 mod credentials;
 mod function_log;
 mod output;
@@ -8,6 +9,8 @@ mod parser;
 mod rate_limit;
 mod recent_logs;
 mod redaction;
+#[cfg(test)]
+mod redaction_tests;
 mod response;
 mod server;
 

@@ -7,6 +7,11 @@ use httparse::{EMPTY_HEADER, Status};
 /// The limit for a request's head, a chunk's size line, and the trailers.
 pub const MAX_HEAD_BYTES: usize = 16 * 1024;
 const MAX_HEADER_COUNT: usize = 64;
+/// AWS's runtimes put a whole error with its stack trace into these fields, which nothing reads.
+const DISCARDED_FIELDS: [&str; 2] = [
+    "\nLambda-Runtime-Function-XRay-Error-Cause:",
+    "\nLambda-Runtime-Function-Error-Body:",
+];
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Request {
@@ -89,8 +94,9 @@ impl RequestParser {
             };
             match consumed {
                 Some(byte_count) => input.advance(byte_count),
-                None if input.len() >= MAX_HEAD_BYTES => return Err(ParseError::HeadTooLarge),
-                None => return Ok(None),
+                None if input.len() < MAX_HEAD_BYTES => return Ok(None),
+                None if discard_field_value(input) => {}
+                None => return Err(ParseError::HeadTooLarge),
             }
         }
     }
@@ -173,6 +179,25 @@ impl RequestParser {
     }
 }
 
+/// Removes what has arrived of a value of [`DISCARDED_FIELDS`], and returns whether there was any.
+fn discard_field_value(input: &mut BytesMut) -> bool {
+    let find_value = |name: &str| {
+        let mut windows = input[..MAX_HEAD_BYTES].windows(name.len());
+        let start = windows.position(|window| window.eq_ignore_ascii_case(name.as_bytes()))?;
+        let start = start + name.len();
+        let value = input[start..]
+            .iter()
+            .take_while(|byte| !b"\r\n".contains(byte));
+        Some(start..start + value.count()).filter(|range| !range.is_empty())
+    };
+    let Some(range) = DISCARDED_FIELDS.into_iter().find_map(find_value) else {
+        return false;
+    };
+    input.copy_within(..range.start, range.len());
+    input.advance(range.len());
+    true
+}
+
 #[cfg(test)]
 mod tests {
     use clonesafe_test_support::create_proptest_config;
@@ -248,6 +273,21 @@ mod tests {
                 assert_eq!(request.is_oversized, length > MAX_PAYLOAD_BYTES);
                 assert_eq!(request.body.len() == length, !request.is_oversized);
             }
+        }
+    }
+
+    #[test]
+    fn long_error_details_of_an_aws_runtime_are_skipped() {
+        let details = "x".repeat(1 << 20);
+        let stream = format!(
+            "POST /error HTTP/1.1\r\nlambda-runtime-function-xray-error-cause: {details}\r\n\
+             Content-Length: 2\r\n\r\n{{}}{CHUNKED_HEAD}0\r\nLambda-Runtime-Function-Error-Type: E\r\n\
+             Lambda-Runtime-Function-Error-Body: {details}\r\n\r\n"
+        );
+        for read_size in [1000, 1 << 16, stream.len()] {
+            let requests = parse_stream(stream.as_bytes(), read_size).unwrap();
+            assert_eq!(requests[0].body, "{}");
+            assert!(requests[1].has_error_trailer, "the error trailer was lost");
         }
     }
 

@@ -157,6 +157,12 @@ impl Worker {
         let execution = Execution::new(generation, self.lifecycle.get_invocation_count());
         let deadline_unix_ms = convert_to_unix_ms(self.lifecycle.get_deadline());
         let name = &self.version.function_name;
+        // AWS's runtimes parse every payload as JSON.
+        let payload = if payload.is_empty() {
+            "{}".into()
+        } else {
+            payload
+        };
         let response = Response::new("200 OK", payload)
             .add_header("Lambda-Runtime-Aws-Request-Id", &execution.id)
             .add_header("Lambda-Runtime-Deadline-Ms", deadline_unix_ms)

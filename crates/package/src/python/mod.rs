@@ -16,11 +16,11 @@ use walkdir::DirEntry;
 pub(crate) use self::requirements::REQUIREMENTS_FILE_NAME;
 use crate::bundle::Bundle;
 use crate::process::capture_output;
+use crate::system_files::add_time_zones;
 use crate::{PackageError, embedded};
 
 pub(crate) const EXECUTABLE_PATH: &str = "/var/lang/bin/python3";
 pub(crate) const SDK_DIRECTORY: &str = "/var/runtime";
-pub(crate) const TIME_ZONE_DIRECTORY: &str = "/usr/share/zoneinfo";
 const PREFIX_DIRECTORY: &str = "/var/lang";
 const PACKAGE_DIRECTORY: &str = "/opt/python";
 
@@ -144,16 +144,7 @@ impl Interpreter {
                 entry.file_name() == "__pycache__"
             })?;
         }
-        let mut time_zone_directories =
-            env::split_paths(&self.time_zone_search_path).chain([TIME_ZONE_DIRECTORY.into()]);
-        if let Some(disk_path) = time_zone_directories.find(|directory| directory.is_dir()) {
-            bundle.add_recursively(TIME_ZONE_DIRECTORY, &disk_path, |entry| {
-                matches!(
-                    entry.file_name().to_str(),
-                    Some("localtime" | "posix" | "right")
-                )
-            })?;
-        }
+        add_time_zones(bundle, env::split_paths(&self.time_zone_search_path))?;
         bytecode::add_bytecode(bundle, self)
     }
 }

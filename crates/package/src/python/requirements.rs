@@ -31,6 +31,8 @@ pub(super) fn install_requirements(
     if requirements.is_empty() {
         return Ok(None);
     }
+    let is_cacheable = (requirements.iter())
+        .all(|requirement| is_self_contained(requirement, &bundle.function_directory));
     let install = |target_directory: &Path| {
         if !interpreter.has_pip {
             return Err(PackageError::PipNotFound(interpreter.launcher.clone()));
@@ -58,13 +60,12 @@ pub(super) fn install_requirements(
                 REQUIREMENTS_FILE_NAME,
                 "--target",
             ])
-            .arg(target_directory);
+            .arg(target_directory)
+            // pip's own cache of built wheels is keyed by an archive's URL, not by its content.
+            .args((!is_cacheable).then_some("--no-cache-dir"));
         run_command(&mut command, "install requirements.txt with pip")
     };
-    if requirements
-        .iter()
-        .all(|requirement| is_self_contained(requirement))
-    {
+    if is_cacheable {
         let inputs = [
             interpreter.executable.as_os_str().as_bytes(),
             interpreter.version.as_bytes(),
@@ -89,7 +90,7 @@ fn list_requirements(text: &str) -> Vec<&str> {
 }
 
 /// Returns whether `requirement` refers to no file or URL, whose content the cache key would miss.
-fn is_self_contained(requirement: &str) -> bool {
+fn is_self_contained(requirement: &str, function_directory: &Path) -> bool {
     if requirement.starts_with('-') {
         let options = [
             "--extra-index-url",
@@ -99,9 +100,16 @@ fn is_self_contained(requirement: &str) -> bool {
             "--only-binary",
             "-i ",
         ];
-        return options.iter().any(|option| requirement.starts_with(option));
+        let is_local_index = (requirement.contains("index-url") || requirement.starts_with("-i "))
+            && !requirement.contains("http");
+        return !is_local_index && options.iter().any(|option| requirement.starts_with(option));
     }
+    let name = requirement
+        .split([' ', '[', ';'])
+        .next()
+        .unwrap_or_default();
     !requirement.starts_with('.')
+        && !function_directory.join(name).is_file()
         && !["/", "@", "$", ".whl", ".tar", ".zip"]
             .iter()
             .any(|part| requirement.contains(part))
@@ -113,11 +121,13 @@ mod tests {
 
     #[test]
     fn only_requirements_from_an_index_are_cached() {
-        let text = "\u{feff}# comment\r\n\r\nsix==1.16.0 \\\n --hash=sha256:00 # a/b\n-r base.txt\n.\nvendor/a\na.whl\nb @ git+ssh:c";
+        let text = "\u{feff}# comment\r\n\r\nsix==1.16.0 \\\n --hash=sha256:00 # a/b\n-r base.txt\n.\nvendor/a\na.whl\nb @ git+ssh:c\nc-1.0.tgz[d]\n-i file:///e";
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("c-1.0.tgz"), "").unwrap();
         let results: Vec<_> = list_requirements(text)
             .into_iter()
-            .map(is_self_contained)
+            .map(|requirement| is_self_contained(requirement, directory.path()))
             .collect();
-        assert_eq!(results, [true, true, false, false, false, false, false]);
+        assert_eq!(results, [&[true; 2][..], &[false; 7]].concat());
     }
 }

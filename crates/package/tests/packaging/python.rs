@@ -68,3 +68,30 @@ fn the_distributions_python_runs_from_a_virtual_environment() {
     );
     assert!(!root.directory.path().join("opt/python").exists());
 }
+
+#[test]
+fn rebuilt_source_archive_is_installed_again() {
+    let fixture = Fixture::new(
+        r#"mkdir -p vendor ../fees-1.0; cd ../fees-1.0
+printf '[build-system]\nrequires = []\nbuild-backend = "backend"\nbackend-path = ["."]' > pyproject.toml
+cat > backend.py <<END
+import zipfile
+def build_wheel(directory, config_settings=None, metadata_directory=None):
+    with zipfile.ZipFile(f"{directory}/fees-1.0-py3-none-any.whl", "w") as wheel:
+        wheel.write("fees.py")
+        wheel.writestr("fees-1.0.dist-info/METADATA", "Metadata-Version: 2.1\nName: fees\nVersion: 1.0\n")
+        wheel.writestr("fees-1.0.dist-info/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n")
+        wheel.writestr("fees-1.0.dist-info/RECORD", "")
+    return "fees-1.0-py3-none-any.whl"
+END"#,
+    );
+    let requirements = "--no-index\n--find-links vendor\nfees==1.0";
+    std::fs::write(fixture.directory.join("requirements.txt"), requirements).unwrap();
+    for fee in ["100", "250"] {
+        fixture.run_shell(&format!(
+            "echo 'print({fee})' > ../fees-1.0/fees.py; tar czf vendor/fees-1.0.tar.gz -C .. fees-1.0"
+        ));
+        let root = fixture.build_root("command = ['python3', '-m', 'fees']");
+        assert_eq!(root.run_command().trim(), fee, "the fee is outdated");
+    }
+}

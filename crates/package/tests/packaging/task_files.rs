@@ -46,3 +46,25 @@ fn development_files_and_secrets_are_bundled_only_on_request() {
         [".env", "models/2.bin", "models/a/1.bin", "target/x"]
     );
 }
+
+#[test]
+fn wildcard_bundles_no_secret() {
+    let fixture = Fixture::new(
+        "mkdir -p config data/secrets; touch config/production.env config/limits.json data/database-url
+         touch cluster.json data/cluster.json data/secrets/root-key; chmod 600 cluster.json data/cluster.json",
+    );
+    for pattern in ["config/*", "**/*.json", "*/*"] {
+        let root = fixture.build_root(&format!("command = ['true']\ninclude = ['{pattern}']"));
+        assert_eq!(root.list_task_files(), ["config/limits.json"], "{pattern}");
+    }
+    assert_eq!(fixture.count_messages("production.env may hold secrets"), 2);
+}
+
+#[test]
+fn time_zone_variable_takes_effect() {
+    let fields = "command = ['date', '--date=@0', '+%H']\nenv.TZ = 'Asia/Tokyo'";
+    assert_eq!(
+        Fixture::new("").build_root(fields).run_command().trim(),
+        "09"
+    );
+}

@@ -1,0 +1,202 @@
+//! Properties of the redaction of card numbers.
+
+use clonesafe_test_support::create_proptest_config;
+use proptest::prelude::*;
+use proptest::sample::select;
+use serde_json::{Value, json};
+
+use super::redaction::redact_card_numbers;
+
+/// `@` stands for the value.
+const CONTEXTS: &[&str] = &[
+    "@",
+    "value=@&next=1",
+    "got @.",
+    "order_@_retry",
+    r#"{"value": "@"}"#,
+    r#"{"value":@}"#,
+    r#"{"text": "caf\u00e9 @\n"}"#,
+    "Payment(value='@', amount=1250)",
+    "m_1,@,12.50",
+    "GET /v1/@/status",
+    "2027-01-08 04:12:21.123456 @ 200",
+    "2027-01-08 @ 2027-01-09",
+    "1799381013 @ 1799381013123",
+    "0.8231940012345678 @",
+];
+/// The value touches digits or hexadecimal letters, or is a part of a number.
+const CARD_CONTEXTS: &[&str] = &[
+    "card@declined",
+    ";@=2712101000?",
+    "@.0",
+    "-@",
+    "@ 12 27",
+    r"\u00e9@",
+    "No.@",
+    "a%20@",
+];
+const OTHER_VALUE_PATTERNS: &[&str] = &[
+    r"-?0\.0{0,4}[0-9]{10,17}",
+    r"[1-9]\.[0-9]{12,16}(e-[0-9]{2})?",
+    r"[1-9][0-9]{2}\.[0-9]{12,14}",
+    r"1[78][0-9]{8}(\.[0-9]{6,7})?",
+    "1[78][0-9]{8}([0-9]{3}){1,3}",
+    "20270108[01][0-9]{5}",
+    r"2027-01-08T04:12:21\.[0-9]{9}-0500",
+    "[0-9]{8}(-[0-9a]{4}){3}-[0-9]{12}",
+    "[0-9]{12}4[0-9]{3}a[0-9]{15}",
+    "w-0006[0-9a]{12}",
+    "0006[0-9a]{12}0{7}[0-9]",
+    "0006[0-9a]{12}0{15}[0-9]{17}",
+];
+
+fn redact_text(text: &str) -> String {
+    redact_card_numbers(text.as_bytes(), false)
+}
+
+fn append_check_digit(digits: &str) -> String {
+    const DOUBLED: [u32; 10] = [0, 2, 4, 6, 8, 1, 3, 5, 7, 9];
+    let values = digits.chars().rev().filter_map(|digit| digit.to_digit(10));
+    let sum: u32 = (values.enumerate())
+        .map(|(index, value)| [DOUBLED[value as usize], value][index % 2])
+        .sum();
+    format!("{digits}{}", sum * 9 % 10)
+}
+
+/// Has any check digit.
+fn generate_card() -> impl Strategy<Value = String> {
+    "4[0-9]{12}|(4[0-9]|5[1-5]|2[2-7]|35|6[025])[0-9]{14}([0-9]{3})?|(3[47]|1[0-9])[0-9]{13}|36[0-9]{12}"
+}
+
+fn group_digits(card: &str, separator: &str) -> String {
+    let mut grouped = card.to_owned();
+    let offsets: &[usize] = match card.len() {
+        14 | 15 => &[10, 4],
+        16 => &[12, 8, 4],
+        19 => &[16, 12, 8, 4],
+        _ => &[],
+    };
+    for offset in offsets {
+        grouped.insert_str(*offset, separator);
+    }
+    grouped
+}
+
+fn generate_grouped_card() -> impl Strategy<Value = String> {
+    let separators = select(
+        &[
+            "", "", " ", "-", " - ", "+", "%20", "_", "\u{a0}", "\u{202f}", "\u{2011}", r"\u2013",
+        ][..],
+    );
+    (generate_card(), separators).prop_map(|(card, separator)| group_digits(&card, separator))
+}
+
+/// Returns JSON text, because a `Value` cannot hold every number or escape.
+fn generate_json() -> impl Strategy<Value = String> {
+    let scalar = prop_oneof![
+        r"-?(0|[1-9][0-9]{0,24})(\.[0-9]{1,24})?([eE][+-]?[0-9]{1,2})?",
+        r#""([0-9]{1,16}|[ .:,\[\]{}-]|\\["\\nt]|\\u00[0-9]{2}){0,12}""#,
+        any::<Vec<char>>().prop_map(|text| json!(String::from_iter(text)).to_string()),
+        generate_card(),
+    ];
+    scalar.prop_recursive(3, 16, 2, |inner| {
+        (inner.clone(), inner, "[ \t\r]{0,2}", 0..3).prop_map(|(a, b, gap, kind)| match kind {
+            0 => format!("[{gap}{a}{gap},{gap}{b}{gap}]"),
+            1 => format!(r#"{{"a"{gap}:{gap}{a}{gap},"b":{b}}}"#),
+            _ => json!(a).to_string(),
+        })
+    })
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config(4096))]
+
+    #[test]
+    fn card_number_is_removed_in_every_context(
+        card in generate_grouped_card(),
+        context in select([CONTEXTS, CARD_CONTEXTS].concat()),
+    ) {
+        let redacted = redact_text(&context.replace('@', &card)).replace('"', "");
+        let context = context.replace('"', "");
+        let (context_before, context_after) = context.split_once('@').unwrap();
+        let (before, after) = redacted.split_once("[redacted]").expect(&redacted);
+        assert!(context_before.starts_with(before) && context_after.ends_with(after), "{redacted}");
+    }
+
+    #[test]
+    fn valid_card_number_is_removed_from_hexadecimal_records_and_dotted_fields(
+        digits in "[45][0-9]{14}",
+        context in select(&["5a08@5f24032712319f0702ff00", "@D271210100000000F", "10.0.0.1.@", "v1.@", "1250.@"][..]),
+    ) {
+        let redacted = redact_text(&context.replace('@', &append_check_digit(&digits)));
+        assert!(!redacted.contains(&digits[..12]), "{redacted}");
+    }
+
+    #[test]
+    fn valid_card_number_is_removed_if_its_last_group_resembles_a_timestamp(
+        digits in "[2-68][0-9]{3,8}[ -](1[5-9]|2[01])[0-9]{7}",
+    ) {
+        let text = format!("pan {} end", append_check_digit(&digits));
+        assert_eq!(redact_text(&text), "pan [redacted] end");
+    }
+
+    #[test]
+    fn truncated_card_number_leaves_no_digit(card in generate_grouped_card(), length in 0..120usize) {
+        let text = format!("pan {card}{}", "x".repeat(120));
+        let redacted = redact_card_numbers(&text.as_bytes()[..length], true);
+        assert!(!redacted.contains(|character: char| character.is_ascii_digit()), "{redacted}");
+    }
+
+    #[test]
+    fn fractions_timestamps_and_ids_are_unchanged(
+        value in select(OTHER_VALUE_PATTERNS).prop_flat_map(|pattern| pattern),
+        context in select(CONTEXTS),
+    ) {
+        let text = context.replace('@', &value);
+        assert_eq!(redact_text(&text), text);
+    }
+
+    #[test]
+    fn card_number_in_a_hexadecimal_record_is_redacted(
+        // With another fifth digit, the word could be a UUID.
+        digits in "[45][0-9]{3}[026][0-9]{3}[026][0-9]{6}",
+        context in select(&["@", "trace_id=@", "sha256:@@"][..]),
+    ) {
+        let card = append_check_digit(&digits);
+        for record in ["@0000000000000000", "@D27121010000000F", "5a08@5f2403271231", "1b2c3d4e@a1b2c3d4"] {
+            let text = context.replace('@', &record.replace('@', &card));
+            assert!(!redact_text(&text).contains(&card), "{text}");
+        }
+    }
+
+    #[test]
+    fn json_stays_valid(text in generate_json()) {
+        serde_json::from_str::<Value>(&text).unwrap();
+        let redacted = redact_text(&text);
+        assert!(serde_json::from_str::<Value>(&redacted).is_ok(), "{redacted}");
+    }
+}
+
+#[test]
+fn redacted_json_number_becomes_a_string() {
+    for (text, expected) in [
+        (
+            r#"INFO {"pan": 4111111111111111, "n": 1}"#,
+            r#"INFO {"pan": "[redacted]", "n": 1}"#,
+        ),
+        (
+            "[4111111111111111.0,4.111111111111111e+15]",
+            r#"["[redacted]","[redacted]"]"#,
+        ),
+        (r#"  "pan": 4111111111111111,"#, r#"  "pan": "[redacted]","#),
+        (
+            r#""{\"pan\": 4111111111111111}""#,
+            r#""{\"pan\": \"[redacted]\"}""#,
+        ),
+        // A secret that consists of digits has already been replaced.
+        (r#"{"pin": [redacted]}"#, r#"{"pin": "[redacted]"}"#),
+        ("pan: 4111.1111.1111.1111", "pan: [redacted]"),
+    ] {
+        assert_eq!(redact_text(text), expected);
+    }
+}

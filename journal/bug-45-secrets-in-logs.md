@@ -1,0 +1,67 @@
+# Secrets and card data reached logs
+
+**Found by** the model testers for clients and for clones, and by a trial with a realistic function.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The image's init secret was logged after a rotation and a host restart | A host knew earlier values only from its own memory | The image's `guest.json` lists the values that initialization read, which its memory holds anyway | `value_in_the_image_is_redacted_after_a_rotation_and_a_restart` |
+| Messages of `SystemExit`, `CancelledError` and other threads' exceptions were logged | The Python SDK caught only `Exception`, and left the default hooks | It catches `BaseException`, and logs types and frames only | `base_exception_is_a_function_error_and_no_message_is_logged` |
+| Cards with a no-break space, a dash, a dot or a tab were logged | Only a space and a hyphen joined groups | See below | `guest::redaction_tests` |
+| Fractions, timestamps and UUIDs were damaged | Any 13 digits counted as a card | See below | The same |
+| 2 MiB of secrets took 2 GiB of a host, and slowed long log lines | A DFA for up to 100 patterns, and a search of every line at every offset | A contiguous NFA, and a sorted set | `matcher_for_the_largest_secrets_is_proportional_to_their_size` |
+
+**Cost.** The first two fixes need a new deploy. Hosts of 0.1.0 ignore the new field of `guest.json`.
+
+## Redaction of card numbers
+
+### Problem
+
+Any run of 13 digits counted as a card number. A function that logged a fraud score as JSON had no valid
+line (`0.[redacted]`), and every SDK ID and millisecond timestamp was lost.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Require a valid check digit | Not run. One in ten timestamps and fractions has one, and a mistyped card is logged. |
+| Parse the line as JSON and redact its values | Not run. It misses a document after a prefix, and one that spans lines. |
+| Recognize what is not a card, and redact all other runs (chosen) | See below. |
+
+No issuer has 13, 16 or 19 digits that start with 15 to 21, so Unix times need no check digit. Track data and
+EMV records are hexadecimal, so a hexadecimal word that is no UUID and no SDK ID is kept only if it holds no
+valid card number.
+
+### Figures
+
+50,000 generated lines for each kind of value, in five formats: JSON, logfmt, CSV, plain text and an
+exception message.
+
+| Lines changed | Any 13 digits | Chosen |
+|---|---|---|
+| Floats | 95% | 0 |
+| Unix time in s, with a fraction | 13% | 0 |
+| Unix time in ms, µs (generations) and ns | 100% | 0 |
+| UUID with and without hyphens | 3.0%, 2.9% | 0 |
+| SDK ID, SDK nonce | 100%, 15% | 0 |
+| ObjectId, 32-digit trace ID, SHA-256 | 1.7%, 2.4%, 5.0% | 0.2%, 0.4%, 1.1% |
+
+| Cards missed | Any 13 digits | Chosen |
+|---|---|---|
+| Plain, with spaces, with hyphens, with a wrong check digit | 0 | 0 |
+| With dots or no-break spaces | 100% | 0 |
+
+No JSON line became invalid. A line takes 1.7 µs instead of 1.2 µs, with the cost of the pipe.
+
+### Wrong guesses
+
+- Digits were not the only damage to JSON. Rust's `\u{301}` is no JSON escape, and a card after `\u00e9`
+  took the escape's last digit with it.
+- `111111111111111e` in `4.111111111111111e+15` passed as a 16-digit hexadecimal ID. An ID now needs two letters.
+- In `3714.496353.98431`, the later groups passed as fractions: 40% of the cards with dots were missed.
+- Python's `repr` writes a no-break space as `\xa0`, whose last digit joined the next group.
+
+### What remains
+
+`0.4111111111111111` is a fraction (37/90) and is kept. An 18-digit snowflake ID is redacted.
+
+Keeping a hexadecimal word because a label such as `sha256` precedes it was built and removed: it logged a card inside such a word.
