@@ -35,7 +35,7 @@ test-packages: packages ## Runs the demonstration from the Debian package and fr
 build-release: install-packages
 	cargo build --release --locked --target-dir target --package clonesafe
 
-prepare-tests: setup test-python test-standalone build-functions build-tests
+prepare-tests: setup test-python test-standalone build-functions build-tests build-released-version
 
 test-python: install-python-tools
 	.tools/python/bin/pytest --quiet
@@ -49,6 +49,10 @@ build-functions: install-packages
 
 build-tests: install-packages
 	cargo test --workspace --locked --no-run
+
+# This step reuses the dependencies that the other two compile.
+build-released-version: build-functions build-tests
+	scripts/build-released-version.sh
 
 lint-python: install-python-tools
 	.tools/python/bin/ruff format --check

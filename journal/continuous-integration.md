@@ -27,3 +27,13 @@ directories, on a busy machine, showed one step after another, most of them on f
 The gain of each change by itself was not measured: the machine had a load average of over 100.
 
 A glob of `*/functions` for the standalone packages also matched `target/functions`. The directories are now listed.
+
+## Cargo's lock
+
+Tests that deploy a Rust function took 80 to 180 s, of which they worked for about 15. They waited for the lock on the shared build
+directory, while the machine was 60% idle, and then all started together. Sampling the `rustc` processes during a run showed the holder.
+
+| Holder | Fix |
+|---|---|
+| The tests of the Rust template and of the manual, which compile a new package | A build directory of their own |
+| The history and benchmark tests passed Cargo's `CARGO_PKG_*` variables on. ring's build script then ran again, and again for the next test without them, each time followed by two LTO builds. | One function prepares the environment for all of them. |

@@ -32,3 +32,32 @@ Tokio clock: leases and credentials expire by the database's clock.
 `aws_runtimes` expected 10 to 19 cold responses from 20 requests, and failed once without printing the count. The inferred cause
 is a hedge, which leaves a worker whose first response is warm. The test now counts generations, with the same bounds. The
 failure was not reproduced.
+
+## Closed clients are sockets
+
+`socket_memory` failed on its first run. The message was lost, and the connection counts were reduced before the first commit,
+so the original ones are unknown. A worker then had to survive only 1,100 connections under the limit of 2,304 sockets, and 8
+under the limit of 32 that applies in a shortage.
+
+The function leaves connections unaccepted and closes their clients. A closed client stays a socket until the delayed
+acknowledgement of its FIN. The kernel's count, sampled every 2 ms, with the runtime's 3 sockets and a listener for each 100 connections:
+
+| Connections | Steady count | Peak | Workers killed in a simulated shortage, of 50 |
+|---|---|---|---|
+| 8 | 12 | 20 | 0 |
+| 14 | | | 0 |
+| 16 | 20 | **36** | 2 |
+| 20 | 24 | **44** | 2 |
+| 28 | | | 4 |
+| 1,100 | 1,115 | 1,190 | |
+| 2,200 | 2,226 | 2,260 | |
+| 2,270 | 2,297 | **2,312** | |
+
+The peak lasts a few milliseconds, and a poll every 50 ms sometimes meets it. This is the only failure that could be
+reproduced, and so the probable cause. The first attempt saw no kill in 250 workers: an idle host starts polling when its only worker
+starts, so the peak always fell before the first poll. A random delay of up to 50 ms gave the last column. A wrong guess was that a
+kill between two requests is not logged: all of 150 holders of 100 connections were.
+
+The system is not at fault. A closed socket can hold a full buffer, and the manual says that it counts. The test keeps its
+surviving workers, and adds one that resets its clients and so has no peak. That one must survive with exactly 2,304 or 32 sockets,
+and a worker must be killed with one more, where the test had used 2,400 and 100 connections.

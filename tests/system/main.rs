@@ -46,5 +46,6 @@ mod socket_memory;
 mod sql;
 mod tokenize;
 mod tokenize_python;
+mod upgrade;
 mod user_quotas;
 mod workers;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, find_repository_path, run_command, wait_for_value, wait_until};
+use crate::harness::{Cluster, find_repository_path, wait_for_value, wait_until};
 
 const WORKER_COUNT: usize = 4;
 const SETTINGS: &str = "max_invocations_per_worker = 1\n[[probes]]\npayload = '{}'";
@@ -40,6 +40,22 @@ async fn assert_fields_are_distinct(cluster: &Cluster, name: &str, field_count: 
         WORKER_COUNT * field_count,
         "a field is absent"
     );
+}
+
+async fn assert_function_error(cluster: &Cluster, name: &str, payload: Value, error_type: &str) {
+    let response = wait_for_value("an answer other than 429", async || {
+        let response = cluster
+            .get_client()
+            .invoke_function(name, error_type, &payload)
+            .await;
+        (response.status != 429).then_some(response)
+    });
+    let response = response.await;
+    assert!(
+        response.is_function_error(),
+        "no function error: {response:?}"
+    );
+    assert_eq!(response.parse_json()["errorType"], error_type);
 }
 
 const NESTED_HOOKS: &str = r#"
@@ -163,10 +179,8 @@ async fn sdk_call_works_under_awslambdaric_after_initialization_made_one() {
     let manifest = fs::read_to_string(directory.join("function.toml")).unwrap();
     let manifest = format!("init_secrets = ['API_KEY']\n{manifest}");
     fs::write(directory.join("function.toml"), manifest).unwrap();
-    fs::write(directory.join("value"), "key-1").unwrap();
-    let mut command = cluster.create_client_command(&["secrets", "set", "aws", "API_KEY"]);
-    command.stdin(fs::File::open(directory.join("value")).unwrap());
-    run_command(command).await.assert_success();
+    let output = cluster.set_secret("aws", "API_KEY", "key-1").await;
+    output.assert_success();
     cluster.deploy_directory(directory, &[]).await;
     let client = cluster.get_client();
     let response = client.invoke_until_acknowledged("aws", "1", "{}").await;
@@ -196,19 +210,9 @@ async fn base_exception_is_a_function_error_and_no_message_is_logged() {
     let cluster = Cluster::start_default().await;
     let directory = cluster.write_python_function("errors", UNUSUAL_EXCEPTIONS, SETTINGS);
     cluster.deploy_directory(directory, &[]).await;
-    let client = cluster.get_client();
     for error_type in ["CancelledError", "SystemExit"] {
         let payload = json!({"type": error_type, "holder": "Nino Beridze"});
-        let response = wait_for_value("an answer other than 429", async || {
-            let response = client.invoke_function("errors", error_type, &payload).await;
-            (response.status != 429).then_some(response)
-        });
-        let response = response.await;
-        assert!(
-            response.is_function_error(),
-            "no function error: {response:?}"
-        );
-        assert_eq!(response.parse_json()["errorType"], error_type);
+        assert_function_error(&cluster, "errors", payload, error_type).await;
     }
     let expected_lines = ["finalizer raised ValueError", "handler raised SystemExit"];
     wait_until("both exceptions are logged", async || {
@@ -218,4 +222,30 @@ async fn base_exception_is_a_function_error_and_no_message_is_logged() {
     .await;
     let logs = cluster.read_all_logs();
     assert!(!logs.contains("Beridze"), "a message is in the log: {logs}");
+}
+
+#[tokio::test]
+async fn awslambdaric_takes_an_empty_payload_and_reports_a_long_exception() {
+    let cluster = Cluster::start_default().await;
+    let source =
+        "def handler(event, context):\n if event: raise ValueError('x' * 100_000)\n return event";
+    let directory = write_aws_function(&cluster, "aws", source);
+    cluster.deploy_directory(directory, &[]).await;
+    let client = cluster.get_client();
+    let response = client.invoke_until_acknowledged("aws", "empty", "").await;
+    assert_eq!(response.parse_json(), json!({}));
+    assert_function_error(&cluster, "aws", json!({"fail": true}), "ValueError").await;
+}
+
+/// A collection writes to each object that is not frozen, which copies its page into the worker.
+#[tokio::test]
+async fn heap_is_frozen_under_awslambdaric() {
+    let cluster = Cluster::start_default().await;
+    let source = "import gc\nmodel = [[]]\ndef handler(event, context):\n \
+        return any(candidate is model for candidate in gc.get_objects())";
+    let directory = write_aws_function(&cluster, "aws", source);
+    cluster.deploy_directory(directory, &[]).await;
+    let client = cluster.get_client();
+    let response = client.invoke_until_acknowledged("aws", "1", "{}").await;
+    assert_eq!(response.body, "false", "the model is not frozen");
 }

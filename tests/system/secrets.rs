@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{
     CARD_NUMBER, Cluster, CommandOutput, Signal, find_files, is_running, list_descendants,
-    run_command, send_signal, wait_until,
+    send_signal, wait_until,
 };
 
 const FUNCTION_DIRECTORY: &str = "tests/functions/secrets";
@@ -15,11 +15,7 @@ const API_KEY: &str = "api-key-5f1c9d";
 const INIT_KEY: &str = "init-key-77aa01";
 
 async fn set_secret(cluster: &Cluster, name: &str, input: impl AsRef<[u8]>) -> CommandOutput {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, input).unwrap();
-    let mut command = cluster.create_client_command(&["secrets", "set", "secrets", name]);
-    command.stdin(fs::File::open(&file).unwrap());
-    run_command(command).await
+    cluster.set_secret("secrets", name, input).await
 }
 
 async fn deploy_with_secrets(cluster: &Cluster) {
@@ -198,4 +194,25 @@ async fn files_hold_them_without_redaction_and_encryption_and_with_core_dumps() 
         assert!(leaks.contains(expected), "{expected}: {leaks}");
     }
     assert_eq!(leaks.contains("/core"), are_core_dumps_local(), "{leaks}");
+}
+
+#[tokio::test]
+async fn value_in_the_image_is_redacted_after_a_rotation_and_a_restart() {
+    let mut cluster = Cluster::start_default().await;
+    let output = cluster.set_secret("printer", "KEY", INIT_KEY).await;
+    output.assert_success();
+    let source = "import clonesafe\nkey = clonesafe.get_secret('KEY').expose_secret()\n\
+        def handler(event, context): print('the key is', key, 'until now')";
+    let settings = "init_secrets = ['KEY']\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("printer", source, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    let output = cluster.set_secret("printer", "KEY", "second-value").await;
+    output.assert_success();
+    cluster.restart_nodes().await;
+    let client = cluster.get_client();
+    client.invoke_until_acknowledged("printer", "1", "{}").await;
+    let has_line = async || cluster.read_log("host-0").contains("until now");
+    wait_until("the handler's line is logged", has_line).await;
+    let log = cluster.read_log("host-0");
+    assert!(!log.contains(INIT_KEY), "the image's secret is in the log");
 }

@@ -7,6 +7,8 @@ use crate::harness::{Cluster, Response, wait_until};
 const FUNCTION_DIRECTORY: &str = "tests/functions/socket-memory";
 /// Two buffers of 512 KiB, each of which can be exceeded by one segment of 64 KiB.
 const MAX_UNREAD_BYTES: u64 = 1152 << 10;
+const MAX_SOCKET_COUNT: u32 = 2304;
+const GUARANTEED_SOCKET_COUNT: u32 = 32;
 const COUNT_MESSAGE: &str = "its limit of 2304 sockets";
 const BUDGET_MESSAGE: &str = "32 sockets while the machine was short of memory";
 
@@ -29,15 +31,47 @@ async fn measure_largest_connection(cluster: &Cluster) -> u64 {
     byte_counts.into_iter().max().unwrap()
 }
 
-/// The worker stays alive through two checks of its sockets. For a moment it can have two for each
-/// connection.
-async fn assert_holder_survives(cluster: &Cluster, connection_count: u32) {
-    let response = try_action(cluster, "hold_connections", &[connection_count, 2500]).await;
-    assert!(response.is_acknowledged(), "{response:?}");
-    assert!(!cluster.read_log("host-0").contains("was killed"));
+/// Returns the kernel's socket count for the worker that has the most.
+fn count_worker_sockets(cluster: &Cluster) -> u32 {
+    let socket_counts = cluster.list_workers().into_iter().filter_map(|worker| {
+        let sockstat = std::fs::read_to_string(format!("/proc/{}/net/sockstat", worker.pid));
+        sockstat.ok()?.split_whitespace().nth(2)?.parse().ok()
+    });
+    socket_counts.max().unwrap()
 }
 
-async fn assert_holder_is_killed(cluster: &Cluster, connection_count: u32, message: &str) {
+/// Returns the number of sockets that a worker has before its function opens any.
+async fn count_runtime_sockets(cluster: &Cluster) -> u32 {
+    let response = try_action(cluster, "hold_connections", &[0, 0]).await;
+    assert!(response.is_acknowledged(), "{response:?}");
+    count_worker_sockets(cluster)
+}
+
+/// The worker stays alive through two checks of its sockets. With `hold_connections`, it can have
+/// two for each connection until the closed client's FIN is acknowledged.
+async fn assert_holder_survives(cluster: &Cluster, action: &str, count: u32) {
+    let response = try_action(cluster, action, &[count, 2500]).await;
+    let log = cluster.read_log("host-0");
+    assert!(!log.contains("was killed"), "{action}({count}): {log}");
+    assert!(
+        response.is_acknowledged(),
+        "{action}({count}): {response:?}"
+    );
+}
+
+/// A worker survives with `limit` sockets, and is killed with one more.
+async fn assert_exact_limit(
+    cluster: &Cluster,
+    limit: u32,
+    runtime_socket_count: u32,
+    message: &str,
+) {
+    let available_count = limit - runtime_socket_count;
+    assert_holder_survives(cluster, "hold_sockets", available_count).await;
+    assert_eq!(count_worker_sockets(cluster), limit);
+
+    // Each 100 connections have a listener.
+    let connection_count = available_count + 1 - available_count.div_ceil(101);
     // The worker can be killed before or after its response.
     try_action(cluster, "hold_connections", &[connection_count, 0]).await;
     let is_logged = async || cluster.read_log("host-0").contains(message);
@@ -48,21 +82,35 @@ async fn assert_holder_is_killed(cluster: &Cluster, connection_count: u32, messa
 async fn sockets_of_a_worker_are_bounded_and_counted() {
     let check_bounds = async {
         let cluster = start_cluster(&[]).await;
+        let runtime_socket_count = count_runtime_sockets(&cluster).await;
         let byte_count = measure_largest_connection(&cluster).await;
         assert!(byte_count <= MAX_UNREAD_BYTES, "{byte_count}");
-        assert_holder_survives(&cluster, 1100).await;
-        assert_holder_is_killed(&cluster, 2400, COUNT_MESSAGE).await;
+        assert_holder_survives(&cluster, "hold_connections", 1100).await;
+        assert_exact_limit(
+            &cluster,
+            MAX_SOCKET_COUNT,
+            runtime_socket_count,
+            COUNT_MESSAGE,
+        )
+        .await;
     };
     let check_shortage = async {
         let cluster = start_cluster(&["exhaust_socket_budget"]).await;
-        assert_holder_survives(&cluster, 8).await;
-        assert_holder_is_killed(&cluster, 100, BUDGET_MESSAGE).await;
+        let runtime_socket_count = count_runtime_sockets(&cluster).await;
+        assert_holder_survives(&cluster, "hold_connections", 8).await;
+        assert_exact_limit(
+            &cluster,
+            GUARANTEED_SOCKET_COUNT,
+            runtime_socket_count,
+            BUDGET_MESSAGE,
+        )
+        .await;
     };
     let check_negative_control = async {
         let cluster = start_cluster(&["exhaust_socket_budget", "skip_socket_bounds"]).await;
         let byte_count = measure_largest_connection(&cluster).await;
         assert!(byte_count > MAX_UNREAD_BYTES, "{byte_count}");
-        assert_holder_survives(&cluster, 2400).await;
+        assert_holder_survives(&cluster, "hold_connections", 2400).await;
     };
     tokio::join!(check_bounds, check_shortage, check_negative_control);
 }

@@ -1,11 +1,13 @@
 //! Polling, negative controls and settings for tests. It depends on no crate of the product.
 
+mod function_builds;
 mod negative_control;
 mod poller;
 
 use proptest::test_runner::{Config, RngSeed};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
+pub use function_builds::{remove_variables, reuse_function_builds};
 pub use negative_control::assert_test_fails;
 pub use poller::Poller;
 

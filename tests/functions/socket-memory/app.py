@@ -2,6 +2,7 @@
 
 import select
 import socket
+import struct
 import time
 
 retained = []
@@ -36,10 +37,24 @@ def fill_connections():
 
 def hold_connections(connection_count, duration_ms):
     """Leaves empty connections unaccepted. A closed client lasts until its FIN is acknowledged."""
+    retained.clear()
     for index in range(connection_count):
         if index % 100 == 0:
             retained.append(socket.create_server(("127.0.0.1", 0), backlog=100))
         socket.create_connection(retained[-1].getsockname()).close()
+    time.sleep(duration_ms / 1000)
+
+
+def hold_sockets(socket_count, duration_ms):
+    """Holds exactly `socket_count` sockets and never more, because a reset frees each client."""
+    retained.clear()
+    for index in range(socket_count - 1):
+        if index % 100 == 0:
+            retained.append(socket.create_server(("127.0.0.1", 0), backlog=100))
+            continue
+        with socket.create_connection(retained[-1].getsockname()) as client:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    retained.append(socket.socket())
     time.sleep(duration_ms / 1000)
 
 

@@ -22,10 +22,11 @@ impl Function {
         ["history", "history-cold", "history-sql"][self as usize]
     }
 
+    /// Returns a path relative to the root of a source tree.
     pub fn get_directory(self) -> &'static str {
         match self {
-            Self::Sql => concat!(env!("CARGO_MANIFEST_DIR"), "/../functions/history-sql"),
-            _ => concat!(env!("CARGO_MANIFEST_DIR"), "/../functions/history"),
+            Self::Sql => "tests/functions/history-sql",
+            _ => "tests/functions/history",
         }
     }
 }

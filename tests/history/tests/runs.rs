@@ -7,6 +7,8 @@
 use std::path::Path;
 use std::process::Command;
 
+use clonesafe_test_support::reuse_function_builds;
+
 const SQL_LOAD: &str = "--sql-rate=20";
 /// Keeps workers with SQL alive through a lease outage.
 const LONG_LIVED_SQL_WORKERS: &str = "--sql-invocation-limit=1000000";
@@ -18,15 +20,15 @@ fn run_with_faults(defects: &str, rounds: &[&str]) -> (bool, String) {
 /// Returns whether the run passed, and its output followed by the log of a gateway.
 fn run_with_options(options: &[&str], defects: &str, rounds: &[&str]) -> (bool, String) {
     let output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let build_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("functions");
-    let output = Command::new(env!("CARGO_BIN_EXE_clonesafe-history"))
+    let mut command = Command::new(env!("CARGO_BIN_EXE_clonesafe-history"));
+    reuse_function_builds(&mut command);
+    let output = command
         .arg("run")
         .arg(output_directory.path())
         .args(["--warm-rate=200", "--cold-rate=40", "--retry-timeout=5s"])
         .args(options)
         .arg(format!("--defects={defects}"))
         .args(rounds.iter().map(|round| format!("--round={round}")))
-        .env("CARGO_BUILD_BUILD_DIR", build_directory)
         .output()
         .unwrap();
     let mut text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
@@ -37,6 +39,18 @@ fn run_with_options(options: &[&str], defects: &str, rounds: &[&str]) -> (bool, 
         text += &format!("The logs are in {}", output_directory.keep().display());
     }
     (output.status.success(), text)
+}
+
+/// Starts the message with the lines that say what failed.
+#[track_caller]
+fn assert_run_passed(has_passed: bool, output: &str) {
+    let is_cause = |line: &&str| {
+        ["VIOLATION", "FAILURE", "Error"]
+            .iter()
+            .any(|word| line.starts_with(word))
+    };
+    let causes = Vec::from_iter(output.lines().filter(is_cause)).join("\n");
+    assert!(has_passed, "the run failed: {causes}\n\n{output}");
 }
 
 fn assert_defect_is_caught(defects: &str, rounds: &[&str], expected_rule: &str) {
@@ -63,7 +77,7 @@ fn promises_hold_through_every_kind_of_fault_under_load() {
             "restart-cluster:all:1s:17",
         ],
     );
-    assert!(has_passed, "{output}");
+    assert_run_passed(has_passed, &output);
 }
 
 #[test]
@@ -72,39 +86,60 @@ fn promises_hold_through_pauses_inside_transactions_and_revocations_under_load()
         &[SQL_LOAD],
         "",
         &[
-            "pause-workers:host-0:30s,pause:host-1:30s:1,pause:ledger-0:30s:2",
+            "pause-workers:host-0:30s,pause:host-1:30s:1,pause-in-transaction:ledger-0:30s:2",
             "revoke:history-sql:200ms,database-partition:gateway-1:8s,isolate:host-0:3s",
             "revoke:history:2s,lose-machine:primary:4s",
         ],
     );
-    assert!(has_passed, "{output}");
-    assert!(output.contains("idle for over 1 s"), "{output}");
-    assert!(!output.contains("idle for over 10 s"), "{output}");
+    assert_run_passed(has_passed, &output);
+    assert!(
+        output.contains("idle for over 1 s"),
+        "no pause landed inside a transaction:\n{output}"
+    );
+    assert!(
+        !output.contains("idle for over 10 s"),
+        "a paused node's transaction outlived its deadline:\n{output}"
+    );
 }
 
-/// Both builds are the same here, so no migration runs. docs/guarantees.md has the run with two.
-#[test]
-fn rolling_restart_rotations_and_rollouts_fail_no_request_under_load() {
+/// Restarts each node onto this build. `initial_options` select the build that runs before that.
+fn assert_rolling_restart_fails_no_request(initial_options: &[&str]) {
     let program = Path::new(env!("CARGO_BIN_EXE_clonesafe-history")).with_file_name("clonesafe");
+    let options = [
+        // A saturated machine fails requests too, so these rates fit two cores.
+        "--warm-rate=100",
+        "--cold-rate=10",
+        "--sql-rate=10",
+        "--retry-timeout=30s",
+        &format!("--next-program={}", program.display()),
+    ];
     let (has_passed, output) = run_with_options(
-        &[
-            // A saturated machine fails requests too, so these rates fit two cores.
-            "--warm-rate=100",
-            "--cold-rate=10",
-            "--sql-rate=10",
-            "--retry-timeout=30s",
-            &format!("--next-program={}", program.display()),
-        ],
+        &[&options, initial_options].concat(),
         "",
         &["rollback:history-sql:1s,canary:history:1s,deploy:history-cold:1s,drain-host:host-0:1s"],
     );
-    assert!(has_passed, "{output}");
+    assert_run_passed(has_passed, &output);
+}
+
+#[test]
+fn rolling_restart_rotations_and_rollouts_fail_no_request_under_load() {
+    assert_rolling_restart_fails_no_request(&[]);
+}
+
+/// `scripts/build-released-version.sh` provides the released version.
+#[test]
+fn rolling_upgrade_from_the_released_version_fails_no_request_under_load() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/released");
+    assert_rolling_restart_fails_no_request(&[
+        &format!("--program={directory}/clonesafe"),
+        &format!("--source-directory={directory}"),
+    ]);
 }
 
 /// Returns whether each round changed the primary, and whether a gateway excluded `host-0`.
 fn route_around_faults(defects: &str, rounds: &[&str]) -> ([bool; 2], String) {
     let (has_passed, output) = run_with_faults(defects, rounds);
-    assert!(has_passed, "{output}");
+    assert_run_passed(has_passed, &output);
     let primaries = output.lines().filter(|line| line.contains("healthy after"));
     let primaries: Vec<_> = primaries.map(|line| line.split(' ').next_back()).collect();
     let is_replaced = primaries.windows(2).all(|pair| pair[0] != pair[1]);

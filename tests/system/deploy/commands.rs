@@ -8,7 +8,7 @@ use clonesafe_image::MAX_OBJECT_BYTES;
 use serde_json::json;
 
 use super::{create_python_root, evaluate_expression, write_function};
-use crate::harness::{Cluster, create_command, run_command};
+use crate::harness::{Cluster, create_command, run_command, use_template_build_directory};
 
 fn list_objects(cluster: &Cluster) -> Vec<PathBuf> {
     let entries = fs::read_dir(cluster.get_data_directory().join("store")).unwrap();
@@ -24,7 +24,9 @@ async fn check_template(language: &str) {
         .run_client(&arguments)
         .await
         .assert_failure("already exists");
-    cluster.deploy_directory(&directory, &[]).await;
+    let mut command = cluster.create_client_command(&["deploy", arguments[1]]);
+    use_template_build_directory(&mut command);
+    run_command(command).await.assert_success();
     let output = cluster
         .run_client(&["invoke", "my-function", "--payload", "{}"])
         .await;

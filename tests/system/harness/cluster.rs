@@ -16,8 +16,8 @@ use super::process::{
     wait_for_log_writer,
 };
 use super::{
-    Client, CommandOutput, POLLER, Signal, Worker, create_command, list_descendants, logs,
-    run_command, send_signal, wait_until,
+    Binary, Client, CommandOutput, POLLER, Signal, Worker, list_descendants, logs, run_command,
+    send_signal, wait_until,
 };
 
 #[derive(Deserialize)]
@@ -39,6 +39,7 @@ pub struct Node {
 /// The default is one node of each role.
 #[derive(Default)]
 pub struct ClusterBuilder {
+    binary: Binary,
     host_count: Option<usize>,
     arguments: Vec<String>,
     /// The value of `CLONESAFE_FAULTS`.
@@ -48,6 +49,12 @@ pub struct ClusterBuilder {
 }
 
 impl ClusterBuilder {
+    /// Selects the version of `clonesafe up` and of the client commands.
+    pub fn set_binary(mut self, binary: Binary) -> Self {
+        self.binary = binary;
+        self
+    }
+
     pub fn set_host_count(mut self, host_count: usize) -> Self {
         self.host_count = Some(host_count);
         self
@@ -142,6 +149,12 @@ impl Cluster {
         self.database_url = file.database_url;
     }
 
+    /// Like [`Self::restart_nodes`], onto another version, which client commands then use too.
+    pub async fn restart_with_binary(&mut self, binary: Binary) {
+        self.options.binary = binary;
+        self.restart_nodes().await;
+    }
+
     /// Replaces the faults that the next [`Self::restart_nodes`] injects.
     pub fn set_faults(&mut self, fault_names: &[&str]) {
         self.options.faults = fault_names.join(",");
@@ -162,7 +175,7 @@ impl Cluster {
         let mut command = if self.options.is_unprivileged {
             create_unprivileged_command(self.get_path())
         } else {
-            create_command()
+            self.options.binary.create_command()
         };
         command.current_dir(self.get_path());
         command.args(["up", "--data-dir=data", "--port=0", "--small-database"]);
@@ -210,7 +223,7 @@ impl Cluster {
 
     /// Returns a `clonesafe` command that finds this cluster.
     pub fn create_client_command(&self, arguments: &[&str]) -> Command {
-        let mut command = create_command();
+        let mut command = self.options.binary.create_command();
         command.env("CLONESAFE_CLUSTER", self.find_cluster_file());
         command.args(arguments);
         command
@@ -226,6 +239,21 @@ impl Cluster {
         let arguments = Vec::from_iter(arguments.split(' ').chain(["--json"]));
         let output = self.run_client(&arguments).await.assert_success();
         serde_json::from_str(&output.stdout).unwrap()
+    }
+
+    /// Runs `clonesafe secrets set` with `input` on standard input.
+    pub async fn set_secret(
+        &self,
+        function_name: &str,
+        secret_name: &str,
+        input: impl AsRef<[u8]>,
+    ) -> CommandOutput {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, input).unwrap();
+        let mut command =
+            self.create_client_command(&["secrets", "set", function_name, secret_name]);
+        command.stdin(fs::File::open(&file).unwrap());
+        run_command(command).await
     }
 
     pub fn list_nodes(&self, role: &str) -> Vec<Node> {

@@ -4,22 +4,20 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fmt, fs};
 
+use clonesafe_test_support::{remove_variables, reuse_function_builds};
+
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_clonesafe");
+const TOOLS_VARIABLE: &str = "CLONESAFE_TOOLS_DIRECTORY";
 /// The user and group ID of `nobody`.
 const UNPRIVILEGED_ID: u32 = 65_534;
 
-/// Variables that would select another cluster, or make Cargo rebuild a function.
-const REMOVED_VARIABLE_PREFIXES: [&str; 10] = [
+/// Variables that would select another cluster, or export traces.
+const REMOVED_VARIABLE_PREFIXES: [&str; 5] = [
     "CLONESAFE_CLUSTER",
     "CLONESAFE_API_TOKEN",
     "CLONESAFE_CA_FILE",
     "CLONESAFE_DATABASE_URL",
-    "CARGO_PKG_",
-    "CARGO_MANIFEST_",
-    "CARGO_TARGET_DIR",
     "OTEL_",
-    "OUT_DIR",
-    "LD_LIBRARY_PATH",
 ];
 
 pub struct CommandOutput {
@@ -64,9 +62,46 @@ pub fn find_repository_path(path: impl AsRef<Path>) -> PathBuf {
     manifest_directory.ancestors().nth(2).unwrap().join(path)
 }
 
+/// Resolves `path` against the source tree of the last released version.
+pub fn find_released_path(path: &str) -> PathBuf {
+    let path = find_repository_path("target/released").join(path);
+    assert!(
+        path.exists(),
+        "{} is missing; run scripts/build-released-version.sh",
+        path.display()
+    );
+    path
+}
+
 /// Returns a `clonesafe` command whose process gets SIGTERM if the calling thread exits.
 pub fn create_command() -> Command {
     create_setpriv_command(&[], Path::new(BINARY_PATH))
+}
+
+/// A version of `clonesafe`.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Binary {
+    #[default]
+    Current,
+    /// The last released version.
+    Released,
+}
+
+impl Binary {
+    /// Like [`create_command`], for this version.
+    pub fn create_command(self) -> Command {
+        match self {
+            Self::Current => create_command(),
+            Self::Released => {
+                let mut command = create_setpriv_command(&[], &find_released_path("clonesafe"));
+                // Its default is in its own source tree.
+                if env::var_os(TOOLS_VARIABLE).is_none() {
+                    command.env(TOOLS_VARIABLE, find_repository_path(".tools"));
+                }
+                command
+            }
+        }
+    }
 }
 
 /// Like [`create_command`], for Bash. The next argument is the script.
@@ -102,16 +137,16 @@ fn create_setpriv_command(options: &[String], binary_path: &Path) -> Command {
     let mut command = Command::new("setpriv");
     command.args(options).args(["--pdeathsig=TERM", "--"]);
     command.arg(binary_path).stdin(Stdio::null());
-    for (name, _) in env::vars_os() {
-        let is_prefix = |prefix: &&str| name.as_encoded_bytes().starts_with(prefix.as_bytes());
-        if REMOVED_VARIABLE_PREFIXES.iter().any(is_prefix) {
-            command.env_remove(name);
-        }
-    }
-    // All Rust functions share their compiled dependencies. `make test` fills this directory.
-    let build_directory = find_repository_path("target/functions");
-    command.env("CARGO_BUILD_BUILD_DIR", build_directory);
+    remove_variables(&mut command, &REMOVED_VARIABLE_PREFIXES);
+    reuse_function_builds(&mut command);
     command
+}
+
+/// For a command that compiles a new Cargo package. Cargo locks its build directory meanwhile, so
+/// the shared one would block every other test's deployment.
+pub fn use_template_build_directory(command: &mut Command) {
+    let build_directory = find_repository_path("target/templates");
+    command.env("CARGO_BUILD_BUILD_DIR", build_directory);
 }
 
 /// Runs `command` to completion.

@@ -8,7 +8,9 @@ use std::{env, fs};
 use futures::future::join_all;
 
 use self::script::Script;
-use crate::harness::{Cluster, create_shell_command, find_repository_path, run_command};
+use crate::harness::{
+    Cluster, create_shell_command, find_repository_path, run_command, use_template_build_directory,
+};
 
 /// The gateway of a cluster that `clonesafe up` starts without options.
 const DOCUMENTED_GATEWAY_URL: &str = "http://127.0.0.1:9000";
@@ -38,6 +40,7 @@ async fn run_pages(pages: &[&str], cluster: Option<&Cluster>) {
     fs::set_permissions(&wrapper_path, fs::Permissions::from_mode(0o755)).unwrap();
 
     let mut command = create_shell_command();
+    use_template_build_directory(&mut command);
     if let Some(cluster) = cluster {
         let gateway_url = &cluster.read_cluster_file().gateway_urls[0];
         markdown = markdown.replace(DOCUMENTED_GATEWAY_URL, gateway_url);

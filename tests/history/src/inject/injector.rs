@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use tokio::time::{sleep, timeout};
 
-use super::cluster::{Cluster, split_name};
+use super::cluster::{Cluster, split_name, wait_until};
 use super::machine::{CLIENT_ADDRESS, DropRule, Machine, add_drop_rules, remove_drop_rules};
 use super::operator::Operator;
 use super::plan::{Fault, FaultKind};
@@ -18,6 +18,8 @@ use crate::check::{Outages, connect_to_database};
 use crate::record::Recorder;
 
 const CLOCK_OFFSETS_SECONDS: [i64; 5] = [2, 9, 40, 3600, 30 * 86_400];
+/// In this time, the server runs a COMMIT that a node sent before it was stopped.
+const IN_FLIGHT_STATEMENT_DURATION: Duration = Duration::from_millis(200);
 
 pub struct Injector<'a> {
     pub cluster: &'a Cluster,
@@ -76,9 +78,13 @@ impl Injector<'_> {
                 );
             }
             FaultKind::Upgrade => machine.upgrade_program(self.next_program).await?,
-            FaultKind::Pause | FaultKind::PauseNode | FaultKind::PauseWorkers => {
+            FaultKind::Pause
+            | FaultKind::PauseInTransaction
+            | FaultKind::PauseNode
+            | FaultKind::PauseWorkers => {
                 let pids = match fault.kind {
                     FaultKind::Pause => stop_process_tree(machine.get_pid()?),
+                    FaultKind::PauseInTransaction => self.stop_in_transaction(machine).await?,
                     FaultKind::PauseWorkers => list_process_tree(machine.get_pid()?).split_off(1),
                     _ => vec![machine.get_pid()?],
                 };
@@ -127,6 +133,28 @@ impl Injector<'_> {
             self.record_silence(machine, started_at_us);
         }
         Ok(())
+    }
+
+    /// Stops a ledger node, and repeats that until it is stopped with an open SQL transaction.
+    async fn stop_in_transaction(&self, machine: &Machine) -> Result<Vec<Pid>> {
+        let query = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'fn_history_sql' \
+                     AND state = 'idle in transaction' AND host(client_addr) = $1)";
+        let client = connect_to_database(&self.cluster.database_url).await?;
+        let has_transaction = async || -> Result<bool> {
+            Ok((client.query_one(query, &[&machine.address]).await?).try_get(0)?)
+        };
+        wait_until(async || {
+            let message = "holds no SQL transaction";
+            ensure!(has_transaction().await?, "{} {message}", machine.name);
+            let pids = stop_process_tree(machine.get_pid()?);
+            sleep(IN_FLIGHT_STATEMENT_DURATION).await;
+            if has_transaction().await.unwrap_or(false) {
+                return Ok(pids);
+            }
+            send_signal(&pids, Signal::CONT);
+            bail!("{} {message} when it is stopped", machine.name)
+        })
+        .await
     }
 
     /// Shows whether a pause landed inside transactions of the SQL endpoint, and that they end.

@@ -62,18 +62,24 @@ pub struct RunOptions {
     /// First restarts every node onto this binary, one at a time, and rotates every key.
     #[arg(long)]
     next_program: Option<PathBuf>,
+    /// The source tree whose functions and SDK are deployed. It should be that of --program.
+    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))]
+    source_directory: PathBuf,
     #[command(flatten)]
     load: LoadOptions,
 }
 
 /// Fails on a violation, on an outage that outlasts its faults, and on a panic of a node.
 pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
+    options.source_directory = std::path::absolute(&options.source_directory)?;
     if !namespaces::is_in_private_namespaces()? {
         // The build may need the network, which the namespaces lack.
         for function in options.load.list_functions() {
             let mut build = Command::new("cargo");
             build.args(["build", "--release", "--locked", "--target-dir", "target"]);
-            run_command(build.current_dir(function.get_directory())).await?;
+            let directory = options.source_directory.join(function.get_directory());
+            ensure!(directory.is_dir(), "{} is missing", directory.display());
+            run_command(build.current_dir(directory)).await?;
         }
         return namespaces::execute_in_private_namespaces();
     }
@@ -130,9 +136,7 @@ async fn supervise_nodes(cluster: &Cluster) -> Result<Infallible> {
 async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Path) -> Result<()> {
     let primary_index = wait_until(async || cluster.check_health().await).await?;
     verify_database_clock(cluster, primary_index).await?;
-    let functions = options.load.list_functions();
-    let operator =
-        Operator::deploy_functions(cluster, &functions, options.sql_invocation_limit).await?;
+    let operator = Operator::deploy_functions(cluster, options).await?;
     (connect_to_database(&cluster.database_url).await?)
         .batch_execute(&options.database_script)
         .await
@@ -244,8 +248,11 @@ async fn wait_for_recovery(injector: &Injector<'_>) -> Result<usize> {
 fn check_logs(log_directory: &Path) -> Result<()> {
     for name in MACHINE_NAMES {
         let path = log_directory.join(format!("{name}.log"));
-        let has_panic = String::from_utf8_lossy(&std::fs::read(&path)?).contains("panicked at");
-        ensure!(!has_panic, "{} records a panic", path.display());
+        let log = String::from_utf8_lossy(&std::fs::read(&path)?).into_owned();
+        // The functions of an earlier release declare their generated fields as unique.
+        for text in ["panicked at", "a commit repeated a unique value"] {
+            ensure!(!log.contains(text), "{} contains {text:?}", path.display());
+        }
     }
     Ok(())
 }

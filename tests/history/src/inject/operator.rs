@@ -1,7 +1,6 @@
 //! Runs an operator's commands under load, and records what each one promises.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::RunOptions;
 use super::cluster::{Cluster, wait_until};
 use super::plan::{Fault, FaultKind};
 use crate::check::{FencedWorkers, Operations, TrafficInterval, connect_to_database};
@@ -26,7 +26,7 @@ struct Deployment {
 
 pub struct Operator<'a> {
     cluster: &'a Cluster,
-    sql_invocation_limit: u32,
+    options: &'a RunOptions,
     last_release: AtomicU16,
     current_deployments: Mutex<HashMap<Function, Deployment>>,
     pub operations: Mutex<Operations>,
@@ -42,15 +42,11 @@ struct Session<'a> {
 }
 
 impl<'a> Operator<'a> {
-    /// Deploys the first version of each of `functions`.
-    pub async fn deploy_functions(
-        cluster: &'a Cluster,
-        functions: &[Function],
-        sql_invocation_limit: u32,
-    ) -> Result<Self> {
+    /// Deploys the first version of each function that gets load.
+    pub async fn deploy_functions(cluster: &'a Cluster, options: &'a RunOptions) -> Result<Self> {
         let operator = Self {
             cluster,
-            sql_invocation_limit,
+            options,
             last_release: AtomicU16::new(0),
             current_deployments: Mutex::default(),
             operations: Mutex::default(),
@@ -60,6 +56,7 @@ impl<'a> Operator<'a> {
             (operator.current_deployments.lock()).insert(function, deployment);
             anyhow::Ok(())
         };
+        let functions = options.load.list_functions();
         futures::future::try_join_all(functions.iter().map(deploy_function)).await?;
         Ok(operator)
     }
@@ -69,16 +66,19 @@ impl<'a> Operator<'a> {
         let options = match function {
             Function::Warm => "",
             Function::Cold => "--max-invocations-per-worker 1 --env HOOK_FAILURE_PERCENT=2",
-            Function::Sql => &format!("--max-invocations-per-worker {}", self.sql_invocation_limit),
+            Function::Sql => &format!(
+                "--max-invocations-per-worker {}",
+                self.options.sql_invocation_limit
+            ),
         };
         let arguments = format!(
             "deploy --json --name {} --env RELEASE={release} {options} {traffic_option}",
             function.get_name()
         );
-        let directory = Path::new(function.get_directory());
+        let directory = self.options.source_directory.join(function.get_directory());
         let output = (self
             .cluster
-            .run_gateway_command(&arguments, Some(directory)))
+            .run_gateway_command(&arguments, Some(&directory)))
         .await?;
         let result: serde_json::Value = serde_json::from_str(&output)?;
         let version = (result["version"].as_u64()).with_context(|| format!("deploy: {output}"))?;

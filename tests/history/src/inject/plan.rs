@@ -51,7 +51,7 @@ pub enum FaultKind {
     LeaseOutage,
     /// SIGKILL for every machine. The target is ignored.
     RestartCluster,
-    /// Syncs do not return. Only for `--round`, like the next four kinds.
+    /// Syncs do not return. Only for `--round`, like the next five kinds.
     HungDisk,
     /// Drops the packets between the machine and both ledger nodes.
     LedgerPartition,
@@ -59,6 +59,8 @@ pub enum FaultKind {
     DatabasePartition,
     /// SIGSTOP for a host's workers alone.
     PauseWorkers,
+    /// Like `Pause`, for a ledger node, at a moment when it has an open SQL transaction.
+    PauseInTransaction,
     /// SIGTERM, and a start of `--next-program` once the node has exited.
     Upgrade,
     /// This kind and the later ones are an operator's commands. The target is a key's purpose.
