@@ -355,3 +355,56 @@ async fn without_a_serving_half_a_replacement_leaves_the_current_version_no_host
     let cluster = start_with_small_caches(&["replace_on_all_hosts"]).await;
     assert_eq!(replace_version(&cluster).await.0, 0);
 }
+
+/// Leaves one of two hosts with version 1, which is current, and the other with the canary.
+async fn start_canary_on_small_hosts() -> Cluster {
+    let builder = Cluster::create_builder().set_host_count(2);
+    let builder = builder.add_arguments(&["--image-cache-mib=64"]);
+    let cluster = builder.start_cluster().await;
+    deploy_model(&cluster, 32, &[]).await;
+    wait_for_hosts(&cluster, 1, 2).await;
+    deploy_model(&cluster, 32, &["--canary=5"]).await;
+    wait_for_hosts(&cluster, 1, 1).await;
+    wait_for_hosts(&cluster, 2, 1).await;
+    cluster
+}
+
+#[tokio::test]
+async fn current_version_displaces_the_canary_when_its_last_host_is_drained() {
+    let cluster = start_canary_on_small_hosts().await;
+    let holder = &inspect_image(&cluster, "tokenize").await.host_ids[0];
+    let output = cluster.run_client(&["hosts", "drain", holder]).await;
+    output.assert_success();
+    wait_for_hosts(&cluster, 2, 0).await;
+    wait_for_hosts(&cluster, 1, 1).await;
+    assert_function_serves(&cluster, "after-the-drain").await;
+}
+
+#[tokio::test]
+async fn restarted_host_loads_the_current_version_before_the_canary() {
+    let cluster = start_canary_on_small_hosts().await;
+    let current_holder = inspect_image(&cluster, "tokenize").await.host_ids.remove(0);
+    let canary_holder = ["host-0", "host-1"]
+        .into_iter()
+        .find(|name| *name != current_holder);
+    let canary_holder = canary_holder.unwrap();
+    // Without an order, each restart has an even chance to load the canary.
+    for _ in 0..6 {
+        let list_loads = || read_counters(&cluster.read_log(canary_holder), "version_id");
+        let load_count = list_loads().len();
+        cluster.kill_node(canary_holder).await;
+        let find_load = async || list_loads().get(load_count).copied();
+        let version_id = wait_for_value("the host loads an image", find_load).await;
+        assert_eq!(version_id, 1, "the restarted host loaded the canary");
+    }
+}
+
+#[tokio::test]
+async fn deploy_replaces_the_canary_after_the_current_version_is_revoked() {
+    let cluster = start_canary_on_small_hosts().await;
+    let output = cluster.run_client(&["revoke", "tokenize", "1"]).await;
+    output.assert_success();
+    wait_for_hosts(&cluster, 2, 2).await;
+    deploy_model(&cluster, 32, &[]).await;
+    assert_function_serves(&cluster, "after-the-deploy").await;
+}

@@ -5,7 +5,9 @@ use crate::{Database, DatabaseError, Row, parameters};
 
 /// Selects the rows of `clonesafe.hosts` that get traffic.
 const ROUTABLE: &str = "expires_at > statement_timestamp()";
-const ROUTE_COLUMNS: &str = "route_digest, host_id, address, epoch, ready_version_ids";
+/// The stored digest ignores the epoch while a host has no ready version.
+const DIGEST: &str = "hashint8extended(epoch, route_digest)";
+const ROUTE_COLUMNS: &str = "host_id, address, epoch, ready_version_ids";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HostRoute {
@@ -36,16 +38,16 @@ impl Database {
         known_digests: Vec<i64>,
     ) -> Result<HostChanges, DatabaseError> {
         let mut changes = HostChanges::default();
-        let sql = format!(
-            "SELECT coalesce(bit_xor(route_digest), 0) FROM clonesafe.hosts WHERE {ROUTABLE}"
-        );
+        let sql =
+            format!("SELECT coalesce(bit_xor({DIGEST}), 0) FROM clonesafe.hosts WHERE {ROUTABLE}");
         let rows = self.query_rows(&sql, parameters![], READ_TIMEOUT).await?;
         if rows[0].get::<_, i64>(0) == known_digests.iter().fold(0, |sum, digest| sum ^ digest) {
             return Ok(changes);
         }
         let sql = format!(
             "SELECT routable.*, known_digest
-            FROM (SELECT {ROUTE_COLUMNS} FROM clonesafe.hosts WHERE {ROUTABLE}) AS routable
+            FROM (SELECT {DIGEST} AS route_digest, {ROUTE_COLUMNS}
+                FROM clonesafe.hosts WHERE {ROUTABLE}) AS routable
             FULL JOIN unnest($1::bigint[]) AS known_digest ON known_digest = route_digest
             WHERE known_digest IS NULL OR route_digest IS NULL"
         );

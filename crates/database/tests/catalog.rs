@@ -166,3 +166,25 @@ async fn overlapping_builds_keep_their_numbers_and_a_failed_one_frees_its_own() 
         );
     }
 }
+
+#[tokio::test]
+async fn new_epoch_of_a_host_without_images_changes_its_route() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let mut known_digests = Vec::new();
+    for (epoch, address) in [(1_i64, "192.0.2.1:1"), (2, "192.0.2.2:1")] {
+        let sql = "INSERT INTO clonesafe.hosts (host_id, address, epoch, expires_at)
+            VALUES ('host', $1, $2, now() + '1 day')
+            ON CONFLICT (host_id) DO UPDATE SET address = $1, epoch = $2";
+        let upsert = database.query_rows(sql, parameters![address, epoch], TIMEOUT);
+        upsert.await.unwrap();
+        let routes = database
+            .load_host_changes(known_digests)
+            .await
+            .unwrap()
+            .added_routes;
+        let addresses = Vec::from_iter(routes.iter().map(|route| &route.address));
+        assert_eq!(addresses, [address], "epoch {epoch} was not noticed");
+        known_digests = vec![routes[0].digest];
+    }
+}

@@ -2,6 +2,7 @@
 
 mod load;
 mod memory;
+mod priority;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tonic::Status;
 pub use self::load::CachedTree;
 use self::memory::MemoryBudget;
 pub use self::memory::{get_available_memory, wait_for_memory_shortage};
+use self::priority::Priority;
 use crate::pool::Pool;
 use crate::version::Version;
 
@@ -65,6 +67,7 @@ type LoadStatus = Option<Result<Arc<Version>, LoadFailure>>;
 struct Entry {
     status: watch::Sender<LoadStatus>,
     retained_until: Instant,
+    priority: Priority,
     /// The version that took this one's memory. This one is loaded again once that is dropped.
     replaced_by: Option<u64>,
     /// Loads the image, or retires it after a replacement.
@@ -200,10 +203,14 @@ impl ImageCache {
     pub fn apply_catalog(self: &Arc<Self>, catalog: &Catalog) {
         let now = Instant::now();
         let mut entries = self.entries.write();
+        for entry in entries.values_mut() {
+            entry.priority = Priority::default();
+        }
         for version in &catalog.versions {
             let entry = (entries.entry(version.version_id))
                 .or_insert_with(|| self.start_loader(version, Duration::ZERO));
             entry.retained_until = now + SUPERSEDED_RETENTION;
+            entry.priority = Priority::find_in_catalog(catalog, version);
         }
         let is_expired = |(version_id, entry): &(&u64, &Entry)| {
             let is_revoked = catalog.revoked_version_ids.contains(version_id);
@@ -241,6 +248,7 @@ impl ImageCache {
         let entry = Entry {
             status: watch::Sender::new(Some(Ok(version))),
             retained_until: Instant::now() + UNPUBLISHED_RETENTION,
+            priority: Priority::default(),
             replaced_by: None,
             task: None,
         };
@@ -258,6 +266,7 @@ impl ImageCache {
         Entry {
             status,
             retained_until: Instant::now() + UNPUBLISHED_RETENTION,
+            priority: Priority::default(),
             replaced_by: None,
             task: Some(AbortOnDropHandle::new(tokio::spawn(loader))),
         }

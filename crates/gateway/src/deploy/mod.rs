@@ -2,6 +2,7 @@
 
 mod build;
 mod readiness;
+mod reload;
 mod rollout;
 mod traffic;
 mod validation;
@@ -17,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tonic::Status;
 
+pub use self::reload::reload_current_versions;
 use self::traffic::Switch;
 pub use self::validation::validate_request;
 use crate::image_store::ImageStore;

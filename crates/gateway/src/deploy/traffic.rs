@@ -43,7 +43,10 @@ impl Switch<'_> {
     ) -> Result<DeployEvent, DeployError> {
         let (name, number) = (&version.function_name, version.number);
         let state = FunctionState::load_function(self.database, name).await?;
-        let outgoing = state.get_current_version().filter(|_| percent > 0.0);
+        // A revoked version has no host left, so any host may replace what it holds instead.
+        let mut versions = state.versions.iter().map(|stored| &stored.version);
+        let outgoing = versions.find(|other| Some(other.number) == state.traffic.current_version);
+        let outgoing = outgoing.filter(|_| percent > 0.0);
         let outgoing_id = outgoing.map(|outgoing| outgoing.version_id);
         let host_count = tokio::select! {
             result = readiness::wait_for_hosts(self.routing, version, outgoing_id, self.reporter) => result?,

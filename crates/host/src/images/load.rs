@@ -105,6 +105,7 @@ impl ImageCache {
         let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(10));
         let memory_deadline = Instant::now() + memory_timeout;
         let result = loop {
+            self.wait_for_higher_priorities(version_id).await;
             let error = match self.fetch_image(&version).await {
                 Ok(loaded) => break Ok(loaded),
                 Err(error) => error,

@@ -142,25 +142,58 @@ struct Memory {
     available_bytes: u64,
 }
 
-/// Returns the machine's memory, lowered to the limits of this process's cgroups (version 2).
+/// Where one version of cgroups has the memory controller's figures.
+struct CgroupLayout {
+    /// Empty for version 2.
+    controller: &'static str,
+    limit_file: &'static str,
+    usage_file: &'static str,
+    /// The lines of `memory.stat` that count the page cache of the group and its descendants.
+    reclaimable_fields: [&'static str; 2],
+}
+
+const CGROUP_LAYOUTS: [CgroupLayout; 2] = [
+    CgroupLayout {
+        controller: "",
+        limit_file: "memory.max",
+        usage_file: "memory.current",
+        reclaimable_fields: ["active_file ", "inactive_file "],
+    },
+    CgroupLayout {
+        controller: "memory",
+        limit_file: "memory.limit_in_bytes",
+        usage_file: "memory.usage_in_bytes",
+        reclaimable_fields: ["total_active_file ", "total_inactive_file "],
+    },
+];
+
 fn read_memory() -> Memory {
-    let read_file = |path: &Path| fs::read_to_string(path).unwrap_or_default();
-    let meminfo = read_file("/proc/meminfo".as_ref());
+    read_memory_below(Path::new("/"))
+}
+
+/// Returns the machine's memory, lowered to the limits of this process's cgroups.
+fn read_memory_below(root: &Path) -> Memory {
+    let read_file = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
+    let meminfo = read_file("proc/meminfo".as_ref());
     let get_bytes = |name| find_number(&meminfo, name).map_or(u64::MAX / 2, |kib| kib * 1024);
     let mut memory = Memory {
         total_bytes: get_bytes("MemTotal:"),
         available_bytes: get_bytes("MemAvailable:"),
     };
-    let membership = read_file("/proc/self/cgroup".as_ref());
-    let own_group = membership
-        .lines()
-        .find_map(|line| line.strip_prefix("0::/"));
-    for group in Path::new(own_group.unwrap_or_default()).ancestors() {
-        let read_setting = |name| read_file(&Path::new("/sys/fs/cgroup").join(group).join(name));
-        if let Some(limit_bytes) = find_number(&read_setting("memory.max"), "") {
-            let used_bytes = find_number(&read_setting("memory.current"), "").unwrap_or(0);
+    let memberships = read_file("proc/self/cgroup".as_ref());
+    for layout in CGROUP_LAYOUTS {
+        let infix = format!(":{}:/", layout.controller);
+        let own_group = memberships.lines().find_map(|line| line.split_once(&infix));
+        let mount_point = Path::new("sys/fs/cgroup").join(layout.controller);
+        for group in Path::new(own_group.unwrap_or_default().1).ancestors() {
+            let read_setting = |name| read_file(&mount_point.join(group).join(name));
+            let limit_bytes = find_number(&read_setting(layout.limit_file), "");
+            let Some(limit_bytes) = limit_bytes.filter(|limit| *limit < u64::MAX / 4) else {
+                continue;
+            };
+            let used_bytes = find_number(&read_setting(layout.usage_file), "").unwrap_or(0);
             let statistics = read_setting("memory.stat");
-            let reclaimable_bytes: u64 = (["active_file ", "inactive_file "].iter())
+            let reclaimable_bytes: u64 = (layout.reclaimable_fields.iter())
                 .filter_map(|name| find_number(&statistics, name))
                 .sum();
             let available_bytes = (limit_bytes + reclaimable_bytes).saturating_sub(used_bytes);
@@ -180,6 +213,32 @@ fn find_number(text: &str, prefix: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn limit_of_a_parent_cgroup_applies_under_version_1() {
+        let root = tempfile::tempdir().unwrap();
+        let parent = "sys/fs/cgroup/memory/hosts";
+        for (path, text) in [
+            ("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 8000 kB"),
+            ("proc/self/cgroup", "4:memory:/hosts/a\n0::/"),
+            (
+                &format!("{parent}/a/memory.limit_in_bytes"),
+                "9223372036854771712",
+            ),
+            (&format!("{parent}/memory.limit_in_bytes"), "600"),
+            (&format!("{parent}/memory.usage_in_bytes"), "500"),
+            (
+                &format!("{parent}/memory.stat"),
+                "active_file 1\ntotal_active_file 30",
+            ),
+        ] {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        let memory = read_memory_below(root.path());
+        assert_eq!((memory.total_bytes, memory.available_bytes), (600, 130));
+    }
 
     #[test]
     fn a_reservation_needs_room_in_the_limit_and_in_the_machine() {
