@@ -7,6 +7,7 @@
 mod cpu_allocator;
 mod engine;
 mod error;
+mod exit_probe;
 mod guest;
 mod initializer;
 mod limit_poller;
@@ -23,6 +24,7 @@ pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, ForeignRuntime, W
 pub use clonesafe_sandbox::Limits;
 pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
 pub use error::EngineError;
+pub use exit_probe::ExitProbe;
 pub use guest::{ExitReason, GuestEndpoints, WorkerIdentity};
 pub use initializer::{Initializer, InitializerSpec, PendingCall};
 pub use trial::{SandboxFeatures, try_sandbox};

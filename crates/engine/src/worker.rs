@@ -152,6 +152,11 @@ impl Worker {
         self.get_handle_mut().wait_for_exit().await
     }
 
+    pub fn create_exit_probe(&self) -> crate::ExitProbe {
+        let launcher_pid = self.get_handle().get_slot().get_launcher_pid();
+        crate::ExitProbe { launcher_pid }
+    }
+
     /// Returns the limit for which the worker was killed, even before its exit is reported.
     pub fn find_violation(&mut self) -> Option<LimitViolation> {
         self.get_handle_mut()

@@ -1,5 +1,6 @@
 //! Outbound connections. Every destination leads to a server that the test started.
 
+mod endings;
 mod server;
 
 use std::collections::HashSet;

@@ -3,23 +3,25 @@
 //! The sandbox has one listener for each destination in the manifest, and no other route. The host
 //! relays what it accepts there.
 
+mod guest_socket;
 mod relay;
 mod target;
 
 use std::future::poll_fn;
 use std::net::SocketAddrV4;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use clonesafe_engine::GuestEndpoints;
+use clonesafe_engine::{ExitProbe, GuestEndpoints};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::{Destination, OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::FunctionConfig;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::guest_socket::GuestSocket;
 use self::relay::{Recording, Relay};
 use self::target::{Target, WorkerQueue};
 use crate::guest::RateLimit;
@@ -32,6 +34,8 @@ const ACCEPT_BUDGET: usize = 200;
 const ACCEPT_WINDOW: Duration = Duration::from_millis(100);
 /// How long the bytes that a finished worker has written can still be delivered.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Of those bytes, the host holds at most this many for one worker. Further connections are reset.
+const MAX_FLUSHED_BYTES: usize = 8 << 20;
 
 /// The destinations of one version.
 #[derive(Clone)]
@@ -68,6 +72,10 @@ pub struct Outbound {
     /// Set for a clone of the clone check, with one element for each route.
     recordings: Option<Vec<Arc<Recording>>>,
     relays: JoinSet<()>,
+    /// The connections that count toward the limit. The oldest is first.
+    connections: Vec<(Weak<GuestSocket>, AbortHandle)>,
+    /// Set for a worker.
+    pub exit_probe: Option<ExitProbe>,
     accept_limit: RateLimit,
     throttled_until: Option<Instant>,
 }
@@ -85,6 +93,8 @@ impl Outbound {
             is_open: is_injected("skip_outbound_gate"),
             recordings: None,
             relays: JoinSet::new(),
+            connections: Vec::new(),
+            exit_probe: None,
             accept_limit: RateLimit::new(ACCEPT_BUDGET, ACCEPT_WINDOW),
             throttled_until: None,
         }
@@ -148,6 +158,10 @@ impl Outbound {
     /// Delivers in the background what a worker wrote before its planned end.
     pub fn flush_connections(&mut self) {
         self.drain_backlogs();
+        let mut byte_budget = MAX_FLUSHED_BYTES;
+        for guest in (self.connections.drain(..)).filter_map(|(guest, _)| guest.upgrade()) {
+            guest.take_final_bytes(&mut byte_budget);
+        }
         let mut relays = std::mem::take(&mut self.relays);
         if !relays.is_empty() {
             let join_all = async move { while relays.join_next().await.is_some() {} };
@@ -175,9 +189,11 @@ impl Outbound {
     fn start_relay(&mut self, index: usize, guest: TcpStream) {
         let _ = guest.set_zero_linger();
         while self.relays.try_join_next().is_some() {}
-        if !self.is_open || self.relays.len() >= MAX_CONNECTION_COUNT {
+        if !self.is_open || !self.make_room() {
             return;
         }
+        let guest = Arc::new(GuestSocket::new(guest, self.exit_probe));
+        let weak_guest = Arc::downgrade(&guest);
         let (destination, target) = &self.routes.0[index];
         let relay = Relay {
             guest,
@@ -185,13 +201,30 @@ impl Outbound {
             recording: (self.recordings.as_ref()).map(|recordings| recordings[index].clone()),
         };
         let is_blocked = relay.recording.is_some() && !destination.allows_probes;
-        if is_blocked && !is_injected("let_probes_out") {
-            self.relays.spawn(relay.record_first_bytes());
+        let task = if is_blocked && !is_injected("let_probes_out") {
+            self.relays.spawn(relay.record_first_bytes())
         } else {
             let queue = self.queues[index].clone();
             self.relays
-                .spawn(relay.forward_bytes(target.clone(), queue));
+                .spawn(relay.forward_bytes(target.clone(), queue))
+        };
+        self.connections.push((weak_guest, task));
+    }
+
+    /// Returns whether another connection fits. At the limit, this ends the oldest one that the
+    /// guest has closed, because a stalled destination never closes its direction.
+    fn make_room(&mut self) -> bool {
+        (self.connections).retain(|(guest, _)| guest.strong_count() > 0);
+        if self.connections.len() >= MAX_CONNECTION_COUNT {
+            let mut guests = self.connections.iter().map(|(guest, _)| guest.upgrade());
+            let Some(index) =
+                guests.position(|guest| guest.is_none_or(|guest| guest.is_half_closed()))
+            else {
+                return false;
+            };
+            self.connections.remove(index).1.abort();
         }
+        true
     }
 
     fn iterate_recordings(&self) -> impl Iterator<Item = (&Destination, &Arc<Recording>)> {

@@ -119,6 +119,7 @@ impl Worker {
             execution: None,
             are_threads_held: version.image.holds_threads(),
         };
+        worker.outbound.exit_probe = Some(worker.process.create_exit_probe());
         let started_at = Instant::now();
         let pending_call = worker
             .session

@@ -1,0 +1,95 @@
+//! The host's end of a connection that the guest has opened.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::{Bytes, BytesMut};
+use clonesafe_engine::ExitProbe;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+
+use super::relay::{BUFFER_BYTES, read_bytes};
+
+pub struct GuestSocket {
+    /// Its `SO_LINGER` is zero.
+    pub stream: TcpStream,
+    exit_probe: Option<ExitProbe>,
+    /// Set before a worker's planned end, which discards what its own sockets have not sent.
+    final_bytes: Mutex<Option<FinalBytes>>,
+    /// The guest has closed its direction, and the destination knows that.
+    is_half_closed: AtomicBool,
+}
+
+struct FinalBytes {
+    bytes: BytesMut,
+    /// False if the guest had written more.
+    is_complete: bool,
+}
+
+impl GuestSocket {
+    pub fn new(stream: TcpStream, exit_probe: Option<ExitProbe>) -> Self {
+        Self {
+            stream,
+            exit_probe,
+            final_bytes: Mutex::default(),
+            is_half_closed: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns the next bytes, or none at an orderly end.
+    pub async fn read_bytes(&self) -> io::Result<Bytes> {
+        loop {
+            // The worker's end, which follows `take_final_bytes`, makes the socket readable.
+            self.stream.readable().await?;
+            let mut final_bytes = self.final_bytes.lock();
+            let result = match &mut *final_bytes {
+                Some(FinalBytes { bytes, is_complete }) if *is_complete || !bytes.is_empty() => {
+                    return Ok(bytes.split().freeze());
+                }
+                Some(_) => return Err(io::ErrorKind::ConnectionAborted.into()),
+                None => read_bytes(&self.stream),
+            };
+            match result {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                // The kernel closes a dying process's sockets in an orderly way.
+                Ok(bytes)
+                    if bytes.is_empty() && self.exit_probe.is_some_and(ExitProbe::is_exiting) =>
+                {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Reads everything that the guest has written, and subtracts that from `byte_budget`. Each
+    /// read opens the window, and the loopback interface delivers the guest's next bytes at once.
+    pub fn take_final_bytes(&self, byte_budget: &mut usize) {
+        let mut final_bytes = self.final_bytes.lock();
+        let (mut bytes, mut buffer) = (BytesMut::new(), [0; BUFFER_BYTES]);
+        let is_complete = loop {
+            // The runtime may not have seen these bytes arrive.
+            match rustix::io::read(&self.stream, &mut buffer) {
+                Ok(0) | Err(rustix::io::Errno::AGAIN) => break true,
+                Ok(length) if length <= *byte_budget => {
+                    *byte_budget -= length;
+                    bytes.extend_from_slice(&buffer[..length]);
+                }
+                _ => break false,
+            }
+        };
+        *final_bytes = Some(FinalBytes { bytes, is_complete });
+    }
+
+    pub fn has_final_bytes(&self) -> bool {
+        self.final_bytes.lock().is_some()
+    }
+
+    pub fn mark_half_closed(&self) {
+        self.is_half_closed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_half_closed(&self) -> bool {
+        self.is_half_closed.load(Ordering::Relaxed)
+    }
+}

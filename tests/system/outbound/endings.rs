@@ -1,0 +1,136 @@
+//! How a connection's end on one side reaches the other.
+
+use std::io::ErrorKind;
+
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::invoke_function;
+use crate::harness::{Cluster, wait_until};
+
+const SOURCE: &str = r#"
+import os
+import select
+import signal
+import socket
+
+
+def handler(event, context):
+    global connection
+    if event["action"] == "abandon":
+        for _ in range(200):
+            with socket.create_connection(("api.example.test", 80)) as connection:
+                assert connection.recv(1) == b"!"
+        return None
+    connection = socket.create_connection(("api.example.test", 80))
+    # The destination's greeting stays unread.
+    select.select([connection], [], [])
+    if event["action"] == "crash":
+        connection.recv(1)
+        connection.sendall(b"a part")
+        connection.recv(1)
+        os.kill(os.getpid(), signal.SIGSEGV)
+        os._exit(1)
+    # This fills the buffers up to the destination, which is not reading yet.
+    connection.settimeout(0.5)
+    byte_count = 0
+    try:
+        while True:
+            byte_count += connection.send(bytes(65536))
+    except socket.timeout:
+        if event["action"] == "publish":
+            return byte_count
+    print("the upload is blocked")
+    connection.settimeout(None)
+    try:
+        while connection.recv(1):
+            pass
+    except ConnectionResetError:
+        return "reset"
+    return "end of file"
+"#;
+
+async fn start_function(settings: &str) -> (Cluster, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let settings = format!(
+        "handler_timeout = '60s'\nclone_check.enabled = false\n{settings}\n[[outbound]]\n\
+         destination = 'api.example.test:80'\nconnect_to = '{}'",
+        listener.local_addr().unwrap()
+    );
+    let cluster = Cluster::start_default().await;
+    let directory = cluster.write_python_function("client", SOURCE, &settings);
+    cluster.deploy_directory(directory, &[]).await;
+    (cluster, listener)
+}
+
+async fn accept_and_greet(listener: &TcpListener) -> TcpStream {
+    let (mut stream, _) = listener.accept().await.unwrap();
+    stream.write_all(b"!").await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn last_bytes_arrive_although_the_worker_left_input_unread() {
+    let (cluster, listener) = start_function(super::SINGLE_USE).await;
+    let invoke = invoke_function(&cluster, "client", json!({"action": "publish"}));
+    let (response, mut stream) = tokio::join!(invoke, accept_and_greet(&listener));
+    let mut bytes = Vec::new();
+    let result = stream.read_to_end(&mut bytes).await;
+    assert!(result.is_ok(), "the connection was cut: {result:?}");
+    assert_eq!(response.parse_json(), bytes.len(), "bytes were dropped");
+}
+
+#[tokio::test]
+async fn crash_of_a_worker_resets_its_connection() {
+    let (cluster, listener) = start_function("").await;
+    let client = cluster.get_client();
+    let invoke = client.invoke_until_acknowledged("client", "1", json!({"action": "crash"}));
+    // A relay that passes the kernel's FIN on can still lose the race with the worker's removal.
+    let check_endings = async {
+        for _ in 0..9 {
+            let mut stream = accept_and_greet(&listener).await;
+            stream.read_exact(&mut [0; 6]).await.unwrap();
+            stream.write_all(b"!").await.unwrap();
+            let ending = stream.read(&mut [0]).await.map_err(|error| error.kind());
+            assert_eq!(ending, Err(ErrorKind::ConnectionReset), "no reset");
+        }
+    };
+    tokio::select! {
+        response = invoke => panic!("a crashed handler was acknowledged: {response:?}"),
+        () = check_endings => {}
+    }
+}
+
+#[tokio::test]
+async fn reset_during_a_blocked_write_reaches_the_worker() {
+    let (cluster, listener) = start_function("").await;
+    for upload_count in 1..=5 {
+        let reset = async {
+            let stream = accept_and_greet(&listener).await;
+            wait_until("the upload is blocked", async || {
+                cluster.read_log("host-0").matches("is blocked").count() == upload_count
+            })
+            .await;
+            stream.set_zero_linger().unwrap();
+        };
+        let invoke = invoke_function(&cluster, "client", json!({"action": "upload"}));
+        let (response, ()) = tokio::join!(invoke, reset);
+        assert_eq!(response.parse_json(), "reset", "the reset was hidden");
+    }
+}
+
+#[tokio::test]
+async fn closed_connections_to_a_stalled_destination_block_no_new_one() {
+    let (cluster, listener) = start_function("").await;
+    let hold_connections = async {
+        let mut streams = Vec::new();
+        while streams.len() < 200 {
+            streams.push(accept_and_greet(&listener).await);
+        }
+        streams
+    };
+    let invoke = invoke_function(&cluster, "client", json!({"action": "abandon"}));
+    let (_, streams) = tokio::join!(invoke, hold_connections);
+    assert_eq!(streams.len(), 200);
+}
