@@ -11,14 +11,16 @@ only its memory had.
 **Fix.** The stored ring is replaced only by a compare-and-swap on its content. A node merges its ring into the stored one, which must
 agree with it on every version that both have, and encrypts the result with the stored ring's root key. If the two disagree, or it lacks that
 root key, it changes nothing and exits with the cause. The comparison runs on each new connection before any statement, and before a
-primary is selected, so nothing that such a node has encrypted reaches the database. The procedure that the first release calls refuses to
-replace the ring of a restored database.
+primary is selected, so nothing that such a node has encrypted reaches the database. Nodes of the first release still compare revisions, so a new ring's revision is now the
+time, and a rotation after a restore outranks the abandoned history.
 
 **Options that failed.** Adopting the stored ring without an exit leaves values in batches and uploads that were encrypted with the lost key.
 Random key IDs would avoid the conflict, but stored values and older nodes name a key by its index.
 
-**Cost.** A gateway of the first release cannot rotate a key in a database that was ever restored. The ring's format is unchanged, apart from
-one optional field.
+The first fix made the first release's procedure refuse every write to a restored ring. The model tester for the operator's tools showed that such a
+node then keeps encrypting with a key that the database lacks: 20 of 20 responses were lost.
+
+**Limit.** A node of the first release can use its abandoned key for the second until its next poll.
 
 **Tests.** In `system::keys`: `node_that_missed_a_restore_and_a_rotation_exits_and_leaves_the_ring_alone` and
 `running_node_adds_its_rotations_to_a_restored_ring_under_the_backups_root_key`. `database::schema_changes` has the connection's check.

@@ -14,6 +14,7 @@ use crate::harness::{
     Cluster, Response, S3Server, SECRET_ACCESS_KEY, build_payment, find_repository_path,
     wait_for_value, wait_until,
 };
+use crate::store_safety::pass_deletion_delays;
 
 const MIB: u64 = 1024 * 1024;
 
@@ -124,6 +125,7 @@ async fn an_s3_store_holds_only_ciphertext_follows_a_rotation_and_is_purged() {
         .await
         .assert_success();
     wait_until("only the new key is in use", async || {
+        pass_deletion_delays(&cluster).await;
         let mut versions = HashSet::new();
         for object in server.list_objects().await {
             versions.insert(server.read_key_version(&object).await);
@@ -153,6 +155,7 @@ async fn an_s3_store_holds_only_ciphertext_follows_a_rotation_and_is_purged() {
         .await
         .chunks_by_key_version[&2];
     wait_until("only the second version is stored", async || {
+        pass_deletion_delays(&cluster).await;
         server.list_objects().await.len() as u64 == remaining_count
     })
     .await;
@@ -165,6 +168,7 @@ async fn an_s3_store_holds_only_ciphertext_follows_a_rotation_and_is_purged() {
         .await
         .assert_success();
     wait_until("no copy remains", async || {
+        pass_deletion_delays(&cluster).await;
         let is_purged = |name| find_signing_key_in_memory(&cluster, name).is_empty();
         server.list_objects().await.is_empty() && is_purged("host-0") && is_purged("host-1")
     })

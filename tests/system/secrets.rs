@@ -75,9 +75,19 @@ async fn secrets_reach_workers_stay_out_of_the_image_and_rotate() {
     assert_eq!(find_files(&cache_path, API_KEY).await, "");
     assert_ne!(find_files(&cache_path, INIT_KEY).await, "");
 
-    set_secret(&cluster, "API_KEY", "second")
+    let output = set_secret(&cluster, "API_KEY", "second").await;
+    assert_eq!(
+        output.assert_success().stdout,
+        "Set API_KEY of secrets (version 2)\n"
+    );
+    let output = set_secret(&cluster, "INIT_KEY", "second")
         .await
         .assert_success();
+    let expected = "may still hold an earlier value from their initialization: 1.";
+    assert!(
+        output.stdout.contains(expected),
+        "the output does not name the version: {output:?}"
+    );
     cluster
         .run_client(&["keys", "rotate", "secret"])
         .await
@@ -215,4 +225,32 @@ async fn value_in_the_image_is_redacted_after_a_rotation_and_a_restart() {
     wait_until("the handler's line is logged", has_line).await;
     let log = cluster.read_log("host-0");
     assert!(!log.contains(INIT_KEY), "the image's secret is in the log");
+}
+
+#[tokio::test]
+async fn host_without_current_secrets_gives_a_retryable_status_and_no_function_error() {
+    let cluster = Cluster::start_default().await;
+    deploy_with_secrets(&cluster).await;
+    let database = cluster.connect_database().await;
+    database
+        .batch_execute("ALTER TABLE clonesafe.secrets RENAME TO unreadable")
+        .await
+        .unwrap();
+    // The age at which a copy is no longer served.
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    let (client, payload) = (cluster.get_client(), json!({"name": "API_KEY"}));
+    let response = client.invoke_function("secrets", "first", &payload).await;
+    assert!(
+        matches!(response.status, 429 | 503 | 504),
+        "the answer is final: {response:?}"
+    );
+
+    database
+        .batch_execute("ALTER TABLE clonesafe.unreadable RENAME TO secrets")
+        .await
+        .unwrap();
+    let response = client
+        .invoke_until_acknowledged("secrets", "first", &payload)
+        .await;
+    assert_eq!(response.parse_json()["value"], API_KEY);
 }

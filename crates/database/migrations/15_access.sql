@@ -13,23 +13,16 @@ BEGIN
     CALL clonesafe.commit_with_marker(marker);
 END $$;
 
--- For nodes of the first release, which offer any ring with a higher revision. After a restore, such
--- a ring can lack stored keys.
-CREATE OR REPLACE PROCEDURE clonesafe.exchange_key_ring(
-    INOUT marker bigint[], INOUT revision bigint, INOUT encrypted_ring bytea
-) LANGUAGE plpgsql AS $$
+-- A node of the first release stores its own ring if that has the higher revision, and otherwise
+-- loads the stored one. So each new ring's revision is the time: a rotation after a restore then
+-- outranks every ring of the abandoned history.
+CREATE FUNCTION clonesafe.stamp_key_ring() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO clonesafe.key_ring AS stored VALUES (true, revision, encrypted_ring)
-    ON CONFLICT (is_singleton) DO UPDATE
-        SET revision = excluded.revision, encrypted_ring = excluded.encrypted_ring
-        WHERE stored.revision < excluded.revision;
-    IF FOUND AND revision > 1 AND (SELECT restored_at_us > 0 FROM clonesafe.history) THEN
-        RAISE 'this release cannot change the key ring of a restored database; upgrade this node';
-    END IF;
-    SELECT stored.revision, stored.encrypted_ring INTO revision, encrypted_ring
-    FROM clonesafe.key_ring AS stored;
-    CALL clonesafe.commit_with_marker(marker);
+    NEW.revision := greatest(NEW.revision, clonesafe.get_unix_time_us());
+    RETURN NEW;
 END $$;
+CREATE TRIGGER stamp_key_ring BEFORE UPDATE ON clonesafe.key_ring
+FOR EACH ROW WHEN (NEW.revision = OLD.revision + 1) EXECUTE FUNCTION clonesafe.stamp_key_ring();
 
 -- The IDs of the root keys that the node at this address has. NULL for a node of the first release.
 ALTER TABLE clonesafe.service_addresses ADD COLUMN root_key_ids bytea[];
@@ -49,3 +42,92 @@ END $$;
 
 -- A publication for all tables refuses the update of a table without a key, and so every revocation.
 ALTER TABLE clonesafe.credential_revision REPLICA IDENTITY FULL;
+
+-- Exactly one row. The cluster's store has a file that is named after store_id.
+CREATE TABLE clonesafe.image_store (
+    is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
+    store_id text,
+    -- The next gateway's store is accepted although it lacks the indexed objects.
+    is_loss_accepted boolean NOT NULL DEFAULT false
+);
+INSERT INTO clonesafe.image_store DEFAULT VALUES;
+
+-- Returns the ID that the first caller has passed.
+CREATE PROCEDURE clonesafe.register_image_store(INOUT marker bigint[], INOUT new_id text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE clonesafe.image_store SET store_id = coalesce(store_id, new_id), is_loss_accepted = false
+    RETURNING store_id INTO new_id;
+    CALL clonesafe.commit_with_marker(marker);
+END $$;
+
+-- The operator's declaration that the gateways have a new, empty store.
+CREATE PROCEDURE clonesafe.accept_empty_image_store() LANGUAGE sql AS $$
+    UPDATE clonesafe.image_store SET store_id = NULL, is_loss_accepted = true;
+$$;
+
+-- A backup copies the store after the database, so a file must outlast its row in the index.
+CREATE FUNCTION clonesafe.delay_image_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    NEW.delete_after := now() + interval '24 hours';
+    RETURN NEW;
+END $$;
+CREATE TRIGGER delay_image_deletion BEFORE INSERT ON clonesafe.image_garbage
+FOR EACH ROW WHEN (NEW.is_claimed) EXECUTE FUNCTION clonesafe.delay_image_deletion();
+
+-- Unlike its first version, it leaves each object's grace period, which may be another deploy's.
+CREATE OR REPLACE PROCEDURE clonesafe.pin_image_objects(
+    INOUT marker bigint[], pinned_id bigint, object_ids text[], INOUT is_pinned boolean DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM clonesafe.lock_image_index();
+    is_pinned := cardinality(object_ids) = (
+        SELECT count(*) FROM clonesafe.image_objects WHERE object_id = ANY (object_ids));
+    INSERT INTO clonesafe.image_pins SELECT pinned_id WHERE is_pinned ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+        INSERT INTO clonesafe.image_references SELECT pinned_id, unnest(object_ids);
+    END IF;
+    CALL clonesafe.commit_with_marker(marker);
+END $$;
+
+-- The tickets of the last day's commands.
+CREATE TABLE clonesafe.tickets (
+    ticket bigint PRIMARY KEY,
+    function_name text NOT NULL,
+    started_at timestamptz NOT NULL,
+    -- Identifies the deployment that has used the ticket as its version ID.
+    claim_id bigint
+);
+CREATE INDEX ON clonesafe.tickets (started_at);
+
+-- new_ticket is NULL if the command waited for over a second at its gateway, and another command for
+-- the function started meanwhile. The late ticket would undo that command.
+CREATE PROCEDURE clonesafe.reserve_ticket(
+    INOUT marker bigint[], name text, age_ms bigint, INOUT new_ticket bigint DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+DECLARE
+    start_time timestamptz := now() - age_ms * interval '1 ms';
+BEGIN
+    PERFORM clonesafe.lock_catalog();
+    DELETE FROM clonesafe.tickets WHERE started_at < now() - interval '24 hours';
+    IF age_ms <= 1000 OR NOT EXISTS (
+        SELECT FROM clonesafe.tickets
+        WHERE function_name = name AND started_at > start_time AND started_at <= clock_timestamp()
+    ) THEN
+        INSERT INTO clonesafe.tickets VALUES (nextval('clonesafe.version_ids'), name, start_time)
+        RETURNING ticket INTO new_ticket;
+    END IF;
+    CALL clonesafe.commit_with_marker(marker);
+END $$;
+
+CREATE PROCEDURE clonesafe.claim_ticket(
+    INOUT marker bigint[], claimed_ticket bigint, name text, new_claim_id bigint,
+    INOUT is_claimed boolean DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE clonesafe.tickets SET claim_id = new_claim_id
+    WHERE ticket = claimed_ticket AND function_name = name
+        AND coalesce(claim_id, new_claim_id) = new_claim_id;
+    is_claimed := FOUND;
+    CALL clonesafe.commit_with_marker(marker);
+END $$;

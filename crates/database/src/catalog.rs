@@ -63,6 +63,35 @@ impl Database {
         Ok(call.await?.get::<_, i64>("version_id").cast_unsigned())
     }
 
+    /// Returns a ticket for a command that started `age` ago, or `None` if the command has waited and
+    /// a later one for the function already has its ticket.
+    pub async fn reserve_ticket(
+        &self,
+        function_name: &str,
+        age: Duration,
+    ) -> Result<Option<u64>, DatabaseError> {
+        let age_ms = i64::try_from(age.as_millis()).unwrap_or(i64::MAX);
+        let parameters = parameters![function_name.to_owned(), age_ms];
+        let call = self.call_procedure("clonesafe.reserve_ticket", parameters, FAILOVER_TIMEOUT);
+        let ticket: Option<i64> = call.await?.get("new_ticket");
+        Ok(ticket.map(i64::cast_unsigned))
+    }
+
+    /// Returns whether `ticket` was reserved for the function, and no other deployment has claimed it.
+    pub async fn claim_ticket(
+        &self,
+        ticket: u64,
+        function_name: &str,
+    ) -> Result<bool, DatabaseError> {
+        let parameters = parameters![
+            ticket.cast_signed(),
+            function_name.to_owned(),
+            fastrand::i64(..)
+        ];
+        let call = self.call_procedure("clonesafe.claim_ticket", parameters, FAILOVER_TIMEOUT);
+        Ok(call.await?.get("is_claimed"))
+    }
+
     /// Returns the number that [`Self::publish_version`] will give the version.
     pub async fn reserve_version_number(
         &self,

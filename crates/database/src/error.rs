@@ -17,6 +17,11 @@ pub enum DatabaseError {
          after a restore from backup, run CALL clonesafe.accept_restore()"
     )]
     LostHistory,
+    #[error(
+        "cannot read the primary's timeline: {0}; the server must support pg_current_wal_insert_lsn() \
+         and pg_walfile_name(), and the role must be allowed to execute them"
+    )]
+    UnreadableTimeline(String),
     #[error("the database connection failed: {0}")]
     Connection(String),
     #[error("the database sent a warning, so the outcome is unknown: {0}")]
@@ -51,6 +56,12 @@ impl DatabaseError {
     /// Returns whether the URL names a wrong login or database, or a role without privileges.
     pub(crate) fn is_access_denied(&self) -> bool {
         self.has_code(&["28", "3D", "42501"])
+    }
+
+    /// Returns whether the server lacks a function, or refuses it in its configuration.
+    pub(crate) fn is_unsupported(&self) -> bool {
+        // Feature not supported, access rule violation, prerequisite state, internal error.
+        self.has_code(&["0A", "42", "55000", "XX000"])
     }
 
     fn has_code(&self, prefixes: &[&str]) -> bool {

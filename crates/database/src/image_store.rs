@@ -14,6 +14,15 @@ pub struct CollectionWork {
     pub stale_ids: Vec<String>,
 }
 
+/// What a gateway needs to recognize the cluster's store.
+pub struct StoreIdentity {
+    /// `None` until a gateway has registered its store.
+    pub store_id: Option<String>,
+    pub is_loss_accepted: bool,
+    /// Differs between a database and each restore of it.
+    pub restored_at_us: i64,
+}
+
 /// An idempotent change of one object's entry.
 pub enum IndexChange {
     /// Yields whether the object exists. If so, it is not collected during the next hours.
@@ -33,6 +42,37 @@ pub enum IndexChange {
 }
 
 impl Database {
+    pub async fn load_store_identity(&self) -> Result<StoreIdentity, DatabaseError> {
+        let sql = "SELECT store_id, is_loss_accepted, restored_at_us
+            FROM clonesafe.image_store, clonesafe.history";
+        let row = self
+            .query_rows(sql, parameters![], CALL_TIMEOUT)
+            .await?
+            .remove(0);
+        Ok(StoreIdentity {
+            store_id: row.get("store_id"),
+            is_loss_accepted: row.get("is_loss_accepted"),
+            restored_at_us: row.get("restored_at_us"),
+        })
+    }
+
+    /// Returns the registered ID, which is `store_id` unless another gateway came first.
+    pub async fn register_store(&self, store_id: String) -> Result<String, DatabaseError> {
+        let call = self.call_procedure(
+            "clonesafe.register_image_store",
+            parameters![store_id],
+            CALL_TIMEOUT,
+        );
+        Ok(call.await?.get("new_id"))
+    }
+
+    /// Returns the names of up to 16 indexed objects. Object IDs are hashes, so the choice is unbiased.
+    pub async fn sample_store_names(&self) -> Result<Vec<String>, DatabaseError> {
+        let sql = "SELECT store_name FROM clonesafe.image_objects ORDER BY object_id LIMIT 16";
+        let rows = self.query_rows(sql, parameters![], CALL_TIMEOUT).await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
     pub async fn find_store_name(&self, object_id: &str) -> Result<Option<String>, DatabaseError> {
         let sql = "SELECT store_name FROM clonesafe.image_objects WHERE object_id = $1";
         let rows = self.query_rows(sql, parameters![object_id.to_owned()], CALL_TIMEOUT);

@@ -36,7 +36,7 @@ pub use catalog::{StoredVersion, TrafficOutcome};
 pub use credentials::MAX_CREDENTIAL_COUNT;
 pub use error::DatabaseError;
 pub use hosts::{HostChanges, HostRoute};
-pub use image_store::{CollectionWork, IndexChange};
+pub use image_store::{CollectionWork, IndexChange, StoreIdentity};
 pub use keys::Keys;
 pub use mutation::Mutation;
 pub use pool::{Database, Parameters};

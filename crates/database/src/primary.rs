@@ -70,8 +70,10 @@ impl PrimaryTracker {
         loop {
             let Err(error) = self.poll_until_failure(member_index).await;
             // One of several members can deny access only because it is behind.
-            if matches!(error, DatabaseError::UnsafeSetting { .. })
-                || (error.is_access_denied() && self.members.len() == 1)
+            if matches!(
+                error,
+                DatabaseError::UnsafeSetting { .. } | DatabaseError::UnreadableTimeline(_)
+            ) || (error.is_access_denied() && self.members.len() == 1)
             {
                 let _ = fatal_errors.try_send(error.clone());
             }
@@ -132,7 +134,12 @@ impl PrimaryTracker {
     }
 
     async fn inspect_member(&self, member_index: usize, connection: &mut Connection) -> Report {
-        let row = connection.query_rows(INSPECTION_SQL, &[]).await?.remove(0);
+        let row = match connection.query_rows(INSPECTION_SQL, &[]).await {
+            Err(error) if error.is_unsupported() => {
+                return Err(DatabaseError::UnreadableTimeline(error.to_string()));
+            }
+            result => result?.remove(0),
+        };
         let Some(timeline) = row.get("timeline") else {
             return Ok(None);
         };

@@ -113,14 +113,22 @@ impl Index {
         }
     }
 
-    /// Returns the names that a collector deletes.
+    /// Returns the names that a collector deletes now or a day later.
     async fn collect_names(&self) -> Vec<String> {
+        let mut names = self.collect_due_names().await;
+        let sql = "UPDATE clonesafe.image_garbage SET delete_after = now() WHERE is_claimed";
+        self.run_statement(sql).await;
+        names.extend(self.collect_due_names().await);
+        names.sort();
+        names
+    }
+
+    async fn collect_due_names(&self) -> Vec<String> {
         let (mut all_names, mut names) = (Vec::new(), Vec::new());
         while let Some(work) = self.0.collect_image_objects(1, names).await.unwrap() {
             names = work.garbage_names;
             all_names.extend(names.clone());
         }
-        all_names.sort();
         all_names
     }
 }
@@ -215,4 +223,25 @@ async fn the_collector_deletes_exactly_what_no_version_or_upload_needs() {
     index.store_object("second", "repaired").await;
     index.pass_grace_period().await;
     assert_eq!(index.collect_names().await, ["second"]);
+}
+
+#[tokio::test]
+async fn revocation_leaves_the_objects_of_a_running_deploy_and_the_files_of_a_running_backup() {
+    let (_server, index) = Index::start_database().await;
+    index.store_object("shared", "shared").await;
+    assert!(index.pin_objects(2, &["shared"]).await && index.publish_version(2).await);
+    index.0.revoke_version(2).await.unwrap();
+    assert!(
+        index.collect_names().await.is_empty(),
+        "an upload lost its grace period"
+    );
+    assert!(index.pin_objects(1, &["shared"]).await && index.publish_version(1).await);
+
+    index.0.revoke_version(1).await.unwrap();
+    index.pass_grace_period().await;
+    assert!(
+        index.collect_due_names().await.is_empty(),
+        "a file was deleted with its row"
+    );
+    assert_eq!(index.collect_names().await, ["shared"]);
 }

@@ -49,29 +49,41 @@ async fn pool_runs_no_statement_on_a_database_whose_ring_lacks_its_keys() {
 }
 
 #[tokio::test]
-async fn earlier_release_cannot_replace_the_ring_of_a_restored_database() {
+async fn first_release_repairs_a_restored_ring_but_does_not_replace_a_later_rotation() {
     let server = TemporaryServer::start().await.unwrap();
     let database = Database::connect(server.get_url()).await.unwrap();
-    let offer_ring = async |revision: i64| {
-        let parameters = parameters![revision, revision.to_be_bytes().to_vec()];
+    let offer_ring = async |revision: i64, ring: &str| {
+        let parameters = parameters![revision, ring.as_bytes().to_vec()];
         let call = database.call_procedure("clonesafe.exchange_key_ring", parameters, TIMEOUT);
-        call.await.map(|row| row.get::<_, i64>("revision"))
+        let row = call.await.unwrap();
+        let ring = String::from_utf8(row.get("encrypted_ring")).unwrap();
+        (row.get::<_, i64>("revision"), ring)
     };
-    assert_eq!(offer_ring(1).await, Ok(1));
-    assert_eq!(offer_ring(2).await, Ok(2));
-    let sql = "UPDATE clonesafe.history SET restored_at_us = 1";
-    database
-        .query_rows(sql, parameters![], TIMEOUT)
-        .await
-        .unwrap();
-    assert!(
-        offer_ring(5).await.is_err(),
-        "a ring with a higher revision was accepted"
-    );
+    let restore_backup = async || {
+        let sql = "UPDATE clonesafe.key_ring SET revision = 1, encrypted_ring = 'backup'";
+        database
+            .query_rows(sql, parameters![], TIMEOUT)
+            .await
+            .unwrap();
+    };
+    let (mut revision, _) = offer_ring(1, "backup").await;
+    for _ in 0..2 {
+        (revision, _) = offer_ring(revision + 1, "abandoned").await;
+    }
+    restore_backup().await;
     assert_eq!(
-        offer_ring(1).await,
-        Ok(2),
-        "a starting node did not get the stored ring"
+        offer_ring(revision, "abandoned").await.1,
+        "abandoned",
+        "the node's keys were not stored"
+    );
+
+    restore_backup().await;
+    offer_ring(2, "rotated").await;
+    let (stored_revision, stored_ring) = offer_ring(revision, "abandoned").await;
+    assert_eq!(stored_ring, "rotated", "a later rotation was replaced");
+    assert!(
+        stored_revision > revision,
+        "the node would not load the stored ring"
     );
 }
 
@@ -89,4 +101,21 @@ async fn prepared_statement_outlasts_a_change_of_its_result_type() {
     assert_eq!(run_statement("TABLE sample").await[0].len(), 1);
     run_statement("ALTER TABLE sample ADD COLUMN second integer").await;
     assert_eq!(run_statement("TABLE sample").await[0].len(), 2);
+}
+
+#[tokio::test]
+async fn server_that_cannot_report_its_timeline_is_refused_at_the_start() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let sql = "ALTER FUNCTION pg_current_wal_insert_lsn() RENAME TO unsupported";
+    database
+        .query_rows(sql, parameters![], TIMEOUT)
+        .await
+        .unwrap();
+    let result = tokio::time::timeout(TIMEOUT, Database::connect(server.get_url())).await;
+    let error = result.expect("the node waits without a bound").err();
+    assert!(
+        matches!(error, Some(DatabaseError::UnreadableTimeline(_))),
+        "the cause is wrong: {error:?}"
+    );
 }

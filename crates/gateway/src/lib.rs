@@ -182,6 +182,7 @@ pub async fn run_gateway(
             never = gateway.credentials.follow_database(&polling_database, &keys) => match never {},
             error = keys.wait_for_failure() => Err(error.into()),
             never = gateway.invoker.database_clock.follow_database(&polling_database) => match never {},
+            never = gateway.store.monitor_identity() => match never {},
             never = gateway.failed_logins.write_continuously(&database) => match never {},
             never = deploy::reload_current_versions(routing, &database) => match never {},
             never = gateway.versions.maintain_retentions(&database) => match never {},

@@ -76,13 +76,15 @@ impl FunctionSecrets {
         Some(String::from_utf8_lossy(&secret.value).into_owned())
     }
 
+    /// Returns whether a value may have been rotated more than `MAX_AGE` ago.
+    pub fn is_stale(&self) -> bool {
+        let snapshot = self.snapshot.read();
+        (snapshot.as_ref()).is_some_and(|snapshot| snapshot.requested_at.elapsed() > MAX_AGE)
+    }
+
     /// Returns the response to a guest's call for the secret `name`.
     pub fn describe_secret(&self, name: &str) -> Response {
-        let snapshot = self.snapshot.read();
-        if snapshot
-            .as_ref()
-            .is_some_and(|snapshot| snapshot.requested_at.elapsed() > MAX_AGE)
-        {
+        if self.is_stale() {
             let message = "the host cannot refresh its secrets; retry later";
             return Response::create_error(
                 "503 Service Unavailable",
@@ -90,6 +92,7 @@ impl FunctionSecrets {
                 message,
             );
         }
+        let snapshot = self.snapshot.read();
         let mut values = snapshot.iter().flat_map(|snapshot| &snapshot.values);
         match values.find(|secret| secret.name == name) {
             Some(SecretValue { version, value, .. }) => {

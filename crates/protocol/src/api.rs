@@ -23,6 +23,7 @@ pub struct ObjectIdList {
 
 /// The request of `POST /v1/functions/{name}/deployments`.
 #[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub struct DeployRequest {
     /// The object ID of the uploaded root filesystem's tree.
     pub root_id: String,
@@ -30,6 +31,15 @@ pub struct DeployRequest {
     pub build: BuildConfig,
     /// 0 publishes without traffic, and a value below 100 starts a canary. Absent means 100.
     pub traffic_percent: Option<f64>,
+    /// From `POST /v1/functions/{name}/tickets`. Without one, the deployment starts with this request.
+    pub ticket: Option<u64>,
+}
+
+/// The response of `POST /v1/functions/{name}/tickets`.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Ticket {
+    /// Marks the start of one deployment, which then yields to every later command. It lasts a day.
+    pub ticket: u64,
 }
 
 /// One line of the response to a [`DeployRequest`]. `Published` or `Failed` is the last.
@@ -88,6 +98,9 @@ pub struct SecretStatus {
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SecretVersion {
     pub version: u32,
+    /// The function's versions whose images may still hold an earlier value, from `init_secrets`.
+    #[serde(default)]
+    pub stale_function_versions: Vec<u32>,
 }
 
 /// An element of the response of `GET /v1/keys`.

@@ -11,8 +11,12 @@ use super::{create_python_root, evaluate_expression, write_function};
 use crate::harness::{Cluster, create_command, run_command, use_template_build_directory};
 
 fn list_objects(cluster: &Cluster) -> Vec<PathBuf> {
-    let entries = fs::read_dir(cluster.get_data_directory().join("store")).unwrap();
-    entries.map(|entry| entry.unwrap().path()).collect()
+    let entries = fs::read_dir(cluster.get_data_directory().join("store/objects"));
+    entries
+        .into_iter()
+        .flatten()
+        .map(|entry| entry.unwrap().path())
+        .collect()
 }
 
 async fn check_template(language: &str) {

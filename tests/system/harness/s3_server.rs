@@ -114,7 +114,7 @@ impl S3Server {
     }
 
     pub async fn list_objects(&self) -> Vec<ObjectMeta> {
-        let objects = self.client.list(Some(&"cluster".into()));
+        let objects = self.client.list(Some(&"cluster/objects".into()));
         objects.try_collect().await.unwrap()
     }
 

@@ -82,6 +82,15 @@ async fn change_secret(arguments: SecretArguments, value: Option<String>) -> Res
             common.function,
             result.version
         );
+        let numbers = Vec::from_iter(result.stale_function_versions.iter().map(u32::to_string));
+        if !numbers.is_empty() {
+            print_line!(
+                "The images of these versions of {} may still hold an earlier value from their \
+                 initialization: {}. Deploy the function again to replace it.",
+                common.function,
+                numbers.join(", ")
+            );
+        }
     }
     Ok(())
 }

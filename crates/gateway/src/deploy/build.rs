@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clonesafe_database::Database;
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::{BuildImageRequest, PingRequest};
 use futures::future::join_all;
@@ -21,9 +22,13 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const STEP_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Returns the image ID. The build moves to another host unless the function is at fault.
+///
+/// It sets the version's number in `request`. After a move it also sets another version ID, because
+/// the first host may still finish, and then offers its own image under the first ID.
 pub(super) async fn build_image(
+    database: &Database,
     routing: &RoutingTable,
-    request: &BuildImageRequest,
+    request: &mut BuildImageRequest,
     reporter: &Reporter<'_>,
 ) -> Result<String, DeployError> {
     let mut failed_hosts = Vec::new();
@@ -31,11 +36,17 @@ pub(super) async fn build_image(
         let host = timeout(HOST_SELECTION_TIMEOUT, select_host(routing, &failed_hosts))
             .await
             .map_err(|_| DeployError::NoHost)?;
+        let reservation =
+            database.reserve_version_number(request.version_id, &request.function_name);
+        request.version_number = reservation.await?;
         let build = relay_build_events(&host, request.clone(), reporter);
         let status = match call_host(&host, SILENCE_TIMEOUT, build).await {
             Ok(image_id) => return Ok(image_id),
             Err(status) => status,
         };
+        if let Err(error) = database.release_version_number(request.version_id).await {
+            tracing::warn!(%error, request.version_number, "cannot release a version number");
+        }
         let cause = status.message().to_owned();
         if status.code() == Code::FailedPrecondition {
             return Err(DeployError::Function(cause));
@@ -47,6 +58,7 @@ pub(super) async fn build_image(
             return Err(error);
         }
         reporter.report_notice(error.to_string()).await;
+        request.version_id = database.reserve_version_id().await?;
     }
 }
 

@@ -87,6 +87,7 @@ pub async fn run_deployment(
     database: &Database,
     routing: &RoutingTable,
     store: &ImageStore,
+    ticket: u64,
     function_name: String,
     request: DeployRequest,
     events: &mpsc::Sender<DeployEvent>,
@@ -95,6 +96,7 @@ pub async fn run_deployment(
         database,
         routing,
         store,
+        ticket,
         function_name,
         request,
         &Reporter(events),
@@ -107,59 +109,53 @@ pub async fn run_deployment(
 pub async fn run_traffic_change(
     database: &Database,
     routing: &RoutingTable,
+    ticket: u64,
     function_name: &str,
     request: TrafficRequest,
     events: &mpsc::Sender<DeployEvent>,
 ) {
     let reporter = &Reporter(events);
-    let change = async {
-        let ticket = database.reserve_version_id().await?;
-        let switch = Switch {
-            database,
-            routing,
-            reporter,
-            ticket,
-        };
-        switch.apply_request(function_name, request).await
+    let switch = Switch {
+        database,
+        routing,
+        reporter,
+        ticket,
     };
-    reporter.report_result(change.await).await;
+    reporter
+        .report_result(switch.apply_request(function_name, request).await)
+        .await;
 }
 
 async fn deploy_version(
     database: &Database,
     routing: &RoutingTable,
     store: &ImageStore,
+    ticket: u64,
     function_name: String,
     request: DeployRequest,
     reporter: &Reporter<'_>,
 ) -> Result<DeployEvent, DeployError> {
-    let version_id = database.reserve_version_id().await?;
     let percent = request.traffic_percent.unwrap_or(100.0);
     if percent > 0.0 && percent < 100.0 {
         let state = FunctionState::load_function(database, &function_name).await?;
         state.check_canary_baseline()?;
     }
-    let version_number = database
-        .reserve_version_number(version_id, &function_name)
-        .await?;
-    let build_request = BuildImageRequest {
+    let mut runtime_only_secret_names = request.config.secret_names.clone();
+    runtime_only_secret_names.retain(|name| !request.build.init_secret_names.contains(name));
+    let mut build_request = BuildImageRequest {
         function_name,
-        version_id,
-        version_number,
+        version_id: ticket,
+        version_number: 0,
         root_id: request.root_id,
         config: Some(request.config),
         build: Some(request.build),
     };
-    let result = build::build_image(routing, &build_request, reporter).await;
-    if result.is_err()
-        && let Err(error) = database.release_version_number(version_id).await
-    {
-        tracing::warn!(%error, version_number, "cannot release a version number");
-    }
-    let image_id = result?;
+    let image_id = build::build_image(database, routing, &mut build_request, reporter).await?;
+    let version_id = build_request.version_id;
     let tree_ids = [&*build_request.root_id, &image_id];
     store.pin_version(version_id, tree_ids).await?;
     let mut version = FunctionVersion {
+        runtime_only_secret_names,
         function_name: build_request.function_name,
         version_id,
         image_id,
@@ -180,7 +176,7 @@ async fn deploy_version(
         database,
         routing,
         reporter,
-        ticket: version_id,
+        ticket,
     };
     switch.move_traffic(&version, percent).await
 }

@@ -13,7 +13,9 @@ use super::authorization::Caller;
 use super::database::get_database;
 use super::document::read_document;
 use super::error::ApiError;
+use super::server::ReceiptTime;
 use super::stream::stream_events;
+use super::tickets::reserve_ticket;
 use super::{FunctionName, GatewayState, objects};
 use crate::deploy;
 
@@ -27,6 +29,7 @@ pub(super) struct DeploySummary {
 pub(super) async fn deploy_function(
     State(gateway): GatewayState,
     Extension(caller): Extension<Caller>,
+    Extension(receipt_time): Extension<ReceiptTime>,
     FunctionName(function_name): FunctionName,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -37,11 +40,21 @@ pub(super) async fn deploy_function(
     let permit = Arc::clone(&gateway.deployment_permits)
         .try_acquire_owned()
         .map_err(|_| ApiError::Refused("too many deployments are running".to_owned()))?;
+    let ticket = match request.ticket {
+        None => reserve_ticket(&gateway, &function_name, receipt_time).await?,
+        Some(ticket) => ticket,
+    };
+    if !database.claim_ticket(ticket, &function_name).await? {
+        return Err(ApiError::InvalidRequest(format!(
+            "ticket {ticket} is used, older than a day, or not for this function; deploy again"
+        )));
+    }
     Ok(stream_events(|events| async move {
         deploy::run_deployment(
             &database,
             &gateway.routing,
             &gateway.store,
+            ticket,
             function_name,
             request,
             &events,

@@ -19,7 +19,7 @@ pub(super) async fn read_document<T: DeserializeOwned>(
         .await?;
     serde_json::from_slice(&content).map_err(|error| {
         let cause = if error.is_data() {
-            "has a missing field or a value of the wrong type"
+            "has a missing or unknown field, or a value of the wrong type"
         } else {
             "is not valid JSON"
         };

@@ -26,6 +26,7 @@ mod routes;
 mod secrets;
 mod server;
 mod stream;
+mod tickets;
 mod tls;
 mod versions;
 

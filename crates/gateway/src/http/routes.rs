@@ -8,7 +8,7 @@ use clonesafe_protocol::access::{CredentialRequest, CredentialStatus, LoggedEven
 use clonesafe_protocol::api::{
     AuditReport, DeployEvent, DeployRequest, HostStateRequest, HostStatus, JoinTokenRequest,
     JoinTokenStatus, KeyStatus, MigrationReport, MigrationRequest, NewJoinToken, ObjectIdList,
-    Retention, SecretStatus, SecretVersion,
+    Retention, SecretStatus, SecretVersion, Ticket,
 };
 use clonesafe_protocol::diagnostics::{LogLine, RequestReport};
 use clonesafe_protocol::images::ImageReport;
@@ -21,7 +21,7 @@ use super::route::Access::{AnyFunction, Cluster, Function, Public};
 use super::route::{JSON, Route};
 use super::{
     audit, check_health, credentials, deployments, diagnostics, events, hosts, images, invoke,
-    keys, migrations, monitoring, objects, openapi, retention, secrets, versions,
+    keys, migrations, monitoring, objects, openapi, retention, secrets, tickets, versions,
 };
 
 #[rustfmt::skip]
@@ -56,6 +56,8 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("PUT /v1/objects/{object_id}", AnyFunction(Deploy), objects::put_object)
             .with_raw_request("application/octet-stream").with_body_limit(MAX_OBJECT_BYTES)
             .with_empty_response(StatusCode::NO_CONTENT).disable_logging(),
+        Route::new("POST /v1/functions/{name}/tickets", Function(Deploy), tickets::create_ticket)
+            .with_response::<Ticket>().disable_logging(),
         Route::new("POST /v1/functions/{name}/deployments", Function(Deploy), deployments::deploy_function)
             .with_request::<DeployRequest>().with_logged_fields::<deployments::DeploySummary>()
             .with_response_lines::<DeployEvent>(),

@@ -7,6 +7,8 @@ use axum::extract::{Path, State};
 use clonesafe_protocol::api::{SecretStatus, SecretVersion};
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_secret_name};
 use clonesafe_protocol::limits::{MAX_SECRET_BYTES, MAX_SECRET_COUNT};
+use clonesafe_protocol::rpc::FunctionVersion;
+use clonesafe_protocol::versions::VersionState;
 
 use super::database::{get_database, get_keys};
 use super::error::ApiError;
@@ -70,8 +72,26 @@ async fn store_secret(
         ));
     }
     let (database, ring) = (get_database(gateway)?, get_keys(gateway)?.get_ring());
+    // A failure after the change would hide that the change has committed.
+    let stored_versions = database.list_versions(&function_name).await?;
+    let stale_function_versions = (stored_versions.iter())
+        .filter(|stored| stored.state == VersionState::Published)
+        .filter(|stored| may_hold_secret(&stored.version, &name))
+        .map(|stored| stored.version.number)
+        .collect();
     let version = database
         .set_secret(&ring, &function_name, &name, value)
         .await?;
-    Ok(version.map(|version| Json(SecretVersion { version })))
+    Ok(version.map(|version| {
+        Json(SecretVersion {
+            version,
+            stale_function_versions,
+        })
+    }))
+}
+
+fn may_hold_secret(version: &FunctionVersion, secret_name: &str) -> bool {
+    let has_name = |names: &[String]| names.iter().any(|name| name == secret_name);
+    (version.config.as_ref()).is_some_and(|config| has_name(&config.secret_names))
+        && !has_name(&version.runtime_only_secret_names)
 }

@@ -13,7 +13,9 @@ use super::authorization::Caller;
 use super::database::get_database;
 use super::document::read_document;
 use super::error::ApiError;
+use super::server::ReceiptTime;
 use super::stream::stream_events;
+use super::tickets::reserve_ticket;
 use super::{FunctionName, GatewayState};
 use crate::deploy;
 use crate::versions::{self, VersionError};
@@ -40,6 +42,7 @@ pub(super) async fn list_versions(
 
 pub(super) async fn change_traffic(
     State(gateway): GatewayState,
+    Extension(receipt_time): Extension<ReceiptTime>,
     FunctionName(name): FunctionName,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -51,35 +54,48 @@ pub(super) async fn change_traffic(
         return Err(ApiError::InvalidRequest(message));
     }
     let database = get_database(&gateway)?;
+    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
     let routing = Arc::clone(&gateway.routing);
     // It needs no deployment permit: running deployments must not block a rollback.
     Ok(stream_events(|events| async move {
-        deploy::run_traffic_change(&database, &routing, &name, request, &events).await;
+        deploy::run_traffic_change(&database, &routing, ticket, &name, request, &events).await;
     }))
 }
 
 pub(super) async fn pause_function(
     State(gateway): GatewayState,
+    Extension(receipt_time): Extension<ReceiptTime>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<FunctionTraffic>, ApiError> {
     let database = get_database(&gateway)?;
-    Ok(Json(versions::set_paused(&database, &name, true).await?))
+    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    Ok(Json(
+        versions::set_paused(&database, ticket, &name, true).await?,
+    ))
 }
 
 pub(super) async fn unpause_function(
     State(gateway): GatewayState,
+    Extension(receipt_time): Extension<ReceiptTime>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<FunctionTraffic>, ApiError> {
     let database = get_database(&gateway)?;
-    Ok(Json(versions::set_paused(&database, &name, false).await?))
+    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    Ok(Json(
+        versions::set_paused(&database, ticket, &name, false).await?,
+    ))
 }
 
 pub(super) async fn delete_function(
     State(gateway): GatewayState,
+    Extension(receipt_time): Extension<ReceiptTime>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<FunctionTraffic>, ApiError> {
     let database = get_database(&gateway)?;
-    Ok(Json(versions::delete_function(&database, &name).await?))
+    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    Ok(Json(
+        versions::delete_function(&database, ticket, &name).await?,
+    ))
 }
 
 pub(super) async fn revoke_version(

@@ -13,6 +13,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 
+const OBJECT_DIRECTORY: &str = "objects";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// Hosts and uploads retry too, so this covers only a dropped connection or a brief throttling.
 const MAX_RETRY_COUNT: usize = 2;
@@ -51,6 +52,7 @@ pub enum BucketError {
 pub(super) struct Bucket {
     store: Arc<dyn ObjectStore>,
     prefix: Path,
+    directory_name: &'static str,
 }
 
 impl Bucket {
@@ -65,6 +67,7 @@ impl Bucket {
                 Ok(Self {
                     store: Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)),
                     prefix: Path::default(),
+                    directory_name: OBJECT_DIRECTORY,
                 })
             }
             StoreLocation::S3(location) => Self::open_s3(location),
@@ -96,7 +99,25 @@ impl Bucket {
         Ok(Self {
             store: Arc::new(store),
             prefix,
+            directory_name: OBJECT_DIRECTORY,
         })
+    }
+
+    /// Returns a handle to another directory of the same store.
+    pub fn select_directory(&self, directory_name: &'static str) -> Self {
+        Self {
+            store: Arc::clone(&self.store),
+            prefix: self.prefix.clone(),
+            directory_name,
+        }
+    }
+
+    pub async fn has_object(&self, name: &str) -> Result<bool, StoreError> {
+        match self.store.head(&self.get_path(name)).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(convert_error(error)),
+        }
     }
 
     /// Returns `None` if the name does not exist, and no bytes if it has more than `max_length`.
@@ -127,7 +148,7 @@ impl Bucket {
     }
 
     fn get_path(&self, name: &str) -> Path {
-        self.prefix.clone().join("objects").join(name)
+        self.prefix.clone().join(self.directory_name).join(name)
     }
 }
 

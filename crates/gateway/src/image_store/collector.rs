@@ -39,6 +39,9 @@ impl ImageStore {
         let Some(Index { database, keys, .. }) = self.0.index.get() else {
             return Ok(());
         };
+        if self.find_problem().is_some() {
+            return Ok(());
+        }
         let mut deleted_names = Vec::new();
         loop {
             let key_version = keys.get_ring().get_current_version(KeyPurpose::Image);
@@ -48,7 +51,11 @@ impl ImageStore {
             let Some(work) = work.map_err(convert_database_error)? else {
                 return Ok(());
             };
-            let deletions = stream::iter(work.garbage_names)
+            let mut garbage_names = work.garbage_names;
+            if !garbage_names.is_empty() && !self.acquire_ownership().await? {
+                garbage_names.clear();
+            }
+            let deletions = stream::iter(garbage_names)
                 .map(|name| async move { self.0.bucket.delete_object(&name).await.map(|()| name) })
                 .buffer_unordered(DELETION_CONCURRENCY);
             deleted_names = keep_successes(deletions.collect().await, "deleted");

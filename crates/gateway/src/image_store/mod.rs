@@ -3,6 +3,7 @@
 mod bucket;
 mod cipher;
 mod collector;
+mod identity;
 mod index;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use tokio::sync::Semaphore;
 use self::bucket::Bucket;
 pub use self::bucket::{BucketError, S3Location, StoreLocation};
 use self::cipher::{MAX_STORED_BYTES, decrypt_object, encrypt_object};
+use self::identity::IdentityCheck;
 use self::index::{Index, convert_database_error};
 
 /// Bounds the memory of the objects that are being read or written.
@@ -31,6 +33,7 @@ pub struct ImageStore(Arc<StoreState>);
 
 struct StoreState {
     bucket: Bucket,
+    identity: IdentityCheck,
     /// Empty until the gateway has reached the database.
     index: OnceLock<Index>,
     transfer_permits: Semaphore,
@@ -38,8 +41,10 @@ struct StoreState {
 
 impl ImageStore {
     pub fn open_location(location: StoreLocation) -> Result<Self, BucketError> {
+        let bucket = Bucket::open_location(location)?;
         Ok(Self(Arc::new(StoreState {
-            bucket: Bucket::open_location(location)?,
+            identity: IdentityCheck::new(&bucket),
+            bucket,
             index: OnceLock::new(),
             transfer_permits: Semaphore::new(MAX_CONCURRENT_TRANSFERS),
         })))
@@ -86,6 +91,7 @@ impl ImageStore {
                 let content = run_blocking(move || decrypt_object(&ring, object_id, &stored));
                 return Ok((name, content.await?));
             }
+            self.check_identity().await?;
             missing_name = Some(name);
         }
     }
@@ -99,6 +105,7 @@ impl ImageStore {
     ) -> Result<bool, StoreError> {
         let index = self.get_index()?;
         let _permit = self.0.transfer_permits.acquire().await;
+        self.check_identity().await?;
         let ring = index.keys.get_ring();
         let key_version = ring.get_current_version(KeyPurpose::Image);
         let store_name = uuid::Uuid::now_v7().simple().to_string();
@@ -110,6 +117,8 @@ impl ImageStore {
             })
         )?;
         self.0.bucket.write_object(&store_name, stored).await?;
+        // The store may have been unmounted since the first check.
+        self.check_identity().await?;
         let record = IndexChange::Record {
             object_id: object_id.to_string(),
             store_name,
@@ -140,6 +149,10 @@ impl ImageStore {
 impl ObjectSink for ImageStore {
     async fn put_object(&self, object_id: ObjectId, content: Bytes) -> Result<(), StoreError> {
         let content = object_id.verify_content(content).await?;
+        // A second copy would replace the name that backups have.
+        if !self.is_missing(object_id).await? {
+            return Ok(());
+        }
         match self.write_object(object_id, content, None).await? {
             true => Ok(()),
             false => Err(StoreError::Unavailable("a write took too long".to_owned())),

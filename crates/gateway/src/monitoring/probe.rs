@@ -13,7 +13,7 @@ pub struct GatewayProbe(pub Arc<Gateway>);
 #[tonic::async_trait]
 impl Probe for GatewayProbe {
     async fn find_problem(&self) -> Option<&'static str> {
-        self.0.health.check_dependencies().err()
+        (self.0.health.check_dependencies().err()).or_else(|| self.0.store.find_problem())
     }
 
     async fn collect_metrics(&self, metrics: &mut MetricSet) {

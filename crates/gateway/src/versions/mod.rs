@@ -67,13 +67,13 @@ pub async fn list_versions(
     })
 }
 
-/// Returns once every gateway that reaches the database follows the change.
+/// Returns once every gateway follows the change.
 pub async fn set_paused(
     database: &Database,
+    ticket: u64,
     function_name: &str,
     is_paused: bool,
 ) -> Result<FunctionTraffic, VersionError> {
-    let ticket = database.reserve_version_id().await?;
     let is_applied = database
         .set_paused(ticket, function_name, is_paused)
         .await?;
@@ -93,9 +93,9 @@ pub async fn set_paused(
 /// Returns the function's last traffic settings.
 pub async fn delete_function(
     database: &Database,
+    ticket: u64,
     function_name: &str,
 ) -> Result<FunctionTraffic, VersionError> {
-    let ticket = database.reserve_version_id().await?;
     let state = FunctionState::load_function(database, function_name).await?;
     if !database.delete_function(ticket, function_name).await? {
         return Err(VersionError::Superseded(function_name.to_owned()));

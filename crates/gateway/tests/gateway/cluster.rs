@@ -26,7 +26,7 @@ pub const API_TOKEN: &str = "test-token";
 pub const INVOKE_PATH: &str = "/2015-03-31/functions/echo/invocations";
 /// Gateways only report it.
 pub const JOIN_ADDRESS: &str = "127.0.0.1:9050";
-const TIMEOUT: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const POLLER: Poller = Poller::new(TIMEOUT, Duration::from_millis(5));
 /// The header of an empty tree.
 pub const ROOT_CONTENT: &str = "CSTREE\r\n\x01\0\0\0";
@@ -38,13 +38,13 @@ pub struct Cluster {
     pub database: Database,
     pub postgres: TemporaryServer,
     pub ledger_node: Node,
+    store_directory: TempDir,
     authority: CertificateAuthority,
 }
 
 pub struct Gateway {
     pub address: String,
     pub client: Client,
-    _store_directory: TempDir,
 }
 
 impl Cluster {
@@ -72,14 +72,17 @@ impl Cluster {
             database.query_rows(sql, parameters, TIMEOUT).await?;
             hosts.push((host, node));
         }
+        let store_directory = TempDir::new()?;
         let cluster = Self {
-            gateway: Gateway::start_node(&authority, &postgres, &ledger_node).await?,
+            gateway: Gateway::start_node(&authority, &postgres, &ledger_node, &store_directory)
+                .await?,
             hosts,
             ledger,
             database,
             postgres,
             ledger_node,
             authority,
+            store_directory,
         };
         cluster.gateway.wait_until_healthy().await;
         cluster.gateway.publish_version("echo").await?;
@@ -87,7 +90,13 @@ impl Cluster {
     }
 
     pub async fn add_gateway(&self) -> TestResult<Gateway> {
-        Gateway::start_node(&self.authority, &self.postgres, &self.ledger_node).await
+        Gateway::start_node(
+            &self.authority,
+            &self.postgres,
+            &self.ledger_node,
+            &self.store_directory,
+        )
+        .await
     }
 
     pub fn get_dispatch_count(&self) -> usize {
@@ -117,8 +126,8 @@ impl Gateway {
         authority: &CertificateAuthority,
         postgres: &TemporaryServer,
         ledger_node: &Node,
+        store_directory: &TempDir,
     ) -> TestResult<Self> {
-        let store_directory = TempDir::new()?;
         let identity = authority.issue_identity(Role::Gateway, "gateway")?;
         let config = GatewayConfig {
             identity: identity.clone(),
@@ -150,7 +159,6 @@ impl Gateway {
         Ok(Self {
             address,
             client: Client::builder().no_proxy().timeout(TIMEOUT).build()?,
-            _store_directory: store_directory,
         })
     }
 
@@ -235,6 +243,7 @@ impl Gateway {
 pub fn create_deploy_request() -> DeployRequest {
     DeployRequest {
         traffic_percent: None,
+        ticket: None,
         root_id: ObjectId::hash_content(ROOT_CONTENT.as_bytes()).to_string(),
         config: FunctionConfig {
             allows_hedging: true,

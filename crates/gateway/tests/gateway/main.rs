@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+mod command_order;
 mod deadlines;
 mod failures;
 mod fairness;

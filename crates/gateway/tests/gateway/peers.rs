@@ -20,6 +20,9 @@ use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
+/// The first build of the function `abandoned` leaves its image on the host, and reports a failure.
+static HAS_ABANDONED_BUILD: AtomicBool = AtomicBool::new(false);
+
 pub type RpcResult<T> = Result<Response<T>, Status>;
 
 /// A gRPC server on a thread of its own, which can be paused and killed as a process can.
@@ -252,6 +255,14 @@ impl host_server::Host for TestHost {
     ) -> RpcResult<Self::BuildImageStream> {
         let request = request.into_inner();
         let last_event = match request.function_name.as_str() {
+            "abandoned" if !HAS_ABANDONED_BUILD.swap(true, SeqCst) => {
+                let version = FunctionVersion {
+                    version_id: request.version_id,
+                    ..FunctionVersion::default()
+                };
+                self.load_image(Request::new(version)).await?;
+                Err(Status::unavailable("the connection stalled"))
+            }
             "broken" => Err(Status::failed_precondition("initialization failed")),
             _ => Ok(Event::ImageId(request.root_id)),
         };

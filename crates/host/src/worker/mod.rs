@@ -41,6 +41,8 @@ pub enum WorkerError {
     Grant(#[from] GrantError),
     #[error("the host's lease has ended")]
     LeaseEnded,
+    #[error("the host cannot refresh the function's secrets")]
+    StaleSecrets,
     #[error("a restore hook failed: {0}")]
     HookFailed(String),
     #[error("the worker's process {0}")]
@@ -285,6 +287,10 @@ impl Worker {
                 return Err(reason.map_or(WorkerError::PollAbandoned, WorkerError::Exited));
             }
             Call::Closed => return Ok(None),
+            // An error response would become the handler's own error, which clients take as final.
+            Call::GetSecret(_) if self.version.secrets.is_stale() => {
+                return Err(WorkerError::StaleSecrets);
+            }
             Call::GetSecret(name) => self.version.secrets.describe_secret(&name),
             Call::Failed(_) if is_injected("skip_hook_gate") => return Ok(None),
             Call::Failed(message) => return Err(WorkerError::HookFailed(message)),

@@ -14,14 +14,14 @@ use clonesafe_package::{
     FunctionName, Manifest, PackageEvent, PackageOptions, VariableName, VariableValue,
     build_package, read_migrations,
 };
-use clonesafe_protocol::api::DeployRequest;
-use reqwest::Method;
+use clonesafe_protocol::api::{DeployRequest, Ticket};
+use reqwest::{Method, StatusCode};
 
 use self::progress::ProgressReporter;
 use self::upload::GatewaySink;
 use super::migrate::{describe_report, send_migrations};
 use super::versions::parse_percent;
-use crate::client::OutputOptions;
+use crate::client::{GatewayClient, OutputOptions, read_error_response};
 use crate::user_directories::find_cache_directory;
 
 #[derive(clap::Args)]
@@ -52,6 +52,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let migrations = read_migrations(&arguments.directory, &manifest)?;
     let client = arguments.options.cluster.connect_client().await?;
     let sink = GatewaySink::connect_gateway(client.clone()).await?;
+    let ticket = reserve_ticket(&client, &manifest.name).await?;
     let reporter = ProgressReporter::new();
 
     let package = tokio::task::block_in_place(|| {
@@ -84,6 +85,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         config: manifest.create_function_config(),
         build: package.build_config,
         traffic_percent: arguments.canary.or(arguments.no_traffic.then_some(0.0)),
+        ticket,
     };
     let name = manifest.name.to_string();
     let path = format!("/v1/functions/{name}/deployments");
@@ -96,6 +98,27 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         rollout.function, rollout.version
     );
     rollout.print_result(&description, arguments.options.json)
+}
+
+/// Marks the command's start, so that it yields to a rollback that starts during its build. A gateway
+/// of the first release has no tickets.
+async fn reserve_ticket(client: &GatewayClient, name: &FunctionName) -> Result<Option<u64>> {
+    let request = client.build_request(Method::POST, &format!("/v1/functions/{name}/tickets"));
+    let response = request
+        .send()
+        .await
+        .map_err(|error| client.describe_connection_error(error))?;
+    match response.status() {
+        StatusCode::OK => Ok(Some(
+            response
+                .json::<Ticket>()
+                .await
+                .context("cannot read the ticket")?
+                .ticket,
+        )),
+        StatusCode::NOT_FOUND => Ok(None),
+        _ => Err(read_error_response(response).await),
+    }
 }
 
 fn load_manifest(arguments: &Arguments) -> Result<Manifest> {

@@ -1,0 +1,33 @@
+//! The tickets that order the commands for one function. `2_catalog.sql` explains them.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use clonesafe_protocol::api::Ticket;
+
+use super::database::get_database;
+use super::error::ApiError;
+use super::server::ReceiptTime;
+use super::{FunctionName, GatewayState};
+use crate::Gateway;
+use crate::versions::VersionError;
+
+pub(super) async fn create_ticket(
+    State(gateway): GatewayState,
+    Extension(receipt_time): Extension<ReceiptTime>,
+    FunctionName(name): FunctionName,
+) -> Result<Json<Ticket>, ApiError> {
+    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    Ok(Json(Ticket { ticket }))
+}
+
+/// Fails if the request has waited for this gateway while a later command started.
+pub(super) async fn reserve_ticket(
+    gateway: &Gateway,
+    function_name: &str,
+    ReceiptTime(receipt_time): ReceiptTime,
+) -> Result<u64, ApiError> {
+    let database = get_database(gateway)?;
+    let ticket = database.reserve_ticket(function_name, receipt_time.elapsed());
+    let ticket = ticket.await.map_err(VersionError::from)?;
+    Ok(ticket.ok_or_else(|| VersionError::Superseded(function_name.to_owned()))?)
+}
