@@ -8,6 +8,10 @@
 
 **Fix.** A worker terminates if a block that may have written was committed in an invocation that was not.
 
-**Test.** `sql::session_state::worker_terminates_if_a_write_that_it_saw_committed_is_rolled_back`.
+The same tester found a second case. In `gather(debit, credit)`, the debit raised while the credit's task was between two statements. That task resumed in the next
+request, and 10 of 10 credits committed. The host sees only idle connections then, so a worker also terminates after any handler error that follows a statement. An invocation that got
+no backend does not count, or an overloaded pool would cause a resume for each refusal.
 
-**Cost.** A resume after each such function error or lost hedge. A call of any function beyond a short list of built-in ones counts as a write.
+**Test.** `sql::session_state::worker_terminates_if_its_handler_fails_after_sql_or_its_writes_are_rolled_back`.
+
+**Cost.** A resume after each function error that follows SQL, and after each lost hedge. A call of any function beyond a short list of built-in ones counts as a write.

@@ -85,7 +85,31 @@ const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(8);
 /// The roles that await their suspension.
 type PendingRoles = watch::Sender<HashSet<u32>>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MonitorState {
+    /// This process runs no invocation's SQL.
+    Absent,
+    /// A function could request a catalog's lock first, and so keep the checks from starting.
+    Starting,
+    Running(Primary),
+}
+
 impl Database {
+    /// Waits until the monitor holds its locks on the selected primary.
+    pub(crate) async fn wait_for_lock_monitor(&self) {
+        let is_ready = |state: &MonitorState| match *state {
+            MonitorState::Absent => true,
+            MonitorState::Starting => false,
+            MonitorState::Running(primary) => *self.tracker.selection.borrow() == Some(primary),
+        };
+        let _ = self
+            .tracker
+            .lock_monitor
+            .subscribe()
+            .wait_for(is_ready)
+            .await;
+    }
+
     /// The checks have a connection of their own, because those of the pool may all wait for such a
     /// lock. They cannot commit without releasing their locks, so suspensions use the pool.
     pub async fn monitor_locks(self) -> Infallible {
@@ -103,6 +127,9 @@ impl Database {
         let mut selection = self.tracker.selection.subscribe();
         let mut errors = RepeatFilter::default();
         loop {
+            self.tracker
+                .lock_monitor
+                .send_replace(MonitorState::Starting);
             let primary = *selection.borrow_and_update();
             if let Some(primary) = primary {
                 let Err(error) = tokio::select! {
@@ -129,7 +156,11 @@ impl Database {
             if !is_injected("skip_catalog_locks") {
                 connection.execute_script(CATALOG_LOCK_SQL).await?;
             }
-            check_locks_until_awaited(&mut connection, roles).await?;
+            let state = &self.tracker.lock_monitor;
+            state.send_replace(MonitorState::Running(primary));
+            let result = check_locks_until_awaited(&mut connection, roles).await;
+            state.send_replace(MonitorState::Starting);
+            result?;
             connection.execute_script("ROLLBACK").await?;
         }
     }

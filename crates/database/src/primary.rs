@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use crate::DatabaseError;
 use crate::connection::Connection;
 use crate::history::History;
+use crate::lock_monitor::MonitorState;
 use crate::members::Member;
 use crate::migrations::apply_migrations;
 use crate::ring_copy::RingCopy;
@@ -47,6 +48,7 @@ pub(crate) struct PrimaryTracker {
     pub(crate) history: History,
     pub(crate) ring_copies: Mutex<Vec<Weak<RingCopy>>>,
     pub(crate) selection: watch::Sender<Option<Primary>>,
+    pub(crate) lock_monitor: watch::Sender<MonitorState>,
     reports: Mutex<Vec<Report>>,
 }
 
@@ -55,6 +57,7 @@ impl PrimaryTracker {
         Self {
             reports: Mutex::new(vec![Ok(None); members.len()]),
             selection: watch::Sender::new(None),
+            lock_monitor: watch::Sender::new(MonitorState::Absent),
             ring_copies: Mutex::default(),
             members,
             history,

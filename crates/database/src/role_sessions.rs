@@ -44,6 +44,7 @@ impl Database {
     ) -> Result<(Box<dyn Socket>, PrimaryWatch), DatabaseError> {
         let (member, config, watch) = self.configure_login(login, options)?;
         let log_in = async {
+            self.wait_for_lock_monitor().await;
             let socket = open_socket(member).await;
             let mut socket =
                 socket.map_err(|error| DatabaseError::Connection(error.to_string()))?;

@@ -121,6 +121,9 @@ impl Connection {
         };
         match charge {
             Ok(charge) => {
+                if matches!(tag, b'Q' | b'P') {
+                    self.stream.get_ref().record_statement_message();
+                }
                 let mut body = vec![0; length];
                 self.stream.read_exact(&mut body).await.ok()?;
                 let body = body.into();

@@ -164,8 +164,8 @@ impl SqlEndpoint {
         self.state.drain_invocation(Instant::now()).await
     }
 
-    /// Returns whether the worker must not get another request. Either a handler has returned
-    /// without waiting for its statements, and the driver may send more of them at any time. Or
+    /// Returns whether the worker must not get another request. Either a handler has failed or
+    /// has not waited for its statements, and the guest may send more of them at any time. Or
     /// writes that the driver saw committed were rolled back, and the guest may remember them.
     pub fn is_worker_inconsistent(&self) -> bool {
         self.state.is_inconsistent.load(Ordering::Relaxed)

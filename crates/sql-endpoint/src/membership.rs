@@ -34,6 +34,8 @@ pub(crate) struct Member {
     pub(crate) message_offset: u64,
     /// Where the invocation's input starts. `None` while the connection is in no invocation.
     invocation_offset: Option<u64>,
+    /// It has begun to send a message that can run a statement.
+    pub(crate) has_sent_statement: bool,
     /// It runs a statement, or waits to run one.
     pub(crate) is_in_statement: bool,
     /// When the driver asked to cancel the messages that are being processed.
@@ -87,8 +89,9 @@ impl State {
             && member.invocation_offset.is_some()
             && member.has_processed_input()
         {
-            self.remainder.has_lost_message |=
-                member.is_in_invocation() && member.read_byte_count > member.message_offset;
+            self.remainder.has_lost_message |= member.has_sent_statement
+                && member.is_in_invocation()
+                && member.read_byte_count > member.message_offset;
             member.invocation_offset = None;
         }
     }
@@ -108,6 +111,7 @@ impl Membership {
             activity: Activity::Processing,
             waker: None,
             read_byte_count: 0,
+            has_sent_statement: false,
             is_in_statement: false,
             cancelled_at: None,
             message_offset: 0,
@@ -184,8 +188,9 @@ impl Membership {
         state.remainder.has_late_statement |= is_included && state.phase == Phase::Draining;
     }
 
-    pub(crate) fn record_lost_message(&self) {
-        self.state.lock().remainder.has_lost_message = true;
+    pub(crate) fn record_lost_message(&self, id: ConnectionId) {
+        let has_sent_statement = self.update_member(id, |member, _| member.has_sent_statement);
+        self.state.lock().remainder.has_lost_message |= has_sent_statement;
     }
 
     pub(crate) fn begin_invocation(&self) {
@@ -221,7 +226,8 @@ impl Membership {
         let mut remainder = state.remainder;
         state.phase = Phase::Idle;
         for member in state.members.values_mut() {
-            remainder.has_lost_message |= member.invocation_offset.take().is_some();
+            remainder.has_lost_message |=
+                member.invocation_offset.take().is_some() && member.has_sent_statement;
         }
         remainder
     }

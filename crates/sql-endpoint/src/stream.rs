@@ -47,6 +47,11 @@ impl GuestStream {
         });
     }
 
+    pub(crate) fn record_statement_message(&self) {
+        let membership = &self.worker.membership;
+        membership.update_member(self.id, |member, _| member.has_sent_statement = true);
+    }
+
     /// Empties `output`.
     pub(crate) async fn send_output(&mut self, output: &mut BytesMut) -> io::Result<()> {
         match self.unsent.is_empty() {
@@ -86,7 +91,7 @@ impl GuestStream {
         if !self.unsent.is_empty() {
             self.unsent_charge = self.worker.budget.charge_bytes(self.unsent.len()).ok();
             if self.unsent_charge.is_none() {
-                membership.record_lost_message();
+                membership.record_lost_message(self.id);
                 return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
             }
         } else if is_large {

@@ -153,3 +153,24 @@ async fn monitor_releases_its_locks_for_an_administrator_and_takes_them_again() 
     }
     runner.check_suspension("pg_roles", "pg_authid").await;
 }
+
+#[tokio::test]
+async fn function_gets_no_backend_before_the_monitor_holds_its_locks() {
+    let runner = Runner::start("SUPERUSER").await;
+    let ring = runner.keys.get_ring();
+    let migration = apply_migrations(&runner.database, &ring, "orders", &[]);
+    migration.await.unwrap();
+    runner.wait_for_monitor().await;
+    // The monitor yields its locks, and cannot take them again. A login needs no such catalog.
+    let script = "BEGIN; LOCK pg_seclabel";
+    runner.administrator.batch_execute(script).await.unwrap();
+    let result = timeout(Duration::from_secs(2), runner.begin_transaction("orders")).await;
+    assert!(
+        !matches!(result, Ok(Ok(_))),
+        "a backend was opened without the monitor"
+    );
+
+    runner.administrator.batch_execute("END").await.unwrap();
+    let has_backend = async || runner.begin_transaction("orders").await.is_ok();
+    POLLER.wait_until("a backend is opened", has_backend).await;
+}

@@ -53,6 +53,10 @@ async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) ->
         vec![1_i32],
         vec![0_i32],
         texts("{}"),
+        vec![1_i64],
+        bytes(),
+        Vec::<i32>::new(),
+        Vec::<uuid::Uuid>::new(),
     ];
     transaction
         .commit_request(&[create_command("INSERT INTO items VALUES (1)")], arguments)

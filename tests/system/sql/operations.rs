@@ -25,6 +25,16 @@ async fn failure_of_the_server_is_no_function_error_and_commits_nothing() {
     let payload = json!({"steps": [["a", "query", "DO $$ BEGIN RAISE internal_error; END $$"]], "raises": true});
     assert_unavailable(&cluster, payload, "internal error of the server").await;
 
+    // A standby answers the runner's first statement so.
+    let (check, refusal) = (
+        "PERFORM clonesafe.check_replication_role();",
+        "RAISE read_only_sql_transaction;",
+    );
+    let original = mutate_routine(&cluster, "begin_invocation", check, refusal).await;
+    let payload = json!({"steps": [["a", "query", "SELECT 1"]]});
+    assert_unavailable(&cluster, payload, "could not begin: SQLSTATE 25006").await;
+    execute_script(&cluster, &original).await;
+
     // The fence is a trigger, which this setting turns off.
     execute_script(
         &cluster,

@@ -232,10 +232,16 @@ async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migrati
 }
 
 #[tokio::test]
-async fn worker_terminates_if_a_write_that_it_saw_committed_is_rolled_back() {
+async fn worker_terminates_if_its_handler_fails_after_sql_or_its_writes_are_rolled_back() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    for (text, is_terminated) in [("SELECT 1".to_owned(), false), (insert_item("a"), true)] {
-        let payload = json!({"steps": [["a", "query", text]], "raises": true});
+    let unbalanced = "SET app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (1, 'x')";
+    for (text, raises, is_terminated) in [
+        (insert_item("a").as_str(), false, false),
+        ("", true, false),
+        ("SELECT 1", true, true),
+        (unbalanced, false, true),
+    ] {
+        let payload = json!({"steps": [["a", "query", text]], "raises": raises});
         invoke_until_answered(&cluster, PROGRAM_FUNCTION, payload).await;
         let next = invoke_program(&cluster, &json!([])).await;
         assert_eq!(

@@ -76,9 +76,11 @@ impl UsedTransaction {
             let has_time_left = Instant::now() < transaction.remote.begin.deadline;
             transaction.fail_invocation(message, has_time_left);
         }
+        // An error can leave a task of the handler between two statements, to resume in the next request.
+        let may_have_task = matches!(end, End::Rollback(_)) && transaction.has_run_statement;
         let conclusion = transaction.send_end(end).await;
         let is_committed = matches!(&conclusion, Conclusion::Decided(result) if result.status() == CommitStatus::Committed);
-        if transaction.has_committed_writes && !is_committed {
+        if may_have_task || transaction.has_committed_writes && !is_committed {
             self.worker.is_inconsistent.store(true, Ordering::Relaxed);
         }
         conclusion

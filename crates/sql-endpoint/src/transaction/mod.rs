@@ -85,6 +85,7 @@ pub(crate) struct Transaction {
     sequence_user_id: Option<ConnectionId>,
     /// A driver has been told that a block with writes is committed.
     has_committed_writes: bool,
+    has_run_statement: bool,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
     is_worker_outdated: bool,
@@ -105,6 +106,7 @@ impl Transaction {
             block_end_signal: watch::Sender::default(),
             sequence_user_id: None,
             has_committed_writes: false,
+            has_run_statement: false,
             failure: None,
             is_worker_outdated: false,
             transient_error: None,
@@ -465,6 +467,7 @@ impl Transaction {
         let mut response = self.remote.send_request(statements, end).await;
         if let Some(response) = &mut response {
             self.failure = response.failure.take();
+            self.has_run_statement |= self.failure.is_none();
         }
         self.check_failure().map(|()| response.unwrap_or_default())
     }
