@@ -43,3 +43,16 @@ Medians in three workers of a small Python image, with a test build on a machine
 | The same for a mapping of the worker | 15 to 19 |
 
 The round trip and reading `maps` are most of a discard. `PROCMAP_QUERY` (Linux 6.11) was not tried.
+
+## Other failures that a library can ignore
+
+| Call | Outcome |
+|---|---|
+| `MADV_DONTNEED_LOCKED`, `MADV_REMOVE` | Both promise zeros. The first is now emulated too, and the second is allowed. |
+| A discard that the host cannot serve | It failed with `EAGAIN`, which is the same bug again. It now kills the process. |
+| `setsockopt` of buffer sizes, `mlockall`, `sched_setscheduler`, `MADV_COLD`, `PR_SET_VMA` | Hints. No result depends on them. |
+| `membarrier`, `mincore`, `splice`, `memfd_create`, `io_uring`, `inotify` | The caller needs the result, or a registration's, to go on. |
+| `sync`, `syncfs` | `/tmp` is memory. |
+
+Three cases remain. The kernel cancels a selected call with `EINTR` if a signal handler without `SA_RESTART` runs before the host has taken it.
+Images of format 1 keep the denial. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.

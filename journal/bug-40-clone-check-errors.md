@@ -53,3 +53,10 @@ dropping the word would hide a load-time ID of the same length in the same array
 | Simulated tokens with an SDK nonce, a per-worker prefix or a random nonce, in 4 encodings | 3,000 | 0 |
 | Simulated counter nonces: 3 offsets, 3 counters, 4 encodings, decimal, binary, next to a timestamp | 12,000 | 0 |
 | Real: `bson`, `uuid`, `uuid6`, `python-ulid`, `svix-ksuid`, `nanoid`, `shortuuid`, PyJWT, Fernet, AES-GCM and the SDK, at a load average near 100 | 60 | 0 |
+
+## Seeds from `time()`
+
+Both initializations ran at once and read the same second, so a generator seeded with `time()` looked like a constant: 22 of 22 deployments
+were accepted. Starting the second one a second later is not enough, because either can be delayed by any amount before it reads the clock.
+It now starts a second after the first one's checkpoint. A deploy therefore takes one more initialization and one more second.
+`tests/system/unservable_versions.rs` makes concurrent initializations read the same time.

@@ -4,7 +4,9 @@
 
 use std::sync::LazyLock;
 
-use clonesafe_clone_check::{CLONE_COUNT, CheckRules, ProbeOutput, ROUND_COUNT, compare_outputs};
+use clonesafe_clone_check::{
+    CLONE_COUNT, CheckOutputs, CheckRules, ProbeOutput, ROUND_COUNT, compare_outputs,
+};
 
 static HASHES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let hash = |number: usize| blake3::hash(&number.to_le_bytes()).to_hex()[..16].into();
@@ -52,8 +54,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         unique_fields: convert(unique_field),
         intended_repeats: convert(intended_repeat),
     };
-    let [image_a, image_b] = [0, 1].map(|index| create_outputs(index, &lines[2..], input.len()));
-    if let Err(error) = compare_outputs(&image_a, &image_b, &rules) {
+    let outputs = CheckOutputs {
+        alternating: [0, 1].map(|index| create_outputs(index, &lines[2..], input.len())),
+        ..CheckOutputs::default()
+    };
+    if let Err(error) = compare_outputs(&outputs, &rules) {
         assert!(!error.to_string().is_empty());
     }
 });

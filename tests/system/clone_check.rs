@@ -64,7 +64,7 @@ async fn frozen_python_values_are_rejected_until_a_hook_replaces_them() {
 
 #[tokio::test]
 async fn frozen_rust_generators_are_rejected_until_a_hook_reseeds_them() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&["keep_native_generators"]).await;
     let expected_findings = [
         "response field /stored_generator repeats",
         "response field /thread_generator repeats",

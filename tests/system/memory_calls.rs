@@ -83,7 +83,7 @@ async fn calls_expose_the_image_without_emulation() {
     }
 }
 
-/// Returns the growth of the host's peak memory, in MiB, from a discard of areas with 256 MiB of paths.
+/// Returns the growth of the host's peak memory, in MiB, from a call on areas with 256 MiB of paths.
 async fn measure_host_memory_growth(fault_names: &[&str]) -> u64 {
     const SOURCE: &str = "import ctypes, mmap, os
 libc = ctypes.CDLL(None)
@@ -101,7 +101,7 @@ def handler(event, context):
     for index in range(AREA_COUNT):
         map_memory(ADDRESS + IMAGE_BYTES + 4096 * index, 4096, 1, FLAGS, fd, 0)
     length = IMAGE_BYTES + 4096 * AREA_COUNT
-    return libc.madvise(ctypes.c_long(ADDRESS), length, mmap.MADV_DONTNEED)";
+    return libc.mremap(*map(ctypes.c_long, (ADDRESS, length, length + 4096, 0)))";
     let builder = Cluster::create_builder().set_host_count(1);
     let cluster = builder.inject_faults(fault_names).start_cluster().await;
     // The control takes about 10 s of CPU time.

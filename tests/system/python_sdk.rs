@@ -64,6 +64,11 @@ async fn failure_is_reported_and_commits_nothing() {
         let output = cluster.try_deploy(FUNCTION_DIRECTORY, &[&option]).await;
         output.assert_failure(&format!("RuntimeError: {phase} failed on purpose"));
     }
+    for (phase, hook_name) in [("after_1", "record_event"), ("aws_after", "<lambda>")] {
+        let option = format!("--env=HANGING_PHASE={phase}");
+        let output = cluster.try_deploy(FUNCTION_DIRECTORY, &[&option]).await;
+        output.assert_failure(&format!("running hook was {hook_name} (/var/task/app.py:"));
+    }
 }
 
 /// A thread that is checkpointed while it is being handed the GIL would deadlock every clone.

@@ -12,6 +12,8 @@ const DIRECTORY: &str = "tests/functions/rust-libraries";
 const CLONE_COUNT: usize = 200;
 const CONTROL_CLONE_COUNT: usize = 20;
 const SAMPLE_COUNT: usize = 16;
+/// The restore is a second protection of `rand`, `fastrand` and libc.
+const KEEP_NATIVE_GENERATORS: &str = "keep_native_generators";
 
 /// These are distinct only because the handler runs on a new thread.
 const THREAD_LOCAL_SAMPLES: [&str; 7] = [
@@ -83,7 +85,7 @@ async fn every_library_is_distinct_in_200_clones() {
 
 #[tokio::test]
 async fn libraries_repeat_without_their_sdk_mechanism() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&[KEEP_NATIVE_GENERATORS]).await;
     assert_repeats(&cluster, "keep_thread", &[&THREAD_LOCAL_SAMPLES]).await;
     let faults = "keep_thread,keep_fastrand_seed";
     assert_repeats(&cluster, faults, &[&THREAD_LOCAL_SAMPLES, &["fastrand"]]).await;
@@ -100,7 +102,7 @@ async fn libraries_repeat_without_their_sdk_mechanism() {
 
 #[tokio::test]
 async fn openssl_repeats_without_a_new_pid() {
-    let cluster = Cluster::start_with_faults(&["keep_pid"]).await;
+    let cluster = Cluster::start_with_faults(&["keep_pid", KEEP_NATIVE_GENERATORS]).await;
     assert_repeats(
         &cluster,
         "keep_thread",

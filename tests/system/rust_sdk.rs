@@ -86,6 +86,26 @@ async fn error_of_the_initializer_or_of_a_hook_fails_the_deployment() {
         let output = cluster.try_deploy(DIRECTORY, &options).await;
         output.assert_failure(&format!("{phase} failed on purpose"));
     }
+    let output = (cluster.try_deploy(DIRECTORY, &["--env=HANGING_PHASE=after_restore_2"])).await;
+    let mut lines = include_str!("../functions/rust-sdk/src/main.rs").lines();
+    let index = lines.position(|line| line.ends_with(".after_restore(|state| {"));
+    let location = format!("src/main.rs:{}:", index.unwrap() + 1);
+    output.assert_failure(&format!(
+        "the running hook was rust_sdk::main::{{{{closure}}}} ({location}"
+    ));
+}
+
+#[tokio::test]
+async fn calls_reach_the_host_under_lambda_runtime() {
+    let cluster = Cluster::start_default().await;
+    let options = ["--env=USE_SDK=1", "--env=RESEED=1"];
+    (cluster.deploy_directory("tests/functions/aws-rust", &options)).await;
+    let client = cluster.get_client();
+    let response = client.invoke_until_acknowledged("aws-rust", "sdk", "{}");
+    assert_eq!(
+        response.await.parse_json()["sdk"],
+        json!([404, true, false])
+    );
 }
 
 #[tokio::test]

@@ -277,7 +277,7 @@ async fn guest_calls_get_the_documented_results() {
 
 #[tokio::test]
 async fn misbehaving_guest_harms_only_itself_and_its_output_is_sanitized() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&["skip_trial_resume"]).await;
     let function = Function::deploy_function(&cluster, "noisy", "").await;
     let worker_id = format_worker_id(function.commit_action("print").await.generation);
     wait_for_log(&cluster, "xxx [truncated]").await;

@@ -47,6 +47,9 @@ pub(crate) struct ProcessImage {
     pub signal_actions: Vec<(u64, [u64; 4])>,
     /// The kind and the `struct itimerval` of each armed interval timer.
     pub interval_timers: Vec<(u64, [u64; 4])>,
+    /// The number and the `struct rlimit` of each resource limit that the process has changed.
+    #[serde(default)]
+    pub resource_limits: Vec<(u32, [u64; 2])>,
     pub executable_path: Option<String>,
     pub working_directory: String,
     pub umask: u64,
@@ -277,6 +280,12 @@ pub(crate) struct Channel {
     /// What each side has not read yet.
     pub unread_messages: [Vec<HexBytes>; 2],
     pub has_shut_down_writes: [bool; 2],
+    /// For TCP, the local address of side 0, and its peer as it names it.
+    #[serde(default)]
+    pub addresses: Option<[std::net::SocketAddr; 2]>,
+    /// For TCP, the local address of side 1 if that is open. It can be IPv6 where side 0 is IPv4.
+    #[serde(default)]
+    pub peer_local_address: Option<std::net::SocketAddr>,
 }
 
 #[derive(Serialize, Deserialize, Debug, PartialEq, Clone, Copy)]

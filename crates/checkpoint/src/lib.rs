@@ -22,7 +22,9 @@ mod vdso;
 mod vector_state;
 
 pub use compatibility::Incompatibility;
-pub use dump::{DumpReport, DumpTarget, ForeignRuntime, InitTracer, SaveConnection, dump_process};
+pub use dump::{
+    DumpReport, DumpTarget, ForeignRuntime, Generators, InitTracer, SaveConnection, dump_process,
+};
 pub use error::CheckpointError;
 pub use format::MANIFEST_FILE_NAME;
 pub use restore::{GenerationFiles, Image, MemoryCallServer, WorkingSet};

@@ -8,7 +8,7 @@ use libc::{IPPROTO_IPV6, IPPROTO_TCP, SOL_SOCKET};
 use crate::format::{HexBytes, SocketOption};
 
 /// Options whose default is all zeros.
-const SAVED_OPTIONS: [(i32, i32); 10] = [
+const SAVED_OPTIONS: [(i32, i32); 11] = [
     (SOL_SOCKET, libc::SO_REUSEADDR),
     (SOL_SOCKET, libc::SO_REUSEPORT),
     (SOL_SOCKET, libc::SO_KEEPALIVE),
@@ -18,6 +18,7 @@ const SAVED_OPTIONS: [(i32, i32); 10] = [
     (SOL_SOCKET, libc::SO_RCVTIMEO),
     (SOL_SOCKET, libc::SO_SNDTIMEO),
     (IPPROTO_TCP, libc::TCP_NODELAY),
+    (IPPROTO_TCP, libc::TCP_CORK),
     (IPPROTO_IPV6, libc::IPV6_V6ONLY),
 ];
 

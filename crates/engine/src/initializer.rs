@@ -46,6 +46,7 @@ pub struct Initializer {
     directory: CacheDirectory,
     output_inode: u64,
     limits: Limits,
+    extra_addresses: Vec<SocketAddrV4>,
     _cpu_claim: Option<CpuClaim>,
 }
 
@@ -76,7 +77,7 @@ impl Engine {
         spec: InitializerSpec,
     ) -> Result<(Initializer, GuestEndpoints), EngineError> {
         let (engine, root) = (self.clone(), directory.get_root_path());
-        let limits = spec.limits;
+        let (limits, extra_addresses) = (spec.limits, spec.extra_addresses.clone());
         let create_slot = move || {
             prepare_root(&root)?;
             let program = spec.command.first();
@@ -130,6 +131,7 @@ impl Engine {
                 directory,
                 output_inode,
                 limits,
+                extra_addresses,
                 _cpu_claim: cpu_claim,
             },
             endpoints,
@@ -181,6 +183,7 @@ impl Initializer {
                 init_tracer: &initializer.tracer,
                 output_inode: initializer.output_inode,
                 pending_call_port: call.client_port,
+                extra_addresses: &initializer.extra_addresses,
                 save_connection: &save_connection,
                 reseed_thread_id: call.reseed_thread_id,
                 max_data_bytes: initializer.limits.memory_bytes + initializer.limits.tmp_bytes,

@@ -130,7 +130,8 @@ impl SlotHandle {
             .0
             .limit_poller
             .unwatch_slot(self.get_slot().get_launcher_pid());
-        is_empty
+        // A cgroup remembers a kill for memory, which would count against the next worker.
+        is_empty && self.get_slot().get_monitor().find_violation().is_none()
     }
 
     async fn receive_report(&self) -> Result<Report, SandboxError> {

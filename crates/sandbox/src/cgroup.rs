@@ -22,6 +22,8 @@ const MOUNT_POINT: &str = "/sys/fs/cgroup";
 const CONTROLLERS: [&str; 3] = ["memory", "pids", "cpu"];
 const NAME_PREFIX: &str = "clonesafe-workers-";
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A host holds its start locks for a few milliseconds, unless it is paused.
+const START_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const CPU_PERIOD_US: u64 = 100_000;
 /// The workers together weigh as much as one thread for each so many cores. The nodes' threads go
 /// first, and other busy processes cannot starve the workers as they would a single thread.
@@ -125,7 +127,7 @@ pub(crate) struct CgroupParent {
 impl CgroupParent {
     pub(crate) fn create() -> Result<Self, SystemError> {
         let own_directories = find_own_directories()?;
-        let _start_locks = lock_and_remove_abandoned_parents(&own_directories)?;
+        let _start_locks = lock_and_remove_abandoned_parents(&own_directories);
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         if let [own_directory] = &own_directories[..] {
             // A v2 cgroup with controllers for its children can hold no process itself.
@@ -143,7 +145,9 @@ impl CgroupParent {
             }
         }
         let name = format!("{NAME_PREFIX}{}", std::process::id());
-        let directories = Directories::create_below(&own_directories, &name)?;
+        // Without the start locks, their holder can remove a directory that is not locked yet.
+        let create = || create_locked_directories(&own_directories, &name);
+        let (directories, locks) = create().or_else(|_| create())?;
         if directories.is_v2() {
             enable_controllers(&directories.0[0])?;
         }
@@ -153,7 +157,7 @@ impl CgroupParent {
             directories.set_cpu_weight((core_count / CORES_PER_THREAD_WEIGHT).max(1))?;
         }
         Ok(Self {
-            _locks: lock_directories(&directories.0)?,
+            _locks: locks,
             directories,
             image_cgroups: Mutex::default(),
             next_index: AtomicU64::new(0),
@@ -171,7 +175,7 @@ impl CgroupParent {
         // The slots of a killed predecessor may still have been exiting when this host started.
         let own_directories = directories.iter().filter_map(|path| path.parent());
         let own_directories: Vec<_> = own_directories.map(Path::to_owned).collect();
-        let _ = lock_and_remove_abandoned_parents(&own_directories);
+        lock_and_remove_abandoned_parents(&own_directories);
     }
 
     fn find_or_create_image_cgroup(&self, root: &Path) -> Result<Arc<Directories>, SystemError> {
@@ -257,10 +261,20 @@ fn find_own_directories() -> Result<Vec<PathBuf>, SystemError> {
 /// and not that of another.
 ///
 /// The returned locks serialize the start of hosts, so that none removes a parent before it is locked.
-fn lock_and_remove_abandoned_parents(
-    own_directories: &[PathBuf],
-) -> Result<Vec<File>, SystemError> {
-    let locks = lock_directories(own_directories)?;
+/// Without them it removes nothing.
+fn lock_and_remove_abandoned_parents(own_directories: &[PathBuf]) -> Option<Vec<File>> {
+    let deadline = Instant::now() + START_LOCK_TIMEOUT;
+    let locks = loop {
+        match lock_directories(own_directories, FlockOperation::NonBlockingLockExclusive) {
+            Ok(locks) => break locks,
+            Err(error)
+                if error.cause.kind() == io::ErrorKind::WouldBlock && Instant::now() < deadline =>
+            {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            Err(_) => return None,
+        }
+    };
     for path in own_directories
         .iter()
         .flat_map(|path| list_child_cgroups(path))
@@ -272,12 +286,26 @@ fn lock_and_remove_abandoned_parents(
             remove_cgroup(&path);
         }
     }
-    Ok(locks)
+    Some(locks)
 }
 
-fn lock_directories(paths: &[PathBuf]) -> Result<Vec<File>, SystemError> {
-    let lock = |path: &PathBuf| lock_directory(path, FlockOperation::LockExclusive);
-    paths.iter().map(lock).collect()
+fn create_locked_directories(
+    parents: &[PathBuf],
+    name: &str,
+) -> Result<(Directories, Vec<File>), SystemError> {
+    let directories = Directories::create_below(parents, name)?;
+    let locks = lock_directories(&directories.0, FlockOperation::LockExclusive)?;
+    for path in &directories.0 {
+        fs::metadata(path).with_context(|| format!("find {}", path.display()))?;
+    }
+    Ok((directories, locks))
+}
+
+fn lock_directories(
+    paths: &[PathBuf],
+    operation: FlockOperation,
+) -> Result<Vec<File>, SystemError> {
+    (paths.iter().map(|path| lock_directory(path, operation))).collect()
 }
 
 pub(crate) struct SlotCgroup {
@@ -321,5 +349,24 @@ impl SlotCgroup {
         };
         let events = fs::read_to_string(self.directories.get_path(name)).unwrap_or_default();
         read_proc_field(&events, "oom_kill ").is_some_and(|count| count != "0")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_lock_of_a_paused_host_only_delays_the_cleanup() {
+        let directory = tempfile::tempdir().unwrap();
+        let own_directories = [directory.path().to_owned()];
+        let abandoned_path = directory.path().join(format!("{NAME_PREFIX}1"));
+        fs::create_dir(&abandoned_path).unwrap();
+        let held_lock = lock_directory(directory.path(), FlockOperation::LockExclusive).unwrap();
+        assert!(lock_and_remove_abandoned_parents(&own_directories).is_none());
+        assert!(abandoned_path.exists());
+        drop(held_lock);
+        assert!(lock_and_remove_abandoned_parents(&own_directories).is_some());
+        assert!(!abandoned_path.exists());
     }
 }

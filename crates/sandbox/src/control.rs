@@ -41,7 +41,7 @@ pub(crate) const COMMAND: u64 = PROGRAM_ADDRESS + 32;
 /// The kernel's `SCM_MAX_FD`.
 const MAX_FDS_PER_MESSAGE: usize = 253;
 const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(MAX_FDS_PER_MESSAGE));
-const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ExitStatus {

@@ -7,14 +7,17 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::ptr::null;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Instant;
 
 use libc::{c_char, c_int, c_void};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{
     PidfdGetfdFlags, Signal, WaitId, WaitIdOptions, pidfd_getfd, pidfd_send_signal, waitid,
 };
+use rustix::thread::futex;
 
-use crate::control::{COMMAND, FAILURE_REPORT, SIGNAL_EXIT_CODE_BASE};
+use crate::control::{COMMAND, FAILURE_REPORT, SETUP_TIMEOUT, SIGNAL_EXIT_CODE_BASE};
 use crate::error::{Context, SystemError};
 use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
 use crate::program::{STEP_SIZE, StepKind};
@@ -156,20 +159,26 @@ fn build_executable(program: &[u8]) -> Vec<u8> {
     file
 }
 
+static HAS_STALLED: AtomicBool = AtomicBool::new(false);
+
 struct ExecArguments {
     executable_fd: c_int,
     control_fd: c_int,
     errno: c_int,
+    is_stalled: bool,
 }
 
 /// Runs between `clone` and `exec` in the host's address space, so it neither allocates nor locks.
 extern "C" fn exec_launcher(pointer: *mut c_void) -> c_int {
     let argv: [*const c_char; 2] = [c"clonesafe-slot".as_ptr(), null()];
     let envp: [*const c_char; 1] = [null()];
-    // SAFETY: `pointer` is the `ExecArguments` of `Launcher::spawn`, whose thread is suspended until
+    // SAFETY: `pointer` is the `ExecArguments` of `Launcher::spawn`, whose thread waits until
     // this process calls exec or exits. The descriptor table is a copy, so the host's is unchanged.
     unsafe {
         let arguments = &mut *pointer.cast::<ExecArguments>();
+        if arguments.is_stalled {
+            libc::syscall(libc::SYS_pause);
+        }
         // Either descriptor may be CONTROL_FD itself, so both move through 0 and 1.
         if libc::dup2(arguments.control_fd, 0) >= 0
             && libc::dup3(arguments.executable_fd, 1, libc::O_CLOEXEC) >= 0
@@ -192,6 +201,22 @@ extern "C" fn exec_launcher(pointer: *mut c_void) -> c_int {
     FAILURE_EXIT_CODE
 }
 
+fn wait_until_zero(word: &AtomicU32) -> io::Result<()> {
+    let deadline = Instant::now() + SETUP_TIMEOUT;
+    while let value @ 1.. = word.load(Ordering::Acquire) {
+        let timeout = deadline.checked_duration_since(Instant::now());
+        let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
+        // The loop checks the word and the deadline again after any error.
+        let _ = futex::wait(
+            word,
+            futex::Flags::empty(),
+            value,
+            Some(&timeout.ok_or(io::ErrorKind::TimedOut)?),
+        );
+    }
+    Ok(())
+}
+
 /// A launcher process. It is PID 1 of its namespace, so its death kills every process of the slot.
 pub(crate) struct Launcher {
     pub(crate) pid: u32,
@@ -212,13 +237,19 @@ impl Launcher {
             executable_fd: executable.as_raw_fd(),
             control_fd: control.as_raw_fd(),
             errno: 0,
+            is_stalled: clonesafe_faults::is_injected("stall_first_launcher")
+                && !HAS_STALLED.swap(true, Ordering::Relaxed),
         };
         let mut stack = vec![0u128; 4096];
         let mut pidfd: c_int = -1;
-        // CLONE_VM spares a copy of the host's page tables.
-        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_NEWPID | libc::CLONE_PIDFD;
-        // SAFETY: CLONE_VFORK suspends this thread for as long as the child uses `stack` and
-        // `arguments`. The child has all signals blocked, so no handler runs in shared memory.
+        // The kernel clears this when the child calls exec or exits.
+        let shares_memory = AtomicU32::new(1);
+        // CLONE_VM spares a copy of the host's page tables. CLONE_VFORK would wait without a timeout.
+        let flags =
+            libc::CLONE_VM | libc::CLONE_CHILD_CLEARTID | libc::CLONE_NEWPID | libc::CLONE_PIDFD;
+        // SAFETY: this function returns only once the child has left the host's memory or has been
+        // reaped, and touches neither `stack` nor `arguments` before. The child has all signals
+        // blocked, so no handler runs in shared memory.
         let pid = unsafe {
             libc::clone(
                 exec_launcher,
@@ -226,6 +257,8 @@ impl Launcher {
                 flags | libc::SIGCHLD,
                 (&raw mut arguments).cast(),
                 &raw mut pidfd,
+                null::<c_void>(),
+                shares_memory.as_ptr(),
             )
         };
         let pid = u32::try_from(pid).map_err(|_| io::Error::last_os_error());
@@ -233,6 +266,8 @@ impl Launcher {
         // SAFETY: the successful clone stored a new descriptor in `pidfd` that nothing else owns.
         let pidfd = unsafe { OwnedFd::from_raw_fd(pidfd) };
         let launcher = Self { pid, pidfd };
+        // After a timeout, the drop of `launcher` reaps the child before `stack` is freed.
+        wait_until_zero(&shares_memory).context("execute the launcher")?;
         match arguments.errno {
             0 => Ok(launcher),
             errno => Err(io::Error::from_raw_os_error(errno)).context("execute the launcher"),

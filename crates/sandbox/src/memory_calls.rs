@@ -82,9 +82,16 @@ impl MemoryCallFilter {
         let (action, discards): (_, &[_]) = match self.listener_flags != 0 {
             true => (
                 SECCOMP_RET_USER_NOTIF,
-                &[MADV_DONTNEED as u32, MADV_FREE as u32],
+                &[
+                    MADV_DONTNEED as u32,
+                    MADV_DONTNEED_LOCKED as u32,
+                    MADV_FREE as u32,
+                ],
             ),
-            false => (SECCOMP_RET_ERRNO | ENOSYS as u32, &[MADV_DONTNEED as u32]),
+            false => (
+                SECCOMP_RET_ERRNO | ENOSYS as u32,
+                &[MADV_DONTNEED as u32, MADV_DONTNEED_LOCKED as u32],
+            ),
         };
         let selectors = [
             CallSelector::new(SYS_mremap),
@@ -179,6 +186,16 @@ impl MemoryCallListener {
 
     pub fn fail_call(&self, call: &MemoryCall, errno: c_int) {
         self.send_response(call, -errno, 0);
+    }
+
+    /// Ends a call that the host cannot serve. Allocators ignore the result of `madvise` and would
+    /// take the old bytes for zeros, so its process is killed.
+    pub fn abort_call(&self, call: &MemoryCall) {
+        if call.number == SYS_madvise && self.is_pending(call) {
+            // SAFETY: the call takes no pointer. SIGKILL to a thread ends its whole process.
+            unsafe { syscall(SYS_tkill, call.tid, SIGKILL) };
+        }
+        self.fail_call(call, EAGAIN);
     }
 
     fn send_response(&self, call: &MemoryCall, error: c_int, flags: u32) {

@@ -189,6 +189,24 @@ impl Routine {
         self.set_resource_limit(program, resource as u32, value.min(host_limit));
     }
 
+    /// Sets the soft and hard `values`, as far as the host's hard limit allows.
+    pub fn restore_resource_limit(
+        &mut self,
+        program: &mut Program,
+        resource: u32,
+        values: [u64; 2],
+    ) {
+        let mut host_limits = libc::rlimit {
+            rlim_cur: 0,
+            rlim_max: 0,
+        };
+        // SAFETY: the call writes one `struct rlimit`. If it fails, so does the step.
+        unsafe { libc::getrlimit(resource, &raw mut host_limits) };
+        let values = values.map(|value| value.min(host_limits.rlim_max));
+        let arguments = [resource.into(), program.add_words(&values)];
+        self.add_call("restore a resource limit", libc::SYS_setrlimit, &arguments);
+    }
+
     pub(crate) fn wait_for_word(&mut self, address: u64, futex_operation: i32) {
         let arguments = [address, futex_operation.cast_unsigned().into()];
         self.push_step(StepKind::Wait, "wait", libc::SYS_futex, &arguments, 0);

@@ -162,7 +162,11 @@ fn wait_for_restore() -> Result<Response, SdkError> {
     )?;
     claim_generation();
     if !faults::is_injected("keep_libc_generators") {
-        libc_state::reseed_generators();
+        // SAFETY: the host keeps the other threads stopped until the report below.
+        #[allow(unsafe_code)]
+        unsafe {
+            libc_state::reseed_generators()
+        };
     }
     // The image's other threads are stopped until this call, and may hold the locks used below.
     if response.find_header("Clonesafe-Report-Reseed").is_some() {

@@ -12,11 +12,15 @@ unsafe extern "C" {
 /// The state of `random`: one word that describes the generator, then its 31 words.
 static RANDOM_STATE: [AtomicU32; 32] = [const { AtomicU32::new(0) }; 32];
 
-/// Reseeds `random`, `rand` and the `drand48` family. The other threads must be stopped.
+/// Reseeds `random`, `rand` and the `drand48` family.
 ///
 /// `srandom` takes 32 bits, so two of 77,000 workers would probably share a seed. This replaces
 /// the whole state instead.
-pub(crate) fn reseed_generators() {
+///
+/// # Safety
+///
+/// No other thread may run.
+pub(crate) unsafe fn reseed_generators() {
     let generate_word = || u32::from_le_bytes(generate_bytes());
     let mut rand48_state = [(); 3].map(|()| u16::from_le_bytes(generate_bytes()));
     // SAFETY: `RANDOM_STATE` is static, word-aligned, writable through its atomics and has the

@@ -1,4 +1,4 @@
-"""Exercises the Python SDK. `FAILING_PHASE` names a phase that raises."""
+"""Exercises the Python SDK. The phase `FAILING_PHASE` raises, and `HANGING_PHASE` hangs."""
 
 import os
 import socket
@@ -18,6 +18,8 @@ events = []
 def record_event(name):
     if os.environ.get("FAILING_PHASE") == name:
         raise RuntimeError(f"{name} failed on purpose")
+    if os.environ.get("HANGING_PHASE") == name:
+        threading.Event().wait()
     events.append(name)
 
 
@@ -26,7 +28,7 @@ for suffix in ("1", "2"):
     clonesafe.register_before_checkpoint(partial(record_event, f"before_{suffix}"))
     clonesafe.register_after_restore(partial(record_event, f"after_{suffix}"))
 snapshot_restore_py.register_before_snapshot(record_event, "aws_before")
-snapshot_restore_py.register_after_restore(record_event, name="aws_after")
+snapshot_restore_py.register_after_restore(lambda name: record_event(name), name="aws_after")
 
 # The runtime's own connections must ignore this.
 socket.setdefaulttimeout(0.001)

@@ -145,7 +145,8 @@ async fn only_listed_destinations_are_reachable() {
 }
 
 async fn list_texts_sent_around_reseeding(faults: &[&str]) -> Vec<String> {
-    let cluster = Cluster::start_with_faults(faults).await;
+    // The worker that `deploy` starts would connect too.
+    let cluster = Cluster::start_with_faults(&[faults, &["skip_trial_resume"]].concat()).await;
     let server = Server::start_echo().await;
     let command = "command = ['python3', 'early.py']\nhook_timeout = '60s'";
     let destination = describe_echo_destination(&server);

@@ -15,6 +15,8 @@ use crate::harness::{Cluster, TIMEOUT, Worker, wait_for_value};
 
 /// A manifest setting that makes every request a resume.
 pub const SINGLE_USE: &str = "max_invocations_per_worker = 1";
+/// A fault that lets a function deploy although its hook never finishes.
+pub const SKIP_TRIAL_RESUME: &str = "skip_trial_resume";
 
 /// `settings` are lines of the manifest.
 pub async fn deploy_function(cluster: &Cluster, name: &str, settings: &[&str]) {

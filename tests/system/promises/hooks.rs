@@ -1,7 +1,7 @@
 //! P2: no request runs until its worker's restore hooks have finished.
 
 use super::function::{
-    count_executions, deploy_function, release_barriers_during, wait_for_barrier,
+    SKIP_TRIAL_RESUME, count_executions, deploy_function, release_barriers_during, wait_for_barrier,
 };
 use super::history::{History, count_entries};
 use super::{Verdict, assert_violation, require};
@@ -9,7 +9,7 @@ use crate::harness::Cluster;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn slow_hook_delays_the_request_until_it_has_finished() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&[SKIP_TRIAL_RESUME]).await;
     deploy_function(
         &cluster,
         "slow",
@@ -33,7 +33,7 @@ async fn slow_hook_delays_the_request_until_it_has_finished() {
 }
 
 async fn check_hook_admits_no_request(hook: &str, faults: &[&str]) -> Verdict {
-    let cluster = Cluster::start_with_faults(faults).await;
+    let cluster = Cluster::start_with_faults(&[faults, &[SKIP_TRIAL_RESUME]].concat()).await;
     deploy_function(&cluster, hook, &[&format!("env.HOOK = '{hook}'")]).await;
     let history = History::new(&cluster);
     let response = history.send_attempt(hook, "request", "").await.unwrap();

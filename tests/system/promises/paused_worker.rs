@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-use super::function::{deploy_function, release_barrier, visit_workers_during, wait_for_barrier};
+use super::function::{
+    SKIP_TRIAL_RESUME, deploy_function, release_barrier, visit_workers_during, wait_for_barrier,
+};
 use super::history::History;
 use crate::harness::{Cluster, Pause, Signal, Worker, send_signal, wait_until};
 
@@ -25,7 +27,7 @@ async fn kill_other_workers(cluster: &Cluster, survivor: Worker) {
 
 /// Returns whether the paused worker outlived its pause.
 async fn pause_worker_during_its_restore(faults: &[&str]) -> bool {
-    let cluster = Cluster::start_with_faults(faults).await;
+    let cluster = Cluster::start_with_faults(&[faults, &[SKIP_TRIAL_RESUME]].concat()).await;
     deploy_function(
         &cluster,
         "paused",

@@ -4,13 +4,15 @@
 
 use std::fs::File;
 use std::io::{self, IoSliceMut, Read};
+use std::net::{SocketAddr, SocketAddrV4};
 use std::os::fd::BorrowedFd;
 
-use clonesafe_sandbox::{Context, SystemError};
+use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS, SystemError};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, recvmsg, send};
 use socket2::{Domain, SockRef, Type};
 
+use super::sockets::read_peer_address;
 use crate::error::CheckpointError;
 use crate::format::{Channel, ChannelKind, FileTable, HexBytes, OpenFileKind};
 
@@ -38,6 +40,8 @@ pub(super) fn add_pipe_end(
             kind: ChannelKind::Pipe { capacity },
             unread_messages: Default::default(),
             has_shut_down_writes: [false; 2],
+            addresses: None,
+            peer_local_address: None,
         });
     }
     let side = usize::from(flags & libc::O_ACCMODE == libc::O_WRONLY);
@@ -60,28 +64,41 @@ pub(super) fn add_pipe_end(
 }
 
 /// Turns those of `connections` (open file indexes with their sockets) into channels that do not
-/// lead to the host.
+/// lead to the host, which listens at `extra_addresses` and at that of the Runtime API.
 pub(super) fn add_socket_channels(
     connections: &[(usize, BorrowedFd)],
+    extra_addresses: &[SocketAddrV4],
     table: &mut FileTable,
 ) -> Result<(), SystemError> {
+    // This sends the bytes that a TCP socket holds back. The options have been saved.
+    for (_, fd) in connections {
+        let _ = SockRef::from(fd).set_tcp_nodelay(true);
+    }
+    let is_host = |address: SocketAddr| {
+        (extra_addresses.iter().copied().map(SocketAddr::V4))
+            .chain([RUNTIME_API_ADDRESS])
+            .any(|host| convert_to_canonical(address) == host)
+    };
     let mut ends: Vec<_> = connections
         .iter()
         .map(|(index, fd)| SocketEnd::inspect(*index, *fd))
-        // A connection that the host has closed since its classification stays reset.
-        .filter(|end| !matches!(end, Err(error) if error.kind() == io::ErrorKind::NotConnected))
         .collect::<io::Result<_>>()
         .context("inspect a connection")?;
     while let Some(end) = ends.pop() {
         let peer = end.find_peer(&ends).map(|index| ends.remove(index));
-        // A Unix socket without a peer has seen it close. A TCP socket without one stays reset.
-        if peer.is_none() && end.kind == ChannelKind::Tcp {
+        // Without a peer, a socket has seen it close. A TCP socket may instead lead to the host, to
+        // a connection that was not accepted, or to one that was reset.
+        if let (None, Some([_, peer_address])) = (&peer, end.addresses)
+            && (is_host(peer_address) || !end.has_seen_shutdown || end.has_error)
+        {
             continue;
         }
         let mut channel = Channel {
             kind: end.kind,
             unread_messages: Default::default(),
             has_shut_down_writes: [false; 2],
+            addresses: end.addresses,
+            peer_local_address: peer.as_ref().and_then(|peer| Some(peer.addresses?[0])),
         };
         for (side, end) in [end].into_iter().chain(peer).enumerate() {
             let channel_index = table.channels.len();
@@ -101,10 +118,11 @@ struct SocketEnd<'a> {
     open_file_index: usize,
     fd: BorrowedFd<'a>,
     kind: ChannelKind,
-    /// The local port and the peer's, for TCP.
-    ports: Option<(u16, u16)>,
+    /// The local address and the peer's, for TCP.
+    addresses: Option<[SocketAddr; 2]>,
     unread_messages: Vec<HexBytes>,
     has_seen_shutdown: bool,
+    has_error: bool,
 }
 
 impl<'a> SocketEnd<'a> {
@@ -119,11 +137,12 @@ impl<'a> SocketEnd<'a> {
         let addresses = socket
             .local_addr()?
             .as_socket()
-            .zip(socket.peer_addr()?.as_socket());
+            .zip(read_peer_address(fd)?.as_socket());
         // The options have been saved. A stream has credentials even at its end.
         if kind != ChannelKind::Tcp {
             socket.set_passcred(socket.r#type()? != Type::STREAM)?;
         }
+        let has_error = socket.take_error()?.is_some();
         let unread_messages = receive_messages(fd);
         let mut poll_fds = [PollFd::new(&fd, PollFlags::RDHUP)];
         poll(&mut poll_fds, Some(&Timespec::default()))?;
@@ -131,15 +150,18 @@ impl<'a> SocketEnd<'a> {
             open_file_index,
             fd,
             kind,
-            ports: addresses.map(|(local, peer)| (local.port(), peer.port())),
+            addresses: addresses.map(Into::into),
+            has_error,
             unread_messages,
             has_seen_shutdown: poll_fds[0].revents().contains(PollFlags::RDHUP),
         })
     }
 
     fn find_peer(&self, candidates: &[SocketEnd]) -> Option<usize> {
-        candidates.iter().position(|other| match self.ports {
-            Some((local_port, peer_port)) => other.ports == Some((peer_port, local_port)),
+        candidates.iter().position(|other| match self.addresses {
+            Some([local, peer]) => other.addresses.is_some_and(|addresses| {
+                addresses.map(convert_to_canonical) == [peer, local].map(convert_to_canonical)
+            }),
             // Either direction may be shut down.
             None => other.kind == self.kind && (self.can_reach(other) || other.can_reach(self)),
         })
@@ -153,6 +175,10 @@ impl<'a> SocketEnd<'a> {
         let _ = send(self.fd, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         !receive_messages(other.fd).is_empty()
     }
+}
+
+fn convert_to_canonical(address: SocketAddr) -> SocketAddr {
+    (address.ip().to_canonical(), address.port()).into()
 }
 
 /// An empty message and the end of a stream both have no bytes. With `SO_PASSCRED` a message also

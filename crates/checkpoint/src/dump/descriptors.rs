@@ -2,10 +2,12 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
 use clonesafe_sandbox::{Context, list_proc_entries, read_proc_field};
+use rustix::fs::RawDir;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::channels::{add_pipe_end, add_socket_channels};
@@ -58,6 +60,12 @@ pub(super) fn dump_files(
         let metadata = file.metadata().context("inspect a descriptor")?;
         let file_type = metadata.file_type();
         let kind = match (link.as_str(), convert_to_guest_path(link)) {
+            (_, Some(path)) if file_type.is_dir() && !super::is_unlinked(&path) => {
+                let offset = convert_directory_offset(file, parse_field(fdinfo, "pos:", 10)?);
+                let offset =
+                    offset.ok_or_else(|| refuse(&format!("a partly read directory, {path},")))?;
+                OpenFileKind::Path { path, offset }
+            }
             (_, Some(path)) if !super::is_unlinked(&path) => OpenFileKind::Path {
                 path,
                 offset: parse_field(fdinfo, "pos:", 10)?,
@@ -82,7 +90,7 @@ pub(super) fn dump_files(
                 if read_proc_field(fdinfo, "scm_fds:").is_some_and(|count| count != "0") {
                     return Err(refuse("unreceived descriptors in a socket"));
                 }
-                let kind = classify_socket(file.as_fd(), target)?;
+                let kind = classify_socket(pid, file.as_fd(), target)?;
                 if kind == OpenFileKind::ResetConnection {
                     connections.push((index, file.as_fd()));
                 }
@@ -105,7 +113,7 @@ pub(super) fn dump_files(
             kind,
         });
     }
-    add_socket_channels(&connections, &mut table)?;
+    add_socket_channels(&connections, target.extra_addresses, &mut table)?;
     if table
         .open_files
         .iter()
@@ -147,6 +155,18 @@ fn inspect_descriptors(pid: u32) -> Result<(Vec<Descriptor>, Vec<InspectedFile>)
         });
     }
     Ok((descriptors, files))
+}
+
+/// Returns the offset that continues a listing in the restored directory, or `None` if entries
+/// remain. Their order and offsets depend on the kernel and on the order of their creation.
+fn convert_directory_offset(directory: &File, offset: u64) -> Option<u64> {
+    const END_OFFSET: u64 = i32::MAX as u64;
+    if offset == 0 {
+        return Some(0);
+    }
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let is_exhausted = RawDir::new(directory, &mut buffer).next().is_none();
+    is_exhausted.then_some(END_OFFSET)
 }
 
 /// Changes the counter. Kernels before 6.5 do not show the mode in `fdinfo`.

@@ -68,8 +68,10 @@ impl GuestCaller {
         self.stack_pointer
     }
 
-    fn reserve_stack(&mut self, byte_count: u64) {
+    /// Returns the address of the reserved bytes.
+    pub(super) fn reserve_stack(&mut self, byte_count: u64) -> u64 {
         self.stack_pointer = self.stack_pointer.wrapping_sub(byte_count) & !(STACK_ALIGNMENT - 1);
+        self.stack_pointer
     }
 
     /// Copies `text` and a NUL to the stack, and returns their address.

@@ -5,7 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use super::tracer::Tracer;
 use crate::format::Mapping;
+use crate::pagemap::{PageState, find_pages};
 
 const BLOCK_SIZE: u64 = 256 << 10;
 
@@ -20,6 +22,19 @@ pub(super) fn scan_words<const WORD_COUNT: usize>(
     let extents = writable_mappings.flat_map(|mapping| &mapping.extents);
     let ranges = extents.map(|extent| extent.position..extent.position + extent.length);
     scan_ranges(memory, ranges, visit)
+}
+
+/// As [`scan_words`], for the pages in `ranges` that the process has written.
+pub(super) fn scan_written_pages<const WORD_COUNT: usize>(
+    tracer: &Tracer,
+    ranges: Vec<Range<u64>>,
+    mut visit: impl FnMut(u64, [u64; WORD_COUNT]),
+) -> io::Result<()> {
+    let pagemap = File::open(format!("/proc/{}/pagemap", tracer.pid))?;
+    ranges.into_iter().try_for_each(|range| {
+        let written_ranges = find_pages(&pagemap, range, PageState::is_private)?;
+        scan_ranges(&tracer.memory, written_ranges, &mut visit)
+    })
 }
 
 /// As [`scan_words`], for the addresses in `ranges`.

@@ -5,6 +5,7 @@ mod channels;
 mod data_writer;
 mod descriptors;
 mod fork_handlers;
+mod generators;
 mod guest_call;
 pub(crate) mod init_thread;
 mod init_tracer;
@@ -14,6 +15,7 @@ mod main_thread_id;
 mod memory;
 mod memory_scan;
 mod modules;
+mod resource_limits;
 mod runtimes;
 mod sockets;
 mod sqlite;
@@ -23,11 +25,13 @@ pub(crate) mod tracer;
 mod tsc_clocks;
 
 use std::fs;
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 
 use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, read_proc_field};
 
 use self::data_writer::DataWriter;
+pub use self::generators::Generators;
 pub use self::init_tracer::InitTracer;
 use self::modules::Modules;
 pub use self::runtimes::ForeignRuntime;
@@ -52,6 +56,8 @@ pub struct DumpTarget<'a> {
     pub output_inode: u64,
     /// The local port of the connection on which the process waits for the Runtime API.
     pub pending_call_port: u16,
+    /// The addresses of the host's listeners, besides the Runtime API's.
+    pub extra_addresses: &'a [SocketAddrV4],
     pub save_connection: &'a SaveConnection,
     pub reseed_thread_id: Option<u32>,
     /// An image also stores pages that cost the process nothing: zero pages and small gaps.
@@ -63,6 +69,7 @@ pub struct DumpReport {
     pub other_thread_names: Vec<String>,
     pub memory_bytes: u64,
     pub foreign_runtime: Option<ForeignRuntime>,
+    pub generators: Generators,
 }
 
 /// Writes the process to `directory`. The process cannot continue afterwards, even after an error.
@@ -76,7 +83,8 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     refuse_other_processes(target.launcher_pid, pid)?;
     let tracer = Tracer::stop_process(pid, target.init_tracer.release_process()?)?;
     let first_tid = find_first_thread(&tracer, target.reseed_thread_id)?;
-    let (tracer, fork_handlers) = fork_handlers::run_prepare_handlers(tracer, first_tid)?;
+    let (tracer, fork_handlers, random_ranges) =
+        fork_handlers::run_prepare_handlers(tracer, first_tid)?;
     refuse_other_processes(target.launcher_pid, pid)?;
     if !read_proc_file(pid, "timers")?.is_empty() {
         return Err(CheckpointError::Unsupported(
@@ -91,6 +99,8 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         clocks: Clocks::read(),
         reseed_thread_id: target.reseed_thread_id,
         fork_handlers,
+        random_ranges,
+        resource_limits: resource_limits::dump_changed_limits(pid, target.launcher_pid)?,
         ..ProcessImage::default()
     };
     // The areas are read first, because reading the threads maps a scratch page.
@@ -114,6 +124,8 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
     image.replaces_main_thread_id =
         main_thread_id::is_replaceable(&tracer, &image).context("find the main thread's locks")?;
+    let generators = Generators::find_in_process(&tracer.memory, &modules, &image)
+        .context("find random generators")?;
     tracer.check_still_stopped()?;
     image.tmp_entries = tmp.into_entries();
     image.data_length = writer.get_length();
@@ -132,6 +144,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         other_thread_names,
         memory_bytes: image.data_length,
         foreign_runtime: runtimes::find_foreign_runtime(&modules),
+        generators,
     })
 }
 

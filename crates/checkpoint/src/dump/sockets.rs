@@ -1,8 +1,10 @@
 //! The classification of a process's sockets.
 
-use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
+use std::{fs, io};
 
 use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS};
 use socket2::{Domain, SockAddr, SockRef, Type};
@@ -14,6 +16,7 @@ use crate::format::{HexBytes, OpenFileKind, SocketAddress, UnpairedSocket};
 /// A connection that the host does not replace is a `ResetConnection`, until its peer is found
 /// inside the process.
 pub(super) fn classify_socket(
+    pid: u32,
     fd: BorrowedFd,
     target: &DumpTarget,
 ) -> Result<OpenFileKind, CheckpointError> {
@@ -30,9 +33,21 @@ pub(super) fn classify_socket(
         let description = "a Unix datagram socket that is connected to a name".to_owned();
         return Err(CheckpointError::Unsupported(description));
     }
+    let local_address = socket.local_addr().context("inspect a socket")?;
+    // The restore binds a relative path in the final working directory.
+    if let Some(path) = local_address
+        .as_pathname()
+        .filter(|path| path.is_relative())
+        && !fs::symlink_metadata(Path::new(&format!("/proc/{pid}/cwd")).join(path))
+            .is_ok_and(|metadata| metadata.file_type().is_socket())
+    {
+        let description =
+            format!("a Unix socket at {path:?}, relative to a former working directory");
+        return Err(CheckpointError::Unsupported(description));
+    }
     let classify = || -> io::Result<OpenFileKind> {
         let (domain, socket_type) = (socket.domain()?, socket.r#type()?);
-        let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr().ok());
+        let peer_address = read_peer_address(fd).ok();
         let internet_peer = peer_address.as_ref().and_then(SockAddr::as_socket);
         let peer_port = internet_peer.map(|peer| peer.port());
         let local_port = local_address.as_socket().map(|address| address.port());
@@ -64,6 +79,28 @@ pub(super) fn classify_socket(
         }))
     };
     Ok(classify().context("inspect a socket")?)
+}
+
+/// Unlike `getpeername`, this also knows the peer of a TCP connection that has ended.
+pub(super) fn read_peer_address(fd: BorrowedFd) -> io::Result<SockAddr> {
+    let socket = SockRef::from(&fd);
+    if socket.domain()? == Domain::UNIX {
+        return socket.peer_addr();
+    }
+    // The kernel refuses a buffer that is longer than the address.
+    let address_length = socket.local_addr()?.len();
+    // SAFETY: the kernel writes at most `address_length` bytes, which the storage holds.
+    let result = unsafe {
+        SockAddr::try_init(|storage, length| {
+            *length = address_length;
+            let (level, name) = (libc::SOL_SOCKET, libc::SO_PEERNAME);
+            match libc::getsockopt(fd.as_raw_fd(), level, name, storage.cast(), length) {
+                0 => Ok(()),
+                _ => Err(io::Error::last_os_error()),
+            }
+        })
+    };
+    result.map(|((), address)| address)
 }
 
 fn convert_bound_address(address: &SockAddr) -> Option<SocketAddress> {

@@ -11,7 +11,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
 use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
-use socket2::{Domain, SockRef, Socket};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::descriptors::is_passed_by_host;
 use crate::format::{
@@ -48,7 +48,10 @@ impl GenerationFiles {
                 .iter()
                 .filter(|file| is_passed_by_host(file))
                 .collect();
-            // These are bound first, so that no connection takes their ports as its ephemeral one.
+            // These need the ports that listeners will take.
+            let bound_channels: Vec<_> =
+                (table.channels.iter().map(create_bound_connection)).collect::<io::Result<_>>()?;
+            // These are bound next, so that no connection takes their ports as its ephemeral one.
             let create_if_unpaired = |file: &&OpenFile| match &file.kind {
                 OpenFileKind::Socket(socket) => create_unpaired_socket(socket, file).map(Some),
                 _ => Ok(None),
@@ -59,10 +62,8 @@ impl GenerationFiles {
                 .collect::<io::Result<_>>()?;
             let (output, output_writer) = pipe_with(PipeFlags::CLOEXEC)?;
             let (pending_call_client, pending_call) = network.create_connection()?;
-            let channels = table
-                .channels
-                .iter()
-                .map(|channel| create_channel(channel, &network));
+            let channels = (table.channels.iter().zip(bound_channels))
+                .map(|(channel, ends)| create_channel(channel, ends, &network));
             let mut factory = Factory {
                 channel_ends: channels.collect::<io::Result<_>>()?,
                 network,
@@ -121,7 +122,7 @@ impl Factory {
             }
         };
         let fd = fd.ok_or(io::ErrorKind::InvalidData)?;
-        // A connection comes back as IPv4, whatever it was.
+        // The IPv6 options cannot be set on a connection.
         let options = file
             .socket_options
             .iter()
@@ -159,10 +160,14 @@ fn create_unpaired_socket(saved: &UnpairedSocket, file: &OpenFile) -> io::Result
     let socket = Socket::new(saved.domain.into(), saved.socket_type.into(), None)?;
     apply_options(socket.as_fd(), &file.socket_options)?;
     if let Some(SocketAddress::Internet(address)) = saved.local_address {
+        // A restored connection may have the same port.
+        let reuses_address = socket.reuse_address()?;
+        socket.set_reuse_address(reuses_address || socket.r#type()? == Type::STREAM)?;
         socket.bind(&address.into())?;
         if saved.is_listening {
             socket.listen(libc::SOMAXCONN)?;
         }
+        socket.set_reuse_address(reuses_address)?;
     }
     if let Some(address) = saved.peer_address {
         socket.connect(&address.into())?;
@@ -170,7 +175,28 @@ fn create_unpaired_socket(saved: &UnpairedSocket, file: &OpenFile) -> io::Result
     Ok(socket.into())
 }
 
-fn create_channel(channel: &Channel, network: &SlotNetwork) -> io::Result<[Option<OwnedFd>; 2]> {
+/// Connects the two ends of `channel` at their addresses, if the image has those.
+fn create_bound_connection(channel: &Channel) -> io::Result<Option<[Socket; 2]>> {
+    let Some([local_address, peer_address]) = channel.addresses else {
+        return Ok(None);
+    };
+    let bind_socket = |address: SocketAddr| {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into()).map(|()| socket)
+    };
+    let listener = bind_socket(channel.peer_local_address.unwrap_or(peer_address))?;
+    let client = bind_socket(local_address)?;
+    listener.listen(1)?;
+    client.connect(&peer_address.into())?;
+    Ok(Some([client, listener.accept()?.0]))
+}
+
+fn create_channel(
+    channel: &Channel,
+    bound_ends: Option<[Socket; 2]>,
+    network: &SlotNetwork,
+) -> io::Result<[Option<OwnedFd>; 2]> {
     let ends: [OwnedFd; 2] = match channel.kind {
         ChannelKind::Pipe { capacity } => {
             let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
@@ -182,7 +208,10 @@ fn create_channel(channel: &Channel, network: &SlotNetwork) -> io::Result<[Optio
             <[Socket; 2]>::from(Socket::pair(Domain::UNIX, socket_type.into(), None)?)
                 .map(Into::into)
         }
-        ChannelKind::Tcp => <[TcpStream; 2]>::from(network.create_connection()?).map(Into::into),
+        ChannelKind::Tcp => match bound_ends {
+            Some(ends) => ends.map(Into::into),
+            None => <[TcpStream; 2]>::from(network.create_connection()?).map(Into::into),
+        },
     };
     let mut ends = ends.map(File::from);
     for (side, end) in ends.iter_mut().enumerate() {

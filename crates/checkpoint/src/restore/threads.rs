@@ -72,6 +72,11 @@ pub(super) fn add_threads(
         }
     }
     child.report_started(program);
+    for &(resource, values) in &process.resource_limits {
+        child
+            .steps
+            .restore_resource_limit(program, resource, values);
+    }
     child.steps.append_steps(leader_routine.unwrap_or_default());
     if let Some(flag) = flags.idle_leader_ready {
         child.steps.drop_capabilities(program);

@@ -5,11 +5,11 @@ mod initialize;
 mod probe;
 mod probed_clone;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_engine::{CacheDirectory, EngineError, ForeignRuntime};
+use clonesafe_engine::{CacheDirectory, CheckpointReport, EngineError, ForeignRuntime};
 use clonesafe_image::{ObjectId, TreeError, download_tree, link_directory, upload_directory};
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::{BuildConfig, BuildImageEvent, FunctionConfig};
@@ -89,6 +89,8 @@ pub struct Build {
     pub events: mpsc::Sender<Result<BuildImageEvent, Status>>,
 }
 
+type Checkpoint = (CacheDirectory, CheckpointReport);
+
 struct BuiltImage {
     version: Arc<Version>,
     /// Exists as long as `version`.
@@ -122,16 +124,31 @@ impl Build {
             &directory.get_root_path(),
         )
         .await?;
+        let root = directory.get_root_path();
+        let step = match self.settings.skip_clone_check {
+            true => "Initializing the function",
+            false => "Initializing the function twice, for the clone check",
+        };
+        self.report_progress(step).await;
+        let checkpoint_a = self.checkpoint_function(directory).await?;
+        if let Some(runtime) = &checkpoint_a.1.foreign_runtime
+            && !self.settings.reseeds_itself
+        {
+            return Err(BuildError::Function(describe_foreign_runtime(runtime)));
+        }
         let image = if self.settings.skip_clone_check {
-            self.report_progress("Initializing the function").await;
-            self.build_image(directory).await?
+            if !checkpoint_a.1.generators.is_empty() {
+                add_generators(&checkpoint_a, &self.checkpoint_again(&root).await?)?;
+            }
+            let image = self.load_image(checkpoint_a).await?;
+            self.check_resume(&image.version).await?;
+            image
         } else {
-            self.report_progress("Initializing the function twice, for the clone check")
-                .await;
-            let directory_b = self.images.engine.create_cache_directory()?;
-            link_directory(&directory.get_root_path(), &directory_b.get_root_path()).await?;
+            let checkpoint_b = self.checkpoint_again(&root).await?;
+            add_generators(&checkpoint_a, &checkpoint_b)?;
+            add_generators(&checkpoint_b, &checkpoint_a)?;
             let (image_a, image_b) =
-                tokio::try_join!(self.build_image(directory), self.build_image(directory_b))?;
+                tokio::try_join!(self.load_image(checkpoint_a), self.load_image(checkpoint_b))?;
             self.report_progress("Comparing the outputs of clones")
                 .await;
             self.check_clones([&image_a.version, &image_b.version])
@@ -156,13 +173,20 @@ impl Build {
         Ok(image_id)
     }
 
-    async fn build_image(&self, directory: CacheDirectory) -> Result<BuiltImage, BuildError> {
-        let (directory, report) = self.checkpoint_function(directory).await?;
-        if let Some(runtime) = &report.foreign_runtime
-            && !self.settings.reseeds_itself
-        {
-            return Err(BuildError::Function(describe_foreign_runtime(runtime)));
-        }
+    /// Initializes a copy of `root`, once the clock's seconds differ from any that the previous
+    /// initialization has read. A seed or an ID from `time()` would otherwise look like a constant.
+    async fn checkpoint_again(&self, root: &Path) -> Result<Checkpoint, BuildError> {
+        // The gateway allows one `init_timeout` between two events.
+        self.report_progress("Starting a second initialization, for comparison")
+            .await;
+        let start_time = Instant::now() + Duration::from_secs(1);
+        let directory = self.images.engine.create_cache_directory()?;
+        link_directory(root, &directory.get_root_path()).await?;
+        tokio::time::sleep_until(start_time).await;
+        self.checkpoint_function(directory).await
+    }
+
+    async fn load_image(&self, (directory, report): Checkpoint) -> Result<BuiltImage, BuildError> {
         let (engine, name) = (&self.images.engine, &self.function_name);
         Ok(BuiltImage {
             directory: directory.get_path().to_owned(),
@@ -187,6 +211,10 @@ impl Build {
         let event = Some(event);
         let _ = self.events.send(Ok(BuildImageEvent { event })).await;
     }
+}
+
+fn add_generators((directory, report): &Checkpoint, other: &Checkpoint) -> Result<(), EngineError> {
+    Ok((report.generators).add_to_image(&other.1.generators, directory.get_path())?)
 }
 
 fn compute_grant_deadline() -> Instant {

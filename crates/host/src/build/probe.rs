@@ -19,6 +19,8 @@ use crate::worker::{HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
 
 /// The workers from which the working set is taken.
 const SAMPLE_COUNT: usize = 3;
+/// A hook may fail now and then, which costs only a resume.
+const MAX_TRIAL_RESUME_COUNT: usize = 3;
 
 impl Build {
     /// Clones get real grants, but their results are never committed.
@@ -49,6 +51,24 @@ impl Build {
         let compare = move || compare_outputs(&outputs, &rules);
         let result = tokio::task::spawn_blocking(compare).await?;
         result.map_err(|error| BuildError::Function(error.to_string()))
+    }
+
+    /// Fails if no worker of `image` becomes ready. Without probes, its hooks may connect to every
+    /// destination, like those of any worker.
+    pub(super) async fn check_resume(&self, image: &Arc<Version>) -> Result<(), BuildError> {
+        if is_injected("skip_trial_resume") {
+            return Ok(());
+        }
+        let slot = self.pool.reserve_slot();
+        let mut result = Ok(());
+        for _ in 0..MAX_TRIAL_RESUME_COUNT {
+            let worker = self.start_clone(image, slot.index).await?;
+            result = wait_for_clone(worker).await.map(drop);
+            if !matches!(result, Err(BuildError::Function(_))) {
+                break;
+            }
+        }
+        result
     }
 
     /// Records in the image which pages a worker touches up to its first response.
@@ -96,23 +116,21 @@ impl Build {
         image: &Arc<Version>,
         slot_index: u32,
     ) -> Result<Worker, BuildError> {
-        let grant =
-            self.pool
-                .grants
-                .acquire_grant(slot_index, self.version_id, compute_grant_deadline());
-        let (mut worker, _) = Worker::resume(image, &self.pool.sql, grant)
-            .await
-            .map_err(BuildError::Worker)?;
+        let mut worker = self.start_clone(image, slot_index).await?;
         worker.outbound.start_probing();
         worker.sql.iter().for_each(SqlEndpoint::start_recording);
-        match worker.wait_until_ready().await {
-            Ok(()) => Ok(worker),
-            Err(error) => Err(describe_error(
-                &mut worker,
-                "a clone did not become ready",
-                error,
-            )),
-        }
+        wait_for_clone(worker).await
+    }
+
+    async fn start_clone(
+        &self,
+        image: &Arc<Version>,
+        slot_index: u32,
+    ) -> Result<Worker, BuildError> {
+        let grants = &self.pool.grants;
+        let grant = grants.acquire_grant(slot_index, self.version_id, compute_grant_deadline());
+        let result = Worker::resume(image, &self.pool.sql, grant).await;
+        Ok(result.map_err(BuildError::Worker)?.0)
     }
 
     /// State that breaks in a restore, such as a pooled connection, fails only at its first use.
@@ -143,6 +161,17 @@ impl Build {
             )));
         }
         Ok(())
+    }
+}
+
+async fn wait_for_clone(mut worker: Worker) -> Result<Worker, BuildError> {
+    match worker.wait_until_ready().await {
+        Ok(()) => Ok(worker),
+        Err(error) => Err(describe_error(
+            &mut worker,
+            "a clone did not become ready",
+            error,
+        )),
     }
 }
 

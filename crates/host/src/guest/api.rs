@@ -17,6 +17,10 @@ use super::response::Response;
 use super::server::{ConnectionId, GuestServer, Message, ServerError};
 use crate::lease::Grant;
 
+/// The one request without a response, so that a hook starts without waiting for the host.
+const HOOK_REPORT_PATH: &str = "/clonesafe/v1/hook";
+const MAX_HOOK_NAME_BYTES: usize = 1024;
+
 pub enum HandlerResult {
     Response(Bytes),
     /// The error document for the client.
@@ -49,6 +53,7 @@ pub enum Call {
 pub struct Session {
     pub server: GuestServer,
     pub credentials: Credentials,
+    last_hook_name: Option<Vec<u8>>,
 }
 
 impl Session {
@@ -57,7 +62,14 @@ impl Session {
         Self {
             server: GuestServer::new(endpoints.listener, output),
             credentials: Credentials::new(grant),
+            last_hook_name: None,
         }
+    }
+
+    /// Returns the sanitized name of the last after-restore hook that the guest has started.
+    pub fn describe_last_hook(&self) -> Option<String> {
+        let name = self.last_hook_name.as_ref()?;
+        Some(self.server.output.log.sanitize_text(name))
     }
 
     /// Cancel-safe.
@@ -67,6 +79,12 @@ impl Session {
             let Message::Request(request) = message else {
                 return Ok((id, Call::Closed));
             };
+            if request.method == "POST" && request.path == HOOK_REPORT_PATH {
+                let name = &request.body;
+                self.last_hook_name = (name.len() <= MAX_HOOK_NAME_BYTES).then(|| name.to_vec());
+                self.server.skip_response(id);
+                continue;
+            }
             match self.route_request(request) {
                 Ok(call) => {
                     if matches!(call, Call::Failed(_)) {

@@ -44,7 +44,7 @@ pub enum ServerError {
 }
 
 pub enum Message {
-    /// The connection delivers no further request until `send_response` has answered this one.
+    /// The connection delivers no further request until `send_response` or `skip_response`.
     Request(Request),
     Closed,
 }
@@ -97,6 +97,13 @@ impl GuestServer {
     pub fn send_response(&mut self, id: ConnectionId, response: Response) {
         if let Some(connection) = self.connections.iter_mut().find(|other| other.id == id) {
             connection.send_response(response);
+        }
+    }
+
+    /// Accepts the connection's next request without answering the current one.
+    pub fn skip_response(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.iter_mut().find(|other| other.id == id) {
+            connection.is_response_due = false;
         }
     }
 

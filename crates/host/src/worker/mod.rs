@@ -45,6 +45,8 @@ pub enum WorkerError {
     StaleSecrets,
     #[error("a restore hook failed: {0}")]
     HookFailed(String),
+    #[error("{0}; the running hook was {1}")]
+    HookTimeout(Termination, String),
     #[error("the worker's process {0}")]
     Exited(ExitReason),
     #[error("the guest closed the connection of its invocation/next call")]
@@ -232,7 +234,8 @@ impl Worker {
         }
         // The guest finds the response in its socket and does not block again.
         if self.version.guest.pending_route == PendingRoute::NextRestore {
-            let mut response = Response::new("200 OK", "");
+            let mut response =
+                Response::new("200 OK", "").add_header("Clonesafe-Report-Hooks", true);
             if self.are_threads_held || guards_outbound {
                 response = response.add_header("Clonesafe-Report-Reseed", true);
             }
@@ -335,7 +338,13 @@ impl Worker {
     }
 
     fn apply_input(&mut self, input: Input) -> Result<(), WorkerError> {
-        Ok(self.lifecycle.apply_input(input, Instant::now())?)
+        let result = self.lifecycle.apply_input(input, Instant::now());
+        if let Err(timeout @ Termination::HookTimeout(_)) = result
+            && let Some(hook_name) = self.session.describe_last_hook()
+        {
+            return Err(WorkerError::HookTimeout(timeout, hook_name));
+        }
+        Ok(result?)
     }
 
     fn check_lease(&self) -> Result<(), WorkerError> {

@@ -1,7 +1,10 @@
-//! A function for the unmodified AWS runtime on multi-threaded Tokio. It does not use the SDK.
+//! A function for the unmodified AWS runtime on multi-threaded Tokio.
 //!
 //! Its generators are frozen into the image unless `RESEED` is set. With `SKIP_RESTORE_CALL` the
-//! runtime never calls `restore/next`, and the function uses no generator from the image.
+//! runtime never calls `restore/next`, and the function uses no generator from the image. It calls
+//! the SDK only with `USE_SDK`.
+
+mod sdk_calls;
 
 use std::env;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,6 +14,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 use lambda_runtime::{BoxFuture, Error, LambdaEvent, Runtime, SnapStartResource, service_fn};
 use rand::rngs::{StdRng, SysRng};
 use rand::{RngExt, TryRng};
+use sdk_calls::SdkCalls;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -33,6 +37,7 @@ struct State {
     stored_generator: StdRng,
     events: Vec<&'static str>,
     request_count: u64,
+    sdk_calls: Option<SdkCalls>,
 }
 
 impl SnapStartResource for Function {
@@ -75,6 +80,9 @@ impl Function {
             response["thread_generator"] = rand::random::<u64>().into();
             response["pool_generator"] = rayon::scope(|_| rand::random::<u64>()).into();
             response["die"] = rand::random_range(1..=6).into();
+        }
+        if let Some(sdk_calls) = &state.sdk_calls {
+            response["sdk"] = sdk_calls.call_host()?;
         }
         if payload["report_fork_state"] == true {
             response["fork_seed"] = FORK_SEED.load(Ordering::Relaxed).into();
@@ -120,9 +128,13 @@ fn main() -> Result<(), Error> {
         stored_generator,
         events: Vec::new(),
         request_count: 0,
+        sdk_calls: is_set("USE_SDK")
+            .then(SdkCalls::start_polling)
+            .transpose()?,
     })));
     tokio::runtime::Runtime::new()?.block_on(async {
-        let service = service_fn(|event: LambdaEvent<Value>| function.handle_request(event.payload));
+        let service =
+            service_fn(|event: LambdaEvent<Value>| function.handle_request(event.payload));
         let runtime = Runtime::new(service).register_snapstart_resource(function.clone());
         runtime.run().await
     })

@@ -1,4 +1,5 @@
-//! Runs the operation that each request names. `FAILING_PHASE` makes one phase fail.
+//! Runs the operation that each request names. `FAILING_PHASE` makes one phase fail, and
+//! `HANGING_PHASE` makes one hang.
 
 use std::io::{Read, Write};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -69,6 +70,9 @@ fn initialize_state() -> Result<State, Error> {
 fn record_event(state: &mut State, event: &'static str) -> Result<(), Error> {
     if std::env::var("FAILING_PHASE").as_deref() == Ok(event) {
         return Err(format!("{event} failed on purpose").into());
+    }
+    while std::env::var("HANGING_PHASE").as_deref() == Ok(event) {
+        thread::park();
     }
     state.events.push(event);
     Ok(())

@@ -5,19 +5,17 @@
 //! with it. A static executable without symbols allows no marker, so only glibc's array is accepted
 //! there, which its header identifies.
 
-use std::fs::File;
 use std::io;
 
 use clonesafe_sandbox::Context;
 
 use crate::dump::guest_call::GuestCaller;
-use crate::dump::memory_scan::scan_ranges;
+use crate::dump::memory_scan::scan_written_pages;
 use crate::dump::modules::{ModuleIndex, Modules};
 use crate::dump::tracer::Tracer;
 use crate::error::CheckpointError;
-use crate::pagemap::{PageState, find_pages};
 
-const LIBRARY_PREFIXES: [&str; 4] = ["libc.so", "libc-2.", "libc.musl", "ld-musl"];
+pub(super) const LIBRARY_PREFIXES: [&str; 4] = ["libc.so", "libc-2.", "libc.musl", "ld-musl"];
 /// In glibc, `pthread_atfork` is a stub in each caller.
 const REGISTRATION_FUNCTION_NAMES: [&str; 2] = ["__register_atfork", "pthread_atfork"];
 const RETURN_INSTRUCTION: u8 = 0xc3;
@@ -111,17 +109,13 @@ struct RegistryReader<'a> {
 
 impl RegistryReader<'_> {
     fn search_module(&self, module: ModuleIndex) -> io::Result<Option<Vec<Handler>>> {
-        let pagemap = File::open(format!("/proc/{}/pagemap", self.tracer.pid))?;
-        let mut handlers = None;
-        for range in self.modules.list_data_ranges(module) {
-            let written_ranges = find_pages(&pagemap, range, PageState::is_private)?;
-            scan_ranges(&self.tracer.memory, written_ranges, |address, words| {
-                let read_list = |layout| self.read_linked_list(address, words[0], layout);
-                handlers = (handlers.take())
-                    .or_else(|| self.read_array(address, words))
-                    .or_else(|| LIST_LAYOUTS.into_iter().find_map(read_list));
-            })?;
-        }
+        let (mut handlers, ranges) = (None, self.modules.list_data_ranges(module));
+        scan_written_pages(self.tracer, ranges, |address, words| {
+            let read_list = |layout| self.read_linked_list(address, words[0], layout);
+            handlers = (handlers.take())
+                .or_else(|| self.read_array(address, words))
+                .or_else(|| LIST_LAYOUTS.into_iter().find_map(read_list));
+        })?;
         Ok(handlers)
     }
 

@@ -3,7 +3,10 @@
 //! The checkpoint is the first half of a `fork`: it runs the prepare handlers. Each resume is the
 //! second half, and runs the child handlers. No parent continues, so no parent handler runs.
 
+mod libc_generators;
 mod libc_registry;
+
+use std::ops::Range;
 
 use super::guest_call::GuestCaller;
 use super::modules::Modules;
@@ -24,16 +27,17 @@ const PYTHON_FUNCTION_NAMES: [&str; 7] = [
 const PY_FILE_INPUT: u64 = 257;
 
 /// Runs the prepare handlers on the thread with `tid` while the others run, and stops the process
-/// again. Returns what that thread must call in each worker.
+/// again. Returns what that thread must call in each worker, and the memory to randomize before.
 pub(super) fn run_prepare_handlers(
     tracer: Tracer,
     tid: u32,
-) -> Result<(Tracer, ForkHandlers), CheckpointError> {
+) -> Result<(Tracer, ForkHandlers, Vec<Range<u64>>), CheckpointError> {
     if clonesafe_faults::is_injected("skip_fork_handlers") {
-        return Ok((tracer, ForkHandlers::default()));
+        return Ok((tracer, ForkHandlers::default(), Vec::new()));
     }
     let modules = Modules::read_from_process(tracer.pid)?;
     let mut caller = GuestCaller::take_thread(tracer, tid, modules.find_main_stack())?;
+    let libc_reseeding = libc_generators::prepare_reseeding(&mut caller, &modules)?;
     let stack_pointer = caller.get_stack_pointer();
     // As in `os.fork`, Python's handlers enclose those of the C library.
     let python_calls = prepare_python(&mut caller, &modules)?;
@@ -53,13 +57,18 @@ pub(super) fn run_prepare_handlers(
             address,
             argument: 0,
         })
+        .chain(libc_reseeding.child_call)
         .chain(python_calls)
         .collect();
     let fork_handlers = ForkHandlers {
         stack_pointer,
         child_calls,
     };
-    Ok((caller.stop_process()?, fork_handlers))
+    Ok((
+        caller.stop_process()?,
+        fork_handlers,
+        libc_reseeding.random_ranges,
+    ))
 }
 
 /// Returns whether the child handler at `address` reseeds nothing and breaks what a resume keeps.
@@ -77,9 +86,9 @@ fn is_skipped(address: u64, modules: &Modules) -> bool {
 /// SQLite has no handler, and compares PIDs only when it opens a file, so `random()` on a connection
 /// from the image would repeat. `sqlite3_randomness` with a length of 0 makes it reseed.
 fn list_sqlite_reseeders(modules: &Modules) -> impl Iterator<Item = u64> {
-    let libraries = modules.list_modules(&["libsqlite3", "libsqlcipher", "_sqlite3"]);
+    let libraries = modules.list_all_modules();
     let resolve = |module| modules.resolve_symbols(module, ["sqlite3_randomness"]);
-    libraries.into_iter().filter_map(resolve).flatten()
+    libraries.filter_map(resolve).flatten()
 }
 
 /// Runs `prepare_fork.py` if the process has a CPython interpreter.

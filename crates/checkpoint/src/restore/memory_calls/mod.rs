@@ -45,15 +45,15 @@ impl MemoryCallServer {
     pub fn serve_calls(&self) -> Result<(), CheckpointError> {
         while let Some(call) = self.listener.receive_call(IDLE_TIMEOUT) {
             self.serve_call(&call)
-                .inspect_err(|_| self.listener.fail_call(&call, libc::EAGAIN))?;
+                .inspect_err(|_| self.listener.abort_call(&call))?;
         }
         Ok(())
     }
 
-    /// Makes one call fail with `EAGAIN`. Returns whether one was pending.
+    /// Aborts one call. Returns whether one was pending.
     pub fn refuse_call(&self) -> bool {
         let call = self.listener.receive_call(Duration::ZERO);
-        call.inspect(|call| self.listener.fail_call(call, libc::EAGAIN))
+        call.inspect(|call| self.listener.abort_call(call))
             .is_some()
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use clonesafe_sandbox::layout::{PAGE_SIZE, USER_ADDRESS_END};
-use clonesafe_sandbox::{MemoryCall, MemoryCallFilter};
+use clonesafe_sandbox::{Context, MemoryCall, MemoryCallFilter};
 use rustix::io::Errno;
 
 use super::caller::{CallError, Caller, Completion};
@@ -77,7 +77,12 @@ impl Operation {
                 segments,
                 is_whole_range,
             } => {
-                discard_segments(caller, segments)?;
+                let result = discard_segments(caller, segments);
+                // Allocators ignore an error, so the process must not continue.
+                if let Err(CallError::Guest(errno)) = result {
+                    Err(errno).context("discard pages")?;
+                }
+                result?;
                 Ok(match is_whole_range {
                     true => Completion::Return(0),
                     false => Completion::Restart,

@@ -1,0 +1,103 @@
+//! Draws from generators that were seeded before the checkpoint, under the unmodified AWS runtime.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use lambda_runtime::{Error, LambdaEvent, service_fn};
+use rand_0_8::{RngCore as _, SeedableRng as _};
+use rand_0_9::{RngCore as _, SeedableRng as _};
+use rand_0_10::{Rng as _, SeedableRng as _};
+use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
+use serde_json::Value;
+
+type Draw = Box<dyn FnMut() -> u64 + Send>;
+type DrawFunction = fn() -> u64;
+
+/// `Mutex` leaves its content aligned as far as the content's own type requires.
+macro_rules! store_generator {
+    ($generator:expr) => {{
+        let generator = Mutex::new($generator);
+        Box::new(move || generator.lock().unwrap().next_u64()) as Draw
+    }};
+}
+
+fn create_stored_generators() -> [(&'static str, Draw); 5] {
+    [
+        (
+            "0_8",
+            store_generator!(rand_0_8::rngs::StdRng::from_entropy()),
+        ),
+        (
+            "0_9",
+            store_generator!(rand_0_9::rngs::StdRng::from_os_rng()),
+        ),
+        (
+            "0_10",
+            store_generator!(rand_0_10::make_rng::<rand_0_10::rngs::StdRng>()),
+        ),
+        ("chacha8", store_generator!(ChaCha8Rng::from_os_rng())),
+        ("chacha20", store_generator!(ChaCha20Rng::from_os_rng())),
+    ]
+}
+
+/// The runtime has one thread, so nothing else calls these functions of the C library.
+const PROCESS_GENERATORS: [(&str, DrawFunction); 2] = [
+    // SAFETY: see above.
+    ("libc_rand", || unsafe {
+        (libc::rand() as u64) << 32 | libc::rand() as u64
+    }),
+    // SAFETY: see above.
+    ("libc_drand48", || unsafe { libc::drand48() }.to_bits()),
+];
+
+const THREAD_GENERATORS: [(&str, DrawFunction); 4] = [
+    ("0_8", rand_0_8::random),
+    ("0_9", rand_0_9::random),
+    ("0_10", rand_0_10::random),
+    ("fastrand", || fastrand::u64(..)),
+];
+
+fn create_generators() -> BTreeMap<String, Draw> {
+    let mut generators = BTreeMap::<String, Draw>::new();
+    for (name, draw) in create_stored_generators() {
+        generators.insert(format!("used_{name}"), draw);
+    }
+    for (name, draw) in PROCESS_GENERATORS {
+        generators.insert(name.to_owned(), Box::new(draw));
+    }
+    for (name, draw) in THREAD_GENERATORS {
+        generators.insert(format!("thread_{name}"), Box::new(draw));
+        let draw_in_pool = move || rayon::broadcast(|_| draw())[0];
+        generators.insert(format!("pool_{name}"), Box::new(draw_in_pool));
+    }
+    let constant_generator =
+        store_generator!(ChaCha20Rng::from_seed(*b"a constant seed, 0123456789ABCDE"));
+    generators.insert("constant_used".to_owned(), constant_generator);
+    for draw in generators.values_mut() {
+        draw();
+    }
+    for (name, draw) in create_stored_generators() {
+        generators.insert(format!("unused_{name}"), draw);
+    }
+    let constant_generator = store_generator!(rand_0_10::rngs::StdRng::seed_from_u64(42));
+    generators.insert("constant_unused".to_owned(), constant_generator);
+    generators
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Error> {
+    let generators = &Mutex::new(create_generators());
+    let draw_values = move |_: LambdaEvent<Value>| async move {
+        let mut generators = generators.lock().unwrap();
+        // The second value comes from the key, after the buffered output.
+        let values = generators.iter_mut().flat_map(|(name, draw)| {
+            let (first, later) = (draw(), (0..40).fold(0, |_, _| draw()));
+            [
+                (format!("{name}/first"), first.to_string()),
+                (format!("{name}/later"), later.to_string()),
+            ]
+        });
+        Ok::<_, Error>(BTreeMap::from_iter(values))
+    };
+    lambda_runtime::run(service_fn(draw_values)).await
+}

@@ -1,0 +1,97 @@
+//! A restore reseeds the native generators that it can find, without an SDK, a hook or a probe.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use crate::harness::Cluster;
+
+const CLONE_COUNT: usize = 8;
+const GENERATOR_COUNT: usize = 22;
+const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
+
+async fn list_repeating_rows(cluster: &Cluster, name: &str) -> BTreeSet<String> {
+    let mut rows = cluster.collect_clone_values(name, "{}", CLONE_COUNT).await;
+    rows.retain(|_, values| values.len() < CLONE_COUNT);
+    rows.into_keys().collect()
+}
+
+async fn list_rust_repeats(faults: &[&str], settings: &str) -> BTreeSet<String> {
+    let cluster = Cluster::start_with_faults(faults).await;
+    (cluster
+        .try_deploy_package("native-generators", "rust", settings)
+        .await)
+        .assert_success();
+    list_repeating_rows(&cluster, "rust").await
+}
+
+#[tokio::test]
+async fn only_rust_generators_with_a_constant_seed_repeat() {
+    let expected = ["used/first", "used/later", "unused/first", "unused/later"];
+    let expected = BTreeSet::from(expected.map(|row| format!("constant_{row}")));
+    let probed_settings = "max_invocations_per_worker = 1\nprobes = [{payload = '{}'}]";
+    for settings in [SETTINGS, probed_settings] {
+        assert_eq!(
+            list_rust_repeats(&[], settings).await,
+            expected,
+            "{settings}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn every_rust_generator_repeats_without_the_search() {
+    let repeats = list_rust_repeats(&["keep_native_generators"], SETTINGS).await;
+    // An at-fork handler of `rand` 0.8 replaces the key once the buffer is empty.
+    let first_values = repeats.iter().filter(|row| row.ends_with("/first"));
+    assert_eq!(first_values.count(), GENERATOR_COUNT, "{repeats:?}");
+}
+
+/// A Runtime API client that never calls `restore/next`, and answers one request.
+const C_SOURCE: &str = r#"
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+int main(void) {
+    struct sockaddr_in address = {AF_INET, htons(9001), {htonl(INADDR_LOOPBACK)}};
+    char head[4096] = "", id[128], body[256];
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    srand(time(NULL)), srandom(time(NULL)), srand48(time(NULL));
+    connect(fd, (struct sockaddr *)&address, sizeof address);
+    dprintf(fd, "GET /2018-06-01/runtime/invocation/next HTTP/1.1\r\n\r\n");
+    read(fd, head, sizeof head - 1);
+    sscanf(strstr(head, "Aws-Request-Id: "), "Aws-Request-Id: %127s", id);
+    int length = sprintf(body, "{\"rand\": \"%d %d\", \"random\": \"%ld %ld\", \"drand48\": \"%a\"}",
+                         rand(), rand(), random(), random(), drand48());
+    dprintf(fd, "POST /2018-06-01/runtime/invocation/%s/response HTTP/1.1\r\n"
+                "Content-Length: %d\r\n\r\n%s", id, length, body);
+    pause();
+}
+"#;
+
+#[tokio::test]
+async fn generators_of_each_c_library_are_distinct() {
+    let cluster = Cluster::start_default().await;
+    for (name, compiler) in [
+        ("glibc", "cc"),
+        ("musl", "musl-gcc"),
+        ("static", "cc -static"),
+    ] {
+        let directory = cluster.create_directory(name);
+        let manifest = format!(
+            "name = '{name}'\nbuild = ['sh', '-c', '{compiler} -o bootstrap main.c']\n\
+             command = ['./bootstrap']\n{SETTINGS}"
+        );
+        fs::write(directory.join("function.toml"), manifest).unwrap();
+        fs::write(directory.join("main.c"), C_SOURCE).unwrap();
+        cluster.deploy_directory(directory, &[]).await;
+        assert_eq!(
+            list_repeating_rows(&cluster, name).await,
+            [].into(),
+            "{name}"
+        );
+    }
+}

@@ -1,0 +1,110 @@
+//! Open bugs of workers. Each test states the right behavior, and is expected to fail.
+
+use std::collections::HashSet;
+
+use crate::harness::{Cluster, Response};
+
+async fn deploy_function(cluster: &Cluster, source: &str, settings: &str) {
+    let settings = format!(
+        "max_invocations_per_worker = 1\nhedge = false\nhandler_timeout = '25s'\n\
+         clone_check.enabled = false\n{settings}"
+    );
+    let directory = cluster.write_python_function("issue", source, &settings);
+    cluster.deploy_directory(directory, &[]).await;
+}
+
+async fn invoke_function(cluster: &Cluster, request_id: &str) -> Response {
+    (cluster
+        .get_client()
+        .invoke_until_acknowledged("issue", request_id, "{}"))
+    .await
+}
+
+#[tokio::test]
+#[should_panic(expected = "two workers drew the same value")]
+async fn known_issue_generator_with_a_plain_state_repeats() {
+    const SOURCE: &str = "import ctypes, os
+state = ctypes.create_string_buffer(os.urandom(4))
+def handler(event, context): return ctypes.CDLL(None).rand_r(state)";
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, SOURCE, "").await;
+    let responses = tokio::join!(
+        invoke_function(&cluster, "a"),
+        invoke_function(&cluster, "b")
+    );
+    let values = HashSet::from([responses.0.body, responses.1.body]);
+    assert_eq!(values.len(), 2, "two workers drew the same value");
+}
+
+/// The handler repeats the call until a signal has arrived before the host took it.
+#[tokio::test]
+#[should_panic(expected = "a signal made MADV_DONTNEED fail")]
+async fn known_issue_signal_interrupts_a_discard_of_image_memory() {
+    const SOURCE: &str = "import mmap, signal, time
+memory = mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE)
+memory.write(b'x' * len(memory))
+def handler(event, context):
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    deadline = time.monotonic() + 20
+    try:
+        while time.monotonic() < deadline:
+            memory.madvise(mmap.MADV_DONTNEED)
+    except InterruptedError:
+        return True
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)";
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, SOURCE, "").await;
+    let response = invoke_function(&cluster, "request").await;
+    assert_ne!(response.body, "true", "a signal made MADV_DONTNEED fail");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the alarm did not interrupt the main thread")]
+async fn known_issue_alarm_misses_a_main_thread_that_keeps_its_id() {
+    const SOURCE: &str = "import ctypes, os, signal, threading, time
+libc = ctypes.CDLL(None)
+# The fifth field is the kind, and 1 is recursive.
+mutex = (ctypes.c_int * 10)(0, 0, 0, 0, 1)
+libc.pthread_mutex_lock(mutex)
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+signal.signal(signal.SIGALRM, lambda *_: None)
+def handler(event, context):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+    os.kill(os.getpid(), signal.SIGALRM)
+    while signal.sigpending():
+        time.sleep(0.001)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
+    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+    return libc.usleep(2_000_000)";
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, SOURCE, "").await;
+    let response = invoke_function(&cluster, "request").await;
+    assert_ne!(
+        response.body, "0",
+        "the alarm did not interrupt the main thread"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a worker held more than twice its memory_mib")]
+async fn known_issue_socket_buffers_escape_the_polled_memory_limit() {
+    const SOURCE: &str = "import socket, time
+def handler(event, context):
+    pairs = [socket.socketpair() for _ in range(400)]
+    byte_count = sum(end.send(bytes(1 << 20), socket.MSG_DONTWAIT) for pair in pairs for end in pair)
+    time.sleep(2)
+    return byte_count > 64 << 20";
+    let builder = Cluster::create_builder().add_arguments(&["--no-cgroups"]);
+    let cluster = builder.start_cluster().await;
+    deploy_function(&cluster, SOURCE, "memory_mib = 32").await;
+    let response = cluster
+        .get_client()
+        .invoke_function("issue", "request", "{}");
+    assert_ne!(
+        response.await.body,
+        "true",
+        "a worker held more than twice its memory_mib"
+    );
+}
