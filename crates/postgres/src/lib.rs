@@ -22,8 +22,8 @@ pub use election::{DiskState, MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
 pub use installation::{find_postgres_directory, find_tools_directory};
 pub use member::{
-    MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, read_postmaster_pid,
-    run_member,
+    MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, has_accepted_data_loss,
+    read_postmaster_pid, run_member,
 };
 pub use server::PrivateServer;
 pub use settings::ServerSize;

@@ -27,7 +27,7 @@ pub(crate) fn kill_server_processes(data_directory: &Path) -> Result<()> {
     let deadline = Instant::now() + EXIT_TIMEOUT;
     loop {
         let pids: Vec<i32> = list_pids()?
-            .filter(|pid| kill_if_server_process(*pid, &directory).is_some())
+            .filter(|pid| signal_server_process(*pid, &directory, Signal::KILL).is_some())
             .collect();
         if pids.is_empty() {
             // The PID in this file may by now belong to another process.
@@ -37,6 +37,18 @@ pub(crate) fn kill_server_processes(data_directory: &Path) -> Result<()> {
             return Err(PostgresError::OrphansRemain { pids });
         }
         std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Turns a shutdown of the server into a fast one. After SIGTERM, it refuses connections and waits for
+/// the existing ones to end, which they never do.
+pub(crate) fn escalate_shutdown(data_directory: &Path) {
+    let text = fs::read_to_string(data_directory.join("postmaster.pid")).unwrap_or_default();
+    let lines: Vec<&str> = text.lines().map(str::trim).collect();
+    if let [pid, .., "stopping"] = lines[..]
+        && let (Ok(pid), Ok(directory)) = (pid.parse(), data_directory.metadata())
+    {
+        signal_server_process(pid, &directory, Signal::INT);
     }
 }
 
@@ -53,11 +65,11 @@ pub(crate) fn is_server_process(pid: i32, data_directory: &fs::Metadata) -> bool
         })
 }
 
-fn kill_if_server_process(pid: i32, data_directory: &fs::Metadata) -> Option<()> {
+fn signal_server_process(pid: i32, data_directory: &fs::Metadata, signal: Signal) -> Option<()> {
     // The descriptor is opened before the checks, so a reused PID cannot receive the signal.
     let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
     if !is_server_process(pid, data_directory) {
         return None;
     }
-    pidfd_send_signal(descriptor, Signal::KILL).ok()
+    pidfd_send_signal(descriptor, signal).ok()
 }

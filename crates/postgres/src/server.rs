@@ -6,13 +6,13 @@ use std::process::Command;
 use std::time::Duration;
 
 use crate::account::Account;
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{self, LockedDirectory};
 use crate::initdb::{
     DATA_DIRECTORY, SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command,
 };
 use crate::installation::{find_postgres_directory, run_program};
-use crate::orphans::kill_server_processes;
+use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
 use crate::settings::{ServerSize, USER_NAME, build_settings};
 use crate::writeback::TableWriteback;
@@ -94,15 +94,43 @@ impl PrivateServer {
     pub async fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
         wait_for_connection(&self.url, timeout).await
     }
+
+    /// Waits until the server accepts writes, which it does not while it replays a WAL archive.
+    pub async fn wait_until_writable(&self, timeout: Duration) -> Result<()> {
+        let url = format!("{}?target_session_attrs=read-write", self.url);
+        wait_for_connection(&url, timeout).await
+    }
+
+    /// Returns whether the data is a base backup on which no server has started.
+    pub fn is_backup(&self) -> bool {
+        self.directory
+            .path
+            .join(DATA_DIRECTORY)
+            .join("backup_label")
+            .exists()
+    }
+
+    /// Makes a server that is shutting down end its clients' connections, so that it can be restarted.
+    pub fn escalate_shutdown(&self) {
+        escalate_shutdown(&self.directory.path.join(DATA_DIRECTORY));
+    }
 }
 
 /// Runs `initdb` in a staging directory, so that the data directory is either complete or absent.
 fn initialize_data(directory: &Path, program_directory: &Path, account: &Account) -> Result<()> {
     let staging_directory = directory.join(STAGING_DIRECTORY);
+    let password_path = directory.join(PASSWORD_FILE);
+    // A password without a staging directory belongs to a database that was completed.
+    if password_path.exists() && !staging_directory.exists() {
+        return Err(PostgresError::UnrecognizedData {
+            path: directory.to_owned(),
+            reason: "it has a database's password, but no subdirectory `data`; put that back or restore a backup",
+        });
+    }
     kill_server_processes(&staging_directory)?;
+    files::remove_path(&password_path)?;
     files::remove_path(&staging_directory)?;
     files::create_private_directory(&staging_directory, account)?;
-    let password_path = directory.join(PASSWORD_FILE);
     files::write_private_file(&password_path, &files::generate_secret()?, account)?;
 
     let mut command = create_initdb_command(

@@ -134,6 +134,7 @@ mod tests {
             sequence: 0,
             vote: None,
             suspects_leader: true,
+            is_stream_stalled: false,
         })
     }
 

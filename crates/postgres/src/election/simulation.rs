@@ -424,6 +424,38 @@ fn primary_is_replaced_only_if_its_disk_has_failed_and_both_standbys_have_a_bett
 }
 
 #[test]
+fn primary_is_replaced_if_only_its_statuses_reach_the_standbys() {
+    let mut simulation = Simulation::new(0, SAFEGUARDS, true);
+    assert!(simulation.run_without_faults());
+    let old_primary = simulation.members.iter().position(|m| m.is_primary);
+    let old_primary = old_primary.unwrap();
+    let list_standby_incarnations = |simulation: &Simulation| {
+        [1, 2].map(|offset| {
+            let standby = &simulation.members[(old_primary + offset) % MEMBER_COUNT];
+            standby.elector.get_status().incarnation
+        })
+    };
+    let incarnations = list_standby_incarnations(&simulation);
+    for _ in 0..200 {
+        for index in 0..MEMBER_COUNT {
+            (0..MEMBER_COUNT).for_each(|peer_index| simulation.deliver_status(index, peer_index));
+            simulation.run_step(index);
+            simulation.write_record(index);
+            if simulation.members[index].upstream_index != Some(old_primary) {
+                simulation.replicate_wal(index);
+            }
+        }
+    }
+    assert!(!simulation.members[old_primary].is_primary, "no failover");
+    assert_eq!(
+        list_standby_incarnations(&simulation),
+        incarnations,
+        "a standby restarted"
+    );
+    assert!(simulation.run_without_faults() && !simulation.has_lost_commit);
+}
+
+#[test]
 fn standby_keeps_its_data_when_a_paused_primary_returns_with_more_wal() {
     let mut simulation = Simulation::new(0, SAFEGUARDS, true);
     assert!(simulation.run_without_faults());

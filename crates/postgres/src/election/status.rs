@@ -85,6 +85,9 @@ pub struct Status {
     pub(crate) sequence: u64,
     pub(crate) vote: Option<Incarnation>,
     pub(crate) suspects_leader: bool,
+    /// Whether this standby had caught up, and has long received none of the primary's newer WAL.
+    #[serde(default)]
+    pub(crate) is_stream_stalled: bool,
 }
 
 /// The recent status of each member that is reachable, by member index.

@@ -1,5 +1,6 @@
 //! Feeds observations to the [`Elector`] and performs its actions.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
@@ -11,6 +12,8 @@ use super::context::{Context, DATA_DIRECTORY, DATA_MARKER, SEED_MARKER};
 use super::control_data::read_control_data;
 use super::disk::DiskMonitor;
 use super::etcd_client::EtcdClient;
+use super::file_sizes::{self, FileSizeMonitor};
+use super::flush_record::record_flushed_lsn;
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
 use super::identity::{CONTROL_FILE, Contents, inspect_contents, read_database_id, read_identity};
@@ -18,11 +21,12 @@ use super::leadership::publish_leadership;
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
+use super::wal_files::WalFiles;
 use super::{data, fence, timeline};
-use crate::election::{Action, Elector, Incarnation, Safeguards, ServerState, Statuses};
+use crate::election::{Action, Elector, Incarnation, Role, Safeguards, ServerState, Statuses};
 use crate::error::{IoContext, Result};
 use crate::files::{remove_path, write_private_file};
-use crate::orphans::kill_server_processes;
+use crate::orphans::{escalate_shutdown, kill_server_processes};
 
 pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -44,6 +48,9 @@ pub(super) struct Agent<'a> {
     postmaster: Option<Postmaster>,
     probe: Probe,
     disk_monitor: DiskMonitor,
+    file_size_monitor: Arc<FileSizeMonitor>,
+    /// The damage that ended the last server.
+    wal_damage: Option<String>,
     /// `None` if the data is not recognized.
     contents: Option<Contents>,
     database_id: Option<u64>,
@@ -98,6 +105,8 @@ impl<'a> Agent<'a> {
             postmaster: None,
             probe: Probe::default(),
             disk_monitor: DiskMonitor::start(context)?,
+            file_size_monitor: Arc::default(),
+            wal_damage: None,
             contents,
             database_id,
             data_problem: None,
@@ -144,6 +153,9 @@ impl<'a> Agent<'a> {
             postmaster.send_signal(Signal::CONT);
             postmaster.stop_server(SHUTDOWN_GRACE_PERIOD).await;
         }
+        self.file_size_monitor
+            .record_final_sizes(self.context)
+            .await;
     }
 
     /// Runs the server and Patroni, if there is data, until an action needs them stopped.
@@ -174,7 +186,20 @@ impl<'a> Agent<'a> {
             )?;
             self.report.send_modify(|report| report.has_had_data = true);
         }
-        if self.start_failure_count >= MAX_START_FAILURES {
+        let control_data = read_control_data(self.context).await?;
+        let wal_files = WalFiles::new(self.context, &control_data);
+        let mut damage = self.wal_damage.take();
+        let is_broken = self.start_failure_count >= MAX_START_FAILURES;
+        if damage.is_none() {
+            damage = file_sizes::find_damage(self.context, &control_data).await?;
+        }
+        if damage.is_none() && is_broken {
+            damage = find_wal_damage(self.context).await;
+        }
+        if let Some(description) = damage {
+            return self.wait_with_damage(description).await;
+        }
+        if is_broken {
             self.start_failure_count -= 1;
             let state = if self.has_new_data {
                 ServerState::Unavailable
@@ -185,9 +210,6 @@ impl<'a> Agent<'a> {
                 Some("PostgreSQL exits at each start; see this member's log".to_owned());
             return self.wait_for_action(state).await;
         }
-        let control_data = read_control_data(self.context)
-            .await
-            .inspect_err(|_| self.start_failure_count += 1)?;
         self.postmaster = Some(Postmaster::start(self.context)?);
         let (context, heartbeat, reports) = (self.context, self.heartbeat, self.report.subscribe());
         let client = self.etcd_client.clone();
@@ -195,8 +217,17 @@ impl<'a> Agent<'a> {
             client: &client,
             system_id,
         };
+        let (monitor, mut own_reports) = (self.file_size_monitor.clone(), reports.clone());
+        let monitor_files = async {
+            let is_consistent =
+                |report: &Report| !matches!(report.status.role, Role::Unavailable | Role::Empty);
+            drop(own_reports.wait_for(is_consistent).await);
+            monitor.monitor_files(context).await;
+        };
         tokio::select! {
-            action = self.control_server(control_data.wal_segment_bytes) => action,
+            action = self.control_server(&wal_files) => action,
+            () = monitor_files => Ok(Action::Restart),
+            () = record_flushed_lsn(context, reports.clone()) => Ok(Action::Restart),
             () = supervise_patroni(context, &scope, reports.clone()) => Ok(Action::Restart),
             () = publish_leadership(context, heartbeat, &scope, reports) => Ok(Action::Restart),
         }
@@ -253,7 +284,7 @@ impl<'a> Agent<'a> {
             || reports.iter().flatten().any(|report| report.has_had_data)
     }
 
-    async fn control_server(&mut self, wal_segment_bytes: u64) -> Result<Action> {
+    async fn control_server(&mut self, wal_files: &WalFiles) -> Result<Action> {
         let mut pending_upstream = None;
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -270,11 +301,25 @@ impl<'a> Agent<'a> {
                 sleep(STEP_INTERVAL).await;
                 continue;
             }
+            escalate_shutdown(&self.context.get_path(DATA_DIRECTORY));
             let state = if postmaster.is_stopped() {
                 ServerState::Unavailable
             } else {
-                self.probe.read_state(self.context).await
+                self.probe.read_state(self.context, wal_files).await
             };
+            // The restart ends the trust, and the next position is the end of the valid WAL.
+            if self.probe.has_replay_failed() {
+                tracing::warn!("PostgreSQL cannot replay the WAL that it has received");
+                break;
+            }
+            if self.probe.has_lost_wal {
+                self.wal_damage = Some("the WAL ends before the LSN that was flushed".to_owned());
+            } else if self.probe.take_recovery_stall() {
+                self.wal_damage = find_wal_damage(self.context).await;
+            }
+            if self.wal_damage.is_some() {
+                break;
+            }
             if self.probe.has_connected() {
                 self.has_new_data = false;
                 if self.elector.get_status().is_trusted {
@@ -295,7 +340,7 @@ impl<'a> Agent<'a> {
                 Some(Action::Follow { primary_index }) => {
                     remove_path(&self.context.get_path(SEED_MARKER))?;
                     pending_upstream =
-                        Some(self.describe_upstream(&state, primary_index, wal_segment_bytes));
+                        Some(self.describe_upstream(&state, primary_index, wal_files));
                 }
                 Some(Action::Promote { term }) => {
                     remove_path(&self.context.get_path(SEED_MARKER))?;
@@ -319,14 +364,14 @@ impl<'a> Agent<'a> {
         &self,
         state: &ServerState,
         primary_index: usize,
-        wal_segment_bytes: u64,
+        wal_files: &WalFiles,
     ) -> PendingUpstream {
         let position = match state {
             ServerState::Standby(standby) => standby.position,
             _ => None,
         };
         let status = self.peers[primary_index].clone();
-        PendingUpstream::new(primary_index, position.zip(status), wal_segment_bytes)
+        PendingUpstream::new(primary_index, position.zip(status), wal_files.clone())
     }
 
     fn start_streaming(&mut self, primary_index: usize) -> Result<()> {
@@ -343,6 +388,7 @@ impl<'a> Agent<'a> {
     async fn end_incarnation(&mut self, action: Result<Action>) -> Result<()> {
         self.elector.start_incarnation();
         self.publish_report();
+        self.file_size_monitor.forget_sizes();
         if let Some(postmaster) = &mut self.postmaster {
             let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
             postmaster
@@ -451,4 +497,18 @@ impl<'a> Agent<'a> {
         self.report
             .send_modify(|report| (report.status, report.database_id) = (status, self.database_id));
     }
+}
+
+/// A member with damaged data can vote as an empty one, so a failed check must not count as evidence.
+async fn find_wal_damage(context: &Context) -> Option<String> {
+    let check = async {
+        let control_data = read_control_data(context).await?;
+        WalFiles::new(context, &control_data)
+            .find_damage(context, &control_data)
+            .await
+    };
+    let result: Result<_> = check.await;
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot check the WAL"))
+        .ok()?
 }

@@ -13,6 +13,10 @@ pub(super) struct ControlData {
     pub(super) is_incomplete: bool,
     pub(super) is_shut_down_in_recovery: bool,
     pub(super) checkpoint_timeline: u32,
+    pub(super) checkpoint_lsn: u64,
+    pub(super) redo_lsn: u64,
+    /// How far replay must get before the data is consistent, or 0.
+    pub(super) minimum_recovery_lsn: u64,
     /// A restored backup can have any segment size.
     pub(super) wal_segment_bytes: u64,
 }
@@ -32,6 +36,9 @@ fn parse_control_data(output: &str) -> Result<ControlData> {
         checkpoint_timeline: parse_field(output, "Latest checkpoint's TimeLineID:", |text| {
             text.parse().ok()
         })?,
+        checkpoint_lsn: parse_field(output, "Latest checkpoint location:", parse_lsn)?,
+        redo_lsn: parse_field(output, "Latest checkpoint's REDO location:", parse_lsn)?,
+        minimum_recovery_lsn: parse_field(output, "Minimum recovery ending location:", parse_lsn)?,
         wal_segment_bytes: parse_field(output, "Bytes per WAL segment:", |text| text.parse().ok())?,
     })
 }
@@ -53,6 +60,9 @@ mod tests {
         parse_control_data(&format!(
             "Database cluster state:               shut down in recovery\n\
              Latest checkpoint's TimeLineID:       12\n\
+             Latest checkpoint location:           0/20\n\
+             Latest checkpoint's REDO location:    0/10\n\
+             Minimum recovery ending location:     0/30\n\
              Backup start location:                {lsn_text}\n\
              Bytes per WAL segment:                2097152\n"
         ))
@@ -72,6 +82,9 @@ mod tests {
                 is_incomplete,
                 is_shut_down_in_recovery: true,
                 checkpoint_timeline: 12,
+                checkpoint_lsn: 0x20,
+                redo_lsn: 0x10,
+                minimum_recovery_lsn: 0x30,
                 wal_segment_bytes: 2 << 20,
             };
             assert_eq!(parse_with_backup_lsn(lsn_text).unwrap(), expected);

@@ -9,6 +9,8 @@ mod disk;
 mod etcd;
 mod etcd_client;
 mod fence;
+mod file_sizes;
+mod flush_record;
 mod fork_segment;
 mod heartbeat;
 mod identity;
@@ -18,6 +20,7 @@ mod postmaster;
 mod probe;
 mod process_group;
 mod timeline;
+mod wal_files;
 
 use std::path::Path;
 
@@ -32,7 +35,7 @@ use self::identity::{Contents, inspect_contents, start_history};
 pub use self::postmaster::read_postmaster_pid;
 use crate::account::Account;
 use crate::error::{PostgresError, Result};
-use crate::files::write_private_file;
+use crate::files::{remove_path, write_private_file};
 use crate::installation::find_postgres_directory;
 
 /// Runs the member `member_index` with its state in `directory`, until `shutdown` is cancelled.
@@ -84,6 +87,14 @@ pub fn accept_data_loss(directory: &Path) -> Result<()> {
         });
     }
     let account = Account::select(&find_postgres_directory(&data_directory)?, [])?;
+    // The consent covers files and WAL that are shorter than they were.
+    remove_path(&directory.join(file_sizes::RECORD_FILE))?;
+    remove_path(&directory.join(flush_record::RECORD_FILE))?;
     start_history(directory, &account)?;
     write_private_file(&directory.join(SEED_MARKER), "", &account)
+}
+
+/// Returns whether the member in `directory` has an accepted loss that no election has used yet.
+pub fn has_accepted_data_loss(directory: &Path) -> bool {
+    directory.join(SEED_MARKER).exists()
 }

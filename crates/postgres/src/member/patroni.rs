@@ -31,15 +31,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Runs Patroni without its detection of etcd's API version. A new etcd cluster reports version
 /// 3.0 until all three members have met, and Patroni would select an API that no longer exists.
 ///
-/// It also may not remove or move the data directory, which it does after a failed bootstrap.
+/// It also may not remove or move the data directory, which it does after a failed bootstrap, or stop
+/// the server, which it does when it exits or loses etcd. A restart would end the member's trust, and
+/// a primary without a standby acknowledges nothing anyway.
 const MAIN_SCRIPT: &str = "
 from patroni.__main__ import main
 from patroni.dcs.etcd3 import Etcd3Client
+from patroni.ha import Ha
 from patroni.postgresql import Postgresql
 def select_version(client, *arguments, **options):
     client.version_prefix, client._cluster_version = '/v3', (3, 4, 0)
 Etcd3Client._ensure_version_prefix = select_version
 Postgresql.remove_data_directory = Postgresql.move_data_directory = lambda self: None
+Ha.demote = Ha.shutdown = Ha.shutdown_fence = Postgresql.stop = lambda *arguments, **options: False
 main()
 ";
 
@@ -87,7 +91,19 @@ impl Scope<'_> {
     /// Returns whether Patroni would find a leader to follow or, if `is_leader`, to be. Without
     /// one it stops the streaming and sleeps for 2 s.
     async fn is_ready(&self, context: &Context, is_leader: bool) -> Result<bool> {
-        self.initialize_keys().await?;
+        // Only the leader names the database, because a member with another one shares this etcd.
+        if is_leader {
+            self.initialize_keys().await?;
+        }
+        if self
+            .client
+            .get_entry(&format_key("initialize"))
+            .await?
+            .value
+            != self.system_id.to_string()
+        {
+            return Ok(false);
+        }
         let name = self.client.get_entry(&format_key("leader")).await?.value;
         Ok(!name.is_empty() && is_leader == (name == format_member_name(context.member_index)))
     }
@@ -96,7 +112,7 @@ impl Scope<'_> {
     async fn initialize_keys(&self) -> Result<()> {
         let key = format_key("initialize");
         let entry = self.client.get_entry(&key).await?;
-        if !entry.value.is_empty() {
+        if entry.value == self.system_id.to_string() {
             return Ok(());
         }
         let settings = json!({

@@ -1,6 +1,7 @@
 //! Observes the local server.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -9,14 +10,20 @@ use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use super::control_data::read_control_data;
+use super::flush_record::read_flushed_lsn;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
+use super::wal_files::WalFiles;
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
 use crate::orphans::{is_server_process, list_pids};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finding the startup process reads all of `/proc`.
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many probes, a recovery that has reached no further segment may be stuck.
+const STALLED_RECOVERY_PROBE_COUNT: u32 = 5;
+/// After this many probes, about 10 s, an idle replay that skips a complete record has failed.
+const MAX_BLOCKED_PROBE_COUNT: u32 = 200;
 
 /// Columns are evaluated in order, so the LSNs are read after the processes' states.
 const PROBE_QUERY: &str = "
@@ -54,6 +61,12 @@ pub(super) struct Probe {
     recovery_segment: Option<u64>,
     is_incomplete: bool,
     recovery_probe_time: Option<Instant>,
+    /// How many consecutive probes have found `recovery_segment` unchanged.
+    stalled_probe_count: u32,
+    /// The position at which replay was idle before a complete record, and in how many probes.
+    blocked_replay: Option<(Position, u32)>,
+    /// Whether replay has ended before WAL that this data flushed as a primary.
+    pub(super) has_lost_wal: bool,
 }
 
 impl Probe {
@@ -66,13 +79,30 @@ impl Probe {
         self.position.map(|(position, _)| position)
     }
 
+    /// Returns whether the server cannot replay WAL that it has reported as flushed.
+    pub(super) fn has_replay_failed(&self) -> bool {
+        self.blocked_replay
+            .is_some_and(|(_, count)| count >= MAX_BLOCKED_PROBE_COUNT)
+    }
+
+    /// Returns `true` once for each segment at which recovery stalls before it accepts connections.
+    pub(super) fn take_recovery_stall(&mut self) -> bool {
+        let is_stalled = self.stalled_probe_count == STALLED_RECOVERY_PROBE_COUNT;
+        self.stalled_probe_count += u32::from(is_stalled);
+        is_stalled
+    }
+
     /// Makes the next probes terminate the WAL receiver, and report no position until it is gone.
     pub(super) fn request_detachment(&mut self) {
         self.detachment = Detachment::Requested;
     }
 
-    pub(super) async fn read_state(&mut self, context: &Context) -> ServerState {
-        let state = tokio::time::timeout(PROBE_TIMEOUT, self.query_state(context)).await;
+    pub(super) async fn read_state(
+        &mut self,
+        context: &Context,
+        wal_files: &WalFiles,
+    ) -> ServerState {
+        let state = tokio::time::timeout(PROBE_TIMEOUT, self.query_state(context, wal_files)).await;
         if let Ok(Some(state)) = state {
             return state;
         }
@@ -87,7 +117,13 @@ impl Probe {
         let probe_time = self.recovery_probe_time.get_or_insert_with(Instant::now);
         if probe_time.elapsed() > RECOVERY_PROBE_INTERVAL {
             *probe_time = Instant::now();
-            self.recovery_segment = self.recovery_segment.max(read_recovery_segment(context));
+            let segment = self.recovery_segment.max(read_recovery_segment(context));
+            let is_unchanged = std::mem::replace(&mut self.recovery_segment, segment) == segment;
+            self.stalled_probe_count = if is_unchanged {
+                self.stalled_probe_count + 1
+            } else {
+                0
+            };
             // Incomplete data can be discarded, so an error must not count as evidence.
             let control_data = read_control_data(context).await;
             self.is_incomplete = control_data.is_ok_and(|data| data.is_incomplete);
@@ -101,7 +137,11 @@ impl Probe {
             })
     }
 
-    async fn query_state(&mut self, context: &Context) -> Option<ServerState> {
+    async fn query_state(
+        &mut self,
+        context: &Context,
+        wal_files: &WalFiles,
+    ) -> Option<ServerState> {
         if self.connection.is_none() {
             let url = context.config.format_member_url(context.member_index);
             let (client, connection) = tokio_postgres::connect(&url, NoTls).await.ok()?;
@@ -140,7 +180,7 @@ impl Probe {
             || clonesafe_faults::is_injected("skip_promotion_fence")
         {
             standby.position = self
-                .find_position(context, &standby, row.get("is_replay_idle"))
+                .find_position(context, wal_files, &standby, row.get("is_replay_idle"))
                 .await;
             // No primary ever writes to timeline 1, so its data is the output of `initdb`.
             standby.is_seed |= standby
@@ -165,6 +205,7 @@ impl Probe {
     async fn find_position(
         &mut self,
         context: &Context,
+        wal_files: &WalFiles,
         standby: &StandbyState,
         is_replay_idle: bool,
     ) -> Option<Position> {
@@ -188,6 +229,37 @@ impl Probe {
         };
         // Otherwise WAL of a newer timeline has been received but not yet replayed.
         if position.flushed_lsn < standby.received_lsn {
+            return None;
+        }
+        if let Some((timeline, flushed_lsn)) = read_flushed_lsn(context)
+            && (timeline, flushed_lsn) > (position.timeline, position.replayed_lsn)
+        {
+            let has_replayed_all = match wal_files.has_replayed_all_records(Position {
+                flushed_lsn,
+                ..position
+            }) {
+                Err(cause)
+                    if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+                {
+                    false
+                }
+                result => result.ok()?,
+            };
+            if timeline > position.timeline || !has_replayed_all {
+                self.has_lost_wal = true;
+                return None;
+            }
+        }
+        // A promotion would end at a damaged record, so the WAL after it must not win an election.
+        let blocked_replay = self
+            .blocked_replay
+            .take()
+            .filter(|entry| entry.0 == position);
+        if !wal_files
+            .has_replayed_all_records(position)
+            .unwrap_or(false)
+        {
+            self.blocked_replay = Some((position, blocked_replay.map_or(1, |entry| entry.1 + 1)));
             return None;
         }
         self.position = Some((position, standby.received_lsn));

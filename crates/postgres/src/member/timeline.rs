@@ -7,6 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 
 use super::context::{Context, DATA_DIRECTORY};
+use super::wal_files::SEGMENT_NAME_LENGTH;
 use crate::election::History;
 use crate::error::{IoContext, Result};
 use crate::files::remove_path;
@@ -15,8 +16,6 @@ use crate::files::remove_path;
 const PLACEHOLDER: &str = "# No member was promoted to this timeline.\n";
 /// Bounds the size of a status. A member on an older timeline is rebuilt.
 const MAX_HISTORY_LENGTH: usize = 32;
-/// Timeline and segment number in hexadecimal.
-const SEGMENT_NAME_LENGTH: usize = 24;
 
 /// Writes a placeholder for each missing timeline before `term`.
 pub(super) fn reserve_timelines_before(context: &Context, term: u32) -> Result<()> {

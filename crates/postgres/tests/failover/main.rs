@@ -4,8 +4,10 @@
 
 mod authentication;
 mod cluster;
+mod damaged_files;
 mod divergence;
 mod fork_segment;
+mod outages;
 mod processes;
 mod rebuild;
 mod recovery;

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use super::{Elector, LEADER_TIMEOUT};
 use crate::election::quorum::has_better_standbys;
-use crate::election::{DiskState, ServerState, Status};
+use crate::election::{DiskState, MEMBER_COUNT, Role, ServerState, Status};
+
+/// Ends early enough for an election before the standbys give up their trust for a copy.
+const STALLED_STREAM_TIMEOUT: Duration = Duration::from_secs(7);
 
 impl Elector {
     pub(super) fn detect_leader_failure(
@@ -29,10 +32,20 @@ impl Elector {
             })
             .map(|leader| leader.disk_state);
 
+        // Nor are they if no standby gets its WAL, as on a link that drops only large packets.
+        self.status.is_stream_stalled = self.status.role == Role::Standby { is_caught_up: true }
+            && self.stall_duration > STALLED_STREAM_TIMEOUT
+            && matches!(self.status.disk_state, DiskState::Healthy | DiskState::LowOnSpace)
+            && leader.is_some_and(|leader| {
+                matches!(leader.role, Role::Primary { flushed_lsn, .. } if flushed_lsn > self.progress.0)
+            });
+        let members = peers.iter().copied().chain([&self.status]);
+        let stalled_count = members.filter(|member| member.is_stream_stalled).count();
+
         self.leader_silence += elapsed;
         if let Some(leader) = leader.filter(|leader| leader.sequence != self.leader_sequence) {
             self.leader_sequence = leader.sequence;
-            if failed_disk.is_none() {
+            if failed_disk.is_none() && stalled_count < MEMBER_COUNT - 1 {
                 self.leader_silence = Duration::ZERO;
             }
         }

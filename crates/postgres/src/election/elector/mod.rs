@@ -77,6 +77,7 @@ impl Elector {
                     ..incarnation
                 }),
                 suspects_leader: false,
+                is_stream_stalled: false,
             },
             phase: Phase::Detached,
             safeguards,

@@ -1,0 +1,272 @@
+//! Reads a member's WAL files, for facts that its server does not report.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use super::context::{Context, DATA_DIRECTORY};
+use super::control_data::ControlData;
+use super::process_group::ProcessGroup;
+use crate::election::Position;
+use crate::error::{IoContext, PostgresError, Result};
+
+const PAGE_BYTES: u64 = 8192;
+/// The offsets of `xlp_pageaddr` and `xlp_rem_len` in a page's header.
+const PAGE_ADDRESS_OFFSET: u64 = 8;
+const REMAINING_LENGTH_OFFSET: u64 = 16;
+/// Timeline and segment number in hexadecimal.
+pub(super) const SEGMENT_NAME_LENGTH: usize = 24;
+const DUMP_PROGRAM: &str = "pg_waldump";
+
+/// Prints the records that shorten or remove files. `pg_waldump` always fails at the end of the WAL.
+const REMOVAL_SCRIPT: &str = r#"test -x "$0" || exit
+"$0" --rmgr=Storage --rmgr=CLOG --rmgr=Transaction --rmgr=Database "$@" |
+    grep -E 'desc: (TRUNCATE|DROP)| rels:'
+test $? -le 1"#;
+
+#[derive(Clone)]
+pub(super) struct WalFiles {
+    directory: PathBuf,
+    pub(super) segment_bytes: u64,
+}
+
+impl WalFiles {
+    pub(super) fn new(context: &Context, control_data: &ControlData) -> Self {
+        Self {
+            directory: context.get_path(DATA_DIRECTORY).join("pg_wal"),
+            segment_bytes: control_data.wal_segment_bytes,
+        }
+    }
+
+    /// Returns the name of the segment that has `lsn`.
+    pub(super) fn format_name(&self, timeline: u32, lsn: u64) -> String {
+        let (log_id, index) = (lsn >> 32, (lsn & 0xffff_ffff) / self.segment_bytes);
+        format!("{timeline:08X}{log_id:08X}{index:08X}")
+    }
+
+    pub(super) fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.join(name)
+    }
+
+    /// Returns whether the WAL reaches the page that ends at `end_lsn`. In a new or recycled file,
+    /// that page has another address.
+    pub(super) fn has_page_before(&self, timeline: u32, end_lsn: u64) -> Result<bool> {
+        let page_lsn = end_lsn - PAGE_BYTES;
+        match self.read_bytes(timeline, page_lsn + PAGE_ADDRESS_OFFSET) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(false),
+            bytes => Ok(u64::from_ne_bytes(bytes.with_path("read", &self.directory)?) == page_lsn),
+        }
+    }
+
+    /// Returns whether at most the beginning of one record was flushed and not replayed.
+    pub(super) fn has_replayed_all_records(&self, position: Position) -> io::Result<bool> {
+        let read_length = |lsn| -> io::Result<u64> {
+            Ok(u32::from_ne_bytes(self.read_bytes(position.timeline, lsn)?).into())
+        };
+        let mut lsn = position.replayed_lsn;
+        let mut remaining_bytes = None;
+        loop {
+            let start_lsn = lsn + self.get_header_bytes(lsn);
+            if start_lsn >= position.flushed_lsn {
+                return Ok(true);
+            }
+            // Each further page repeats what remains of the length, which may itself be damaged.
+            let length = match remaining_bytes {
+                None => read_length(start_lsn)?,
+                Some(bytes) if read_length(lsn + REMAINING_LENGTH_OFFSET)? == bytes => bytes,
+                Some(_) => return Ok(false),
+            };
+            lsn = (start_lsn + 1)
+                .next_multiple_of(PAGE_BYTES)
+                .min(position.flushed_lsn);
+            if length <= lsn - start_lsn {
+                return Ok(false);
+            }
+            remaining_bytes = Some(length - (lsn - start_lsn));
+        }
+    }
+
+    /// Returns the descriptions of the records from the segment of `start_lsn` on that shorten or
+    /// remove files, or `None` if that segment was removed.
+    pub(super) async fn list_removals(
+        &self,
+        context: &Context,
+        start_lsn: u64,
+    ) -> Result<Option<String>> {
+        let first_number = &self.format_name(0, start_lsn)[8..];
+        let timelines = self.list_segments()?;
+        if !timelines
+            .values()
+            .flatten()
+            .any(|name| name.ends_with(first_number))
+        {
+            return Ok(None);
+        }
+        let mut descriptions = String::new();
+        for names in timelines.values() {
+            let names = names.iter().filter(|name| &name[8..] >= first_number);
+            let Some((first_name, last_name)) = names.clone().min().zip(names.max()) else {
+                continue;
+            };
+            let mut command = context.create_command("sh");
+            command.args(["-c", REMOVAL_SCRIPT]);
+            command.arg(context.program_directory.join(DUMP_PROGRAM));
+            command.arg(self.get_path(first_name)).arg(last_name);
+            descriptions += &ProcessGroup::run_command(DUMP_PROGRAM, command).await?;
+        }
+        Ok(Some(descriptions))
+    }
+
+    /// Returns the error in the WAL without which the data cannot become consistent. There is no
+    /// result for a backup, or for WAL that continues on a later timeline.
+    pub(super) async fn find_damage(
+        &self,
+        context: &Context,
+        control_data: &ControlData,
+    ) -> Result<Option<String>> {
+        let ControlData {
+            checkpoint_timeline: timeline,
+            checkpoint_lsn,
+            redo_lsn,
+            ..
+        } = *control_data;
+        let is_backup =
+            control_data.is_incomplete || self.directory.with_file_name("backup_label").exists();
+        if is_backup
+            || self
+                .list_segments()?
+                .into_keys()
+                .any(|other| other > timeline)
+        {
+            return Ok(None);
+        }
+        let format_lsn = |lsn: u64| format!("{:X}/{:X}", lsn >> 32, lsn & 0xffff_ffff);
+        let end_lsn = control_data.minimum_recovery_lsn.max(checkpoint_lsn);
+        let mut ranges = vec![(
+            checkpoint_lsn,
+            checkpoint_lsn + self.segment_bytes,
+            "--limit=1".to_owned(),
+        )];
+        if end_lsn > redo_lsn {
+            ranges.push((
+                redo_lsn,
+                end_lsn - 1,
+                format!("--end={}", format_lsn(end_lsn)),
+            ));
+        }
+        for (start_lsn, last_lsn, limit) in ranges {
+            let first_path = self.get_path(&self.format_name(timeline, start_lsn));
+            let mut command = context.create_command(context.program_directory.join(DUMP_PROGRAM));
+            command.args([
+                "--quiet",
+                &format!("--start={}", format_lsn(start_lsn)),
+                &limit,
+            ]);
+            command.arg(first_path);
+            // The program requires that the last file exists.
+            let last_name = self.format_name(timeline, last_lsn);
+            if self.get_path(&last_name).exists() || last_lsn < end_lsn {
+                command.arg(last_name);
+            }
+            match ProcessGroup::run_command(DUMP_PROGRAM, command).await {
+                Err(PostgresError::ProgramFailed { output, .. }) if is_damage_message(&output) => {
+                    return Ok(Some(output));
+                }
+                result => result?,
+            };
+        }
+        Ok(None)
+    }
+
+    /// Returns the segments' names by timeline.
+    fn list_segments(&self) -> Result<BTreeMap<u32, Vec<String>>> {
+        let mut timelines = BTreeMap::<_, Vec<_>>::new();
+        for entry in fs::read_dir(&self.directory).with_path("list", &self.directory)? {
+            let name = entry.with_path("list", &self.directory)?.file_name();
+            if let Some(name) = name
+                .to_str()
+                .filter(|name| name.len() == SEGMENT_NAME_LENGTH && name.is_ascii())
+                && let Ok(timeline) = u32::from_str_radix(&name[..8], 16)
+            {
+                timelines.entry(timeline).or_default().push(name.to_owned());
+            }
+        }
+        Ok(timelines)
+    }
+
+    /// Returns the size of the page header at `lsn`, or 0 inside a page.
+    fn get_header_bytes(&self, lsn: u64) -> u64 {
+        match (lsn % self.segment_bytes, lsn % PAGE_BYTES) {
+            (0, _) => 40,
+            (_, 0) => 24,
+            _ => 0,
+        }
+    }
+
+    fn read_bytes<const N: usize>(&self, timeline: u32, lsn: u64) -> io::Result<[u8; N]> {
+        let mut bytes = [0; N];
+        let file = File::open(self.get_path(&self.format_name(timeline, lsn)))?;
+        file.read_exact_at(&mut bytes, lsn % self.segment_bytes)?;
+        Ok(bytes)
+    }
+}
+
+/// Any other failure of `pg_waldump`, such as a lack of memory or of permission, is no evidence.
+fn is_damage_message(message: &str) -> bool {
+    let texts = [
+        "error in WAL record",
+        "could not find a valid record",
+        "No such file or directory",
+    ];
+    message.starts_with("pg_waldump: error:") && texts.iter().any(|text| message.contains(text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segment_name_depends_on_the_segment_size() {
+        let names = [2 << 20, 16 << 20].map(|segment_bytes| {
+            let directory = PathBuf::new();
+            WalFiles {
+                directory,
+                segment_bytes,
+            }
+            .format_name(3, 0x1_2340_0000)
+        });
+        assert_eq!(
+            names,
+            ["00000003000000010000011A", "000000030000000100000023"]
+        );
+    }
+
+    #[test]
+    fn only_the_beginning_of_a_record_may_be_unreplayed() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = WalFiles {
+            directory: directory.path().to_owned(),
+            segment_bytes: 1 << 20,
+        };
+        let file = File::create(files.get_path(&files.format_name(2, 0))).unwrap();
+        let write_length =
+            |lsn, length: u32| file.write_all_at(&length.to_ne_bytes(), lsn).unwrap();
+        let is_final = |flushed_lsn| {
+            let position = Position {
+                timeline: 2,
+                flushed_lsn,
+                replayed_lsn: 8000,
+            };
+            files.has_replayed_all_records(position).unwrap()
+        };
+        // The record has 192 bytes on its first page, and 808 after the next one's header.
+        write_length(8000, 1000);
+        write_length(PAGE_BYTES + REMAINING_LENGTH_OFFSET, 808);
+        let results = [8000, 8192, 8216, 9016, 9024, 16384].map(is_final);
+        assert_eq!(results, [true, true, true, true, false, false]);
+        write_length(8000, 100_000);
+        assert!(!is_final(16384), "a damaged length hid complete records");
+    }
+}

@@ -1,0 +1,230 @@
+//! One member with a short table file or a damaged WAL record.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use clonesafe_postgres::MEMBER_COUNT;
+use rustix::process::Signal;
+use tokio_postgres::Client;
+use tokio_postgres::types::PgLsn;
+
+use crate::cluster::{Cluster, POLLER};
+use crate::writer::start_writing;
+
+async fn query_text(client: &Client, query: &str) -> String {
+    client.query_one(query, &[]).await.unwrap().get(0)
+}
+
+/// Returns the path of the file that has `lsn`, and the offset in it.
+async fn locate_lsn(client: &Client, lsn: &str) -> (PathBuf, u64) {
+    let query = format!("SELECT * FROM pg_walfile_name_offset('{lsn}')");
+    let row = client.query_one(&query, &[]).await.unwrap();
+    let path = PathBuf::from("data/pg_wal").join(row.get::<_, &str>(0));
+    (path, row.get::<_, i32>(1).try_into().unwrap())
+}
+
+fn invert_byte(path: PathBuf, offset: u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
+}
+
+fn stop_members(cluster: &mut Cluster, indexes: &[usize]) {
+    for index in indexes {
+        cluster.signal_agent(*index, Signal::TERM);
+        assert!(cluster.wait_for_exit(*index), "member {index} failed");
+    }
+}
+
+/// Waits until each member's record of file sizes has the file at `path`, which is not empty.
+async fn wait_for_size_records(cluster: &Cluster, primary: usize, path: &str) {
+    let has_record = |index| {
+        let directory = cluster.get_directory(index);
+        let text = fs::read_to_string(directory.join("data/global/pgsql_tmp_clonesafe_file_sizes"));
+        let size_text = |text: String| Some(text.split_once(&format!("\"{path}\":"))?.1.to_owned());
+        text.ok()
+            .and_then(size_text)
+            .is_some_and(|text| !text.starts_with('0'))
+    };
+    let have_records = async || {
+        for offset in 0..MEMBER_COUNT {
+            let client = cluster
+                .connect_member((primary + offset) % MEMBER_COUNT)
+                .await;
+            client.batch_execute("CHECKPOINT").await.unwrap();
+        }
+        (0..MEMBER_COUNT).all(has_record)
+    };
+    POLLER.wait_until("the file sizes", have_records).await;
+}
+
+#[tokio::test]
+async fn member_with_a_truncated_table_is_rebuilt_and_never_elected() {
+    let (mut cluster, writer, _) = start_writing("").await;
+    // Among members with equal WAL, the election prefers the lowest index.
+    for restarts_all in [false, true] {
+        let [primary, first, second] = cluster.wait_until_healthy().await;
+        let client = cluster.connect_member(primary).await;
+        let table_path = query_text(&client, "SELECT pg_relation_filepath('rows')").await;
+        wait_for_size_records(&cluster, primary, &table_path).await;
+        let (damaged, indexes) = match restarts_all {
+            false => (first.min(second), vec![first.min(second)]),
+            true => (primary, vec![first, second, primary]),
+        };
+        indexes.iter().for_each(|index| cluster.kill_member(*index));
+        let directory = cluster.get_directory(damaged);
+        fs::write(directory.join("data").join(table_path), "").unwrap();
+        indexes
+            .iter()
+            .for_each(|index| cluster.start_member(*index));
+        writer.assert_recovery(&cluster).await;
+        assert!(
+            directory.join("data.damaged-1").exists(),
+            "the damaged data was not kept"
+        );
+    }
+}
+
+#[tokio::test]
+async fn table_that_is_truncated_under_a_running_server_is_noticed_at_its_next_checkpoint() {
+    let (cluster, writer, [primary, standby, _]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    client
+        .batch_execute("CREATE TABLE old AS SELECT 1")
+        .await
+        .unwrap();
+    let table_path = query_text(&client, "SELECT pg_relation_filepath('old')").await;
+    wait_for_size_records(&cluster, primary, &table_path).await;
+    let directory = cluster.get_directory(standby);
+    fs::remove_file(directory.join("data").join(table_path)).unwrap();
+    let standby_client = cluster.connect_member(standby).await;
+    let is_replaced = async || {
+        client.batch_execute("CHECKPOINT").await.unwrap();
+        // This fails once the agent has stopped the server.
+        let _ = standby_client.batch_execute("CHECKPOINT").await;
+        directory.join("data.damaged-1").exists()
+    };
+    POLLER.wait_until("the rebuild", is_replaced).await;
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn files_that_postgresql_shortens_are_no_damage() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    let run_statements = async |statements: &[&str]| {
+        for statement in statements {
+            client.batch_execute(statement).await.unwrap();
+        }
+    };
+    run_statements(&[
+        "CREATE DATABASE dropped",
+        "CREATE TABLE dropped AS SELECT generate_series(1, 5000)",
+        "CREATE TABLE rewritten AS SELECT generate_series(1, 5000)",
+        "CREATE UNLOGGED TABLE unlogged AS SELECT generate_series(1, 5000)",
+        "CREATE TABLE vacuumed AS SELECT generate_series(1, 5000) AS id",
+    ])
+    .await;
+    let table_path = query_text(&client, "SELECT pg_relation_filepath('vacuumed')").await;
+    wait_for_size_records(&cluster, primary, &table_path).await;
+    run_statements(&[
+        "DROP DATABASE dropped",
+        "DROP TABLE dropped",
+        "TRUNCATE rewritten, unlogged",
+        "DELETE FROM vacuumed WHERE id > 1000",
+        "VACUUM vacuumed",
+        "VACUUM FULL pg_class",
+        "SET synchronous_commit = remote_apply; CREATE TABLE last ()",
+    ])
+    .await;
+    stop_members(&mut cluster, &[first]);
+    [second, primary]
+        .into_iter()
+        .for_each(|index| cluster.kill_member(index));
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
+    for log in (0..MEMBER_COUNT).map(|index| cluster.read_log(index)) {
+        assert!(
+            !log.contains("bytes instead of"),
+            "a file counted as damaged: {log}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn member_with_a_damaged_checkpoint_record_votes_as_an_empty_one() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    let table_path = query_text(&client, "SELECT pg_relation_filepath('rows')").await;
+    wait_for_size_records(&cluster, primary, &table_path).await;
+    let query = "SELECT checkpoint_lsn::text FROM pg_control_checkpoint()";
+    let lsn = query_text(&cluster.connect_member(standby).await, query).await;
+    let (path, offset) = locate_lsn(&client, &lsn).await;
+    [standby, (standby + 1) % MEMBER_COUNT, primary]
+        .into_iter()
+        .for_each(|index| cluster.kill_member(index));
+    // The record's transaction ID, which is on the same page as its start.
+    invert_byte(cluster.get_directory(standby).join(path), offset + 4);
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn standby_with_a_damaged_unreplayed_record_is_not_elected() {
+    let (mut cluster, writer, [primary, damaged, behind]) = start_writing("").await;
+    cluster.signal_child(damaged, "startup", Signal::STOP);
+    writer.wait_for_writes().await;
+    let client = cluster.connect_member(primary).await;
+    // The startup process has read no page this far ahead.
+    let query = "SELECT pg_logical_emit_message(true, '', repeat('x', 30000))::text";
+    let (path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
+    writer.wait_for_writes().await;
+    cluster.isolate_standby(behind, primary).await;
+    writer.wait_for_writes().await;
+    cluster.kill_member(primary);
+    invert_byte(cluster.get_directory(damaged).join(path), offset + 4);
+    cluster.signal_member(damaged, Signal::CONT);
+    cluster.signal_member(behind, Signal::CONT);
+    cluster.wait_for_reason(behind, "no promotion").await;
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn former_primary_that_lost_the_end_of_its_wal_is_rebuilt() {
+    let (mut cluster, writer, [former, ..]) = start_writing("").await;
+    let client = cluster.connect_member(former).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    let query = "SELECT pg_logical_emit_message(true, '', '')::text";
+    let (path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
+    writer.wait_for_writes().await;
+    let row = client.query_one("SELECT pg_current_wal_flush_lsn()", &[]);
+    let flushed_lsn = u64::from(row.await.unwrap().get::<_, PgLsn>(0));
+    let directory = cluster.get_directory(former);
+    let is_recorded = async || {
+        let text =
+            fs::read_to_string(directory.join("data/global/pgsql_tmp_clonesafe_flushed_lsn"))
+                .ok()?;
+        (text.split_once(' ')?.1.parse::<u64>().ok()? >= flushed_lsn).then_some(())
+    };
+    POLLER
+        .wait_for_value("the record of the flushed LSN", is_recorded)
+        .await;
+    cluster.kill_member(former);
+    let file = File::options()
+        .write(true)
+        .open(directory.join(path))
+        .unwrap();
+    let segment_bytes = file.metadata().unwrap().len();
+    file.set_len(offset)
+        .and_then(|()| file.set_len(segment_bytes))
+        .unwrap();
+    cluster.start_member(former);
+    writer.assert_recovery(&cluster).await;
+    assert!(
+        directory.join("data.damaged-1").exists(),
+        "the member kept its data"
+    );
+}

@@ -1,0 +1,56 @@
+//! Signals and pauses after which commits must continue without an operator.
+
+use rustix::process::Signal;
+
+use crate::cluster::POLLER;
+use crate::writer::start_writing;
+
+#[tokio::test]
+async fn postmaster_that_gets_sigterm_is_restarted() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
+    cluster.signal_postmaster(standby, Signal::TERM);
+    let has_restarted = async || {
+        cluster
+            .read_log(standby)
+            .matches("starting PostgreSQL")
+            .count()
+            >= 2
+    };
+    POLLER.wait_until("the restart", has_restarted).await;
+    cluster.wait_until_healthy().await;
+    cluster.kill_member(primary);
+    writer.wait_for_writes().await;
+}
+
+#[tokio::test]
+async fn patroni_stops_no_server_when_it_exits_or_loses_etcd() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    cluster.signal_child(primary, "patroni.json", Signal::TERM);
+    let has_exited = async || cluster.read_log(primary).contains("Patroni exited");
+    POLLER.wait_until("Patroni to exit", has_exited).await;
+    // Patroni opens this connection once it has read etcd.
+    let client = cluster.connect_member(primary).await;
+    let query = "SELECT FROM pg_stat_activity WHERE application_name = 'Patroni heartbeat'";
+    let has_patroni = async || !client.query(query, &[]).await.unwrap().is_empty();
+    POLLER.wait_until("the next Patroni", has_patroni).await;
+
+    cluster.kill_member(first);
+    cluster.signal_member(second, Signal::STOP);
+    let log_offset = cluster.read_log(primary).len();
+    let has_lost_etcd = async || {
+        cluster.read_log(primary)[log_offset..]
+            .matches("Error communicating with DCS")
+            .count()
+            >= 2
+    };
+    POLLER
+        .wait_until("two of Patroni's cycles without etcd", has_lost_etcd)
+        .await;
+    cluster.signal_member(second, Signal::CONT);
+    writer.wait_for_writes().await;
+    let log = cluster.read_log(primary);
+    assert!(
+        !log.contains("shutdown request"),
+        "the server was stopped: {log}"
+    );
+}
