@@ -12,6 +12,7 @@ mod clone_check;
 mod cluster;
 mod command_order;
 mod cpu_count;
+mod database_directory;
 mod deploy;
 mod diagnostics;
 mod doctor;

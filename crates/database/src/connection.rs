@@ -34,6 +34,11 @@ const SESSION_SETTINGS: &str = "
     SET tcp_keepalives_interval = 2;
     SET tcp_user_timeout = '40s'";
 
+/// Clearing `synchronous_standby_names` ends every replication wait without a warning. A backend
+/// reloads its configuration between statements, so only the next statement can tell.
+const SETTINGS_CHECK_SQL: &str =
+    "SELECT current_setting('synchronous_standby_names') <> '' AND current_setting('fsync') = 'on'";
+
 type Messages = BoxStream<'static, Result<AsyncMessage, Error>>;
 
 pub(crate) struct Connection {
@@ -41,6 +46,8 @@ pub(crate) struct Connection {
     /// Polling this stream performs the connection's I/O. Dropping it closes the socket.
     messages: Messages,
     statements: HashMap<String, Statement>,
+    /// Follows each prepared statement, if commits must wait for a standby.
+    settings_check: Option<Statement>,
 }
 
 impl Connection {
@@ -51,6 +58,7 @@ impl Connection {
                 client,
                 messages: stream::poll_fn(move |context| socket.poll_message(context)).boxed(),
                 statements: HashMap::new(),
+                settings_check: None,
             };
             match connection.execute_script(SESSION_SETTINGS).await {
                 // Warnings from the login arrive here, and concern no commit.
@@ -61,6 +69,13 @@ impl Connection {
         tokio::time::timeout(CONNECT_TIMEOUT, open_session)
             .await
             .unwrap_or_else(|_| Err(DatabaseError::Connection("timed out".into())))
+    }
+
+    /// Makes the outcome of later statements unknown if the server stops waiting for standbys.
+    pub(crate) async fn require_replication(&mut self) -> Result<(), DatabaseError> {
+        let request = self.client.prepare(SETTINGS_CHECK_SQL);
+        self.settings_check = Some(drive_request(&mut self.messages, request).await?);
+        Ok(())
     }
 
     /// Runs `script` as one protocol message, and therefore as one transaction.
@@ -94,7 +109,17 @@ impl Connection {
             self.statements.insert(sql.to_owned(), statement);
         }
         let request = self.client.query(&self.statements[sql], parameters);
-        drive_request(&mut self.messages, request).await
+        let Some(check) = &self.settings_check else {
+            return drive_request(&mut self.messages, request).await;
+        };
+        // Both are sent at once and in this order, so the check adds no round trip.
+        let requests = futures::future::try_join(request, self.client.query_one(check, &[]));
+        let (rows, check_row) = drive_request(&mut self.messages, requests).await?;
+        if !check_row.get::<_, bool>(0) {
+            let cause = "synchronous_standby_names or fsync was turned off";
+            return Err(DatabaseError::Connection(cause.into()));
+        }
+        Ok(rows)
     }
 
     /// Returns once the idle connection has failed. Cancel-safe.

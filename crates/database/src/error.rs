@@ -22,6 +22,15 @@ pub enum DatabaseError {
          and pg_walfile_name(), and the role must be allowed to execute them"
     )]
     UnreadableTimeline(String),
+    #[error(
+        "cannot read this node's last commit marker in {0}; create the directory, or remove a damaged file"
+    )]
+    UnreadableMarker(String),
+    #[error(
+        "no commit was seen to wait for a standby; PostgreSQL's checkpointer may not have applied \
+         synchronous_standby_names yet"
+    )]
+    NoReplicationWait,
     #[error("the database connection failed: {0}")]
     Connection(String),
     #[error("the database sent a warning, so the outcome is unknown: {0}")]

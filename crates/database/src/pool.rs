@@ -65,9 +65,11 @@ impl Database {
     /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
     /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
     pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
-        let history = History::new(connection_count);
+        let history = History::load(connection_count)?;
         let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, history));
         let mut tasks = JoinSet::new();
+        let saving_tracker = Arc::clone(&tracker);
+        tasks.spawn(async move { saving_tracker.history.save_markers().await });
         let (fatal_sender, mut fatal_errors) = mpsc::channel(1);
         for member_index in 0..tracker.members.len() {
             let tracker = Arc::clone(&tracker);

@@ -13,6 +13,7 @@ use crate::history::History;
 use crate::lock_monitor::MonitorState;
 use crate::members::Member;
 use crate::migrations::apply_migrations;
+use crate::replication_wait::confirm_replication_wait;
 use crate::ring_copy::RingCopy;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +39,14 @@ pub(crate) struct Primary {
     pub(crate) member_index: usize,
     timeline: i64,
     started_at: SystemTime,
+}
+
+#[derive(Default)]
+struct Inspection {
+    /// `None` for a standby.
+    primary: Option<Primary>,
+    /// Whether the member is a primary with `synchronous_standby_names`.
+    has_standby_names: bool,
 }
 
 /// The result of a member's last poll. `Ok(None)` is a standby.
@@ -70,8 +79,14 @@ impl PrimaryTracker {
         member_index: usize,
         fatal_errors: mpsc::Sender<DatabaseError>,
     ) {
+        let mut synchronous_primary = None;
         loop {
-            let Err(error) = self.poll_until_failure(member_index).await;
+            let Err(error) = self
+                .poll_until_failure(member_index, &mut synchronous_primary)
+                .await;
+            if !is_unreachable(&error) {
+                synchronous_primary = None;
+            }
             // One of several members can deny access only because it is behind.
             if matches!(
                 error,
@@ -94,12 +109,16 @@ impl PrimaryTracker {
         if self
             .inspect_member(primary.member_index, &mut connection)
             .await?
+            .primary
             != Some(primary)
         {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
         self.history.check_primary(&mut connection).await?;
         self.check_key_ring(&mut connection).await?;
+        if self.members.len() > 1 {
+            connection.require_replication().await?;
+        }
         Ok(connection)
     }
 
@@ -111,11 +130,20 @@ impl PrimaryTracker {
         Ok(())
     }
 
-    async fn poll_until_failure(&self, member_index: usize) -> Result<Infallible, DatabaseError> {
-        let mut connection = Connection::open(&self.members[member_index]).await?;
+    /// `synchronous_primary` is the run of this member whose commits were seen to wait for standbys.
+    async fn poll_until_failure(
+        &self,
+        member_index: usize,
+        synchronous_primary: &mut Option<Primary>,
+    ) -> Result<Infallible, DatabaseError> {
+        let member = &self.members[member_index];
+        let mut connection = Connection::open(member).await?;
         let mut is_migrated = false;
         loop {
-            let primary = limit_poll(self.inspect_member(member_index, &mut connection)).await?;
+            let Inspection {
+                primary,
+                has_standby_names,
+            } = limit_poll(self.inspect_member(member_index, &mut connection)).await?;
             let mut report = Ok(primary);
             if primary.is_some() {
                 if !is_migrated {
@@ -131,20 +159,34 @@ impl PrimaryTracker {
                     limit_poll(self.check_key_ring(&mut connection)).await?;
                 }
             }
+            if !has_standby_names {
+                *synchronous_primary = None;
+            } else if report.is_ok() && *synchronous_primary != primary {
+                match limit_poll(confirm_replication_wait(member, &mut connection)).await? {
+                    true => *synchronous_primary = primary,
+                    false => report = Err(DatabaseError::NoReplicationWait),
+                }
+            }
+            let is_usable = matches!(report, Ok(Some(_)));
             self.record_report(member_index, report);
             tokio::time::sleep(POLL_INTERVAL).await;
+            // A single address can lead to another server by now.
+            if !is_usable && self.members.len() == 1 {
+                (connection, is_migrated) = (Connection::open(member).await?, false);
+            }
         }
     }
 
-    async fn inspect_member(&self, member_index: usize, connection: &mut Connection) -> Report {
+    async fn inspect_member(
+        &self,
+        member_index: usize,
+        connection: &mut Connection,
+    ) -> Result<Inspection, DatabaseError> {
         let row = match connection.query_rows(INSPECTION_SQL, &[]).await {
             Err(error) if error.is_unsupported() => {
                 return Err(DatabaseError::UnreadableTimeline(error.to_string()));
             }
             result => result?.remove(0),
-        };
-        let Some(timeline) = row.get("timeline") else {
-            return Ok(None);
         };
         let require = |name, requirement, is_safe: &dyn Fn(&str) -> bool| match row.get(name) {
             value if is_safe(value) => Ok(()),
@@ -154,7 +196,11 @@ impl PrimaryTracker {
                 requirement,
             }),
         };
+        // A standby without it reports WAL as flushed that a power loss removes.
         require("fsync", "on", &|value| value == "on")?;
+        let Some(timeline) = row.get("timeline") else {
+            return Ok(Inspection::default());
+        };
         require("full_page_writes", "on", &|value| value == "on")?;
         require("synchronous_commit", "on or remote_apply", &|value| {
             matches!(value, "on" | "remote_apply")
@@ -165,11 +211,14 @@ impl PrimaryTracker {
             &|value| self.members.len() == 1 || !value.is_empty(),
         )?;
         require("server_encoding", "UTF8", &|value| value == "UTF8")?;
-        Ok(Some(Primary {
-            member_index,
-            timeline,
-            started_at: row.get("started_at"),
-        }))
+        Ok(Inspection {
+            primary: Some(Primary {
+                member_index,
+                timeline,
+                started_at: row.get("started_at"),
+            }),
+            has_standby_names: !row.get::<_, &str>("synchronous_standby_names").is_empty(),
+        })
     }
 
     fn record_report(&self, member_index: usize, report: Report) {
@@ -179,7 +228,13 @@ impl PrimaryTracker {
         }
         let member = &self.members[member_index].address;
         match &report {
+            Ok(None) if self.members.len() == 1 => {
+                tracing::warn!(member, "the database address leads to a standby");
+            }
             Ok(_) => {}
+            Err(error @ DatabaseError::NoReplicationWait) => {
+                tracing::warn!(member, %error, "probing the database primary again");
+            }
             Err(error) if is_unreachable(error) => {
                 tracing::warn!(member, %error, "database member is unreachable");
             }
@@ -209,13 +264,24 @@ async fn limit_poll<T>(
 fn is_unreachable(error: &DatabaseError) -> bool {
     !matches!(
         error,
-        DatabaseError::UnsafeSetting { .. } | DatabaseError::LostHistory
+        DatabaseError::UnsafeSetting { .. }
+            | DatabaseError::LostHistory
+            | DatabaseError::NoReplicationWait
     )
 }
 
 /// A promotion starts a higher timeline, so the new primary wins without any wait for the old one
 /// to answer or time out.
 fn select_primary(reports: &[Report], current: Option<Primary>) -> Option<Primary> {
+    // Any member can be the standby that acknowledges a commit.
+    if reports.iter().any(|report| {
+        matches!(
+            report,
+            Err(DatabaseError::UnsafeSetting { name: "fsync", .. })
+        )
+    }) {
+        return None;
+    }
     let unreachable_current = current.filter(|current| {
         reports[current.member_index]
             .as_ref()

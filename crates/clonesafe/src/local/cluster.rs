@@ -11,7 +11,7 @@ use clonesafe_transport::Role;
 use tokio::time::timeout;
 
 use super::data_directory::DataDirectory;
-use super::database::LocalDatabase;
+use super::database::{LocalDatabase, accept_pending_restore};
 use super::membership::LocalMembership;
 use super::ports::PortTable;
 use super::readiness::ReadinessCheck;
@@ -78,6 +78,7 @@ impl LocalCluster {
         let mut is_saved = true;
         loop {
             let _ = timeout(PID_POLL_INTERVAL, states.changed()).await;
+            self.database.escalate_shutdown();
             let nodes = list_nodes(&states.borrow_and_update());
             if nodes != file.nodes || !is_saved {
                 file.nodes = nodes;
@@ -98,6 +99,7 @@ impl LocalCluster {
         };
         let (url, directory) = (&self.database.format_url(), &self.directory);
         let database = Database::connect_pool(url, 1).await?;
+        accept_pending_restore(&database, directory).await?;
         let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
         // In this order, each node knows all of its dependencies from its start.
         for roles in [&[Role::Lease, Role::Ledger][..], &[Role::Gateway]] {

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use clonesafe_database::STATE_DIRECTORY_VARIABLE;
 use clonesafe_transport::Role;
 use rustix::process::Signal;
 
@@ -111,6 +112,11 @@ impl Services {
                 Role::Host => JOIN_TOKEN_VARIABLE,
                 _ => DATABASE_URL_VARIABLE,
             };
+            let mut variables = vec![(variable_name, secret.into())];
+            if role != Role::Host {
+                let path = directory.create_subdirectory(&format!("state/{}", node.name))?;
+                variables.push((STATE_DIRECTORY_VARIABLE, path.into()));
+            }
             specs.push(NodeSpec {
                 name: node.name.clone(),
                 role: role.as_str(),
@@ -121,10 +127,7 @@ impl Services {
                     Role::Lease | Role::Ledger => Tier::Services,
                 },
                 stop_signal: Signal::TERM,
-                create_command: prepare_subcommand(
-                    arguments,
-                    Some((variable_name, secret.to_owned())),
-                )?,
+                create_command: prepare_subcommand(arguments, variables)?,
             });
         }
         Ok(specs)
@@ -190,11 +193,11 @@ impl Services {
     }
 }
 
-/// Returns a factory of commands that run this binary with `arguments`, and with `secret` as a
-/// variable's name and value.
+/// Returns a factory of commands that run this binary with `arguments`, and with the
+/// environment variables `variables`.
 pub fn prepare_subcommand(
     arguments: Vec<OsString>,
-    secret: Option<(&'static str, String)>,
+    variables: Vec<(&'static str, OsString)>,
 ) -> Result<Box<dyn Fn() -> Result<Command> + Send + Sync>> {
     // Resolved once: after an upgrade replaces the file, /proc/self/exe names a deleted one.
     let program = std::env::current_exe().context("cannot find the clonesafe binary")?;
@@ -203,7 +206,7 @@ pub fn prepare_subcommand(
         command.args(&arguments).current_dir("/");
         command
             .env_remove(DATABASE_URL_VARIABLE)
-            .envs(secret.clone());
+            .envs(variables.clone());
         Ok(command)
     }))
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use clonesafe_database::Database;
-use clonesafe_protocol::rpc::{CommitItem, CommitStatus};
+use clonesafe_protocol::rpc::{CommitItem, CommitStatus, FunctionConfig};
 use tonic::Code;
 
-use crate::harness::{Host, LONG_TTL, Member, Members, Services, Sql, wait_until};
+use crate::harness::{Host, LONG_TTL, Member, Members, Services, Sql, publish_version, wait_until};
 
 /// Resends `item`, which `sql`'s server lacks, and checks that it does not commit a second time.
 async fn assert_refused(host: &Host, item: &CommitItem, sql: &Sql) {
@@ -50,6 +50,7 @@ async fn primary_with_an_old_disk_is_refused_until_the_restore_is_accepted() {
     server.start_server().await;
     let services = Services::start_nodes(server.get_url(), LONG_TTL).await;
     let catalog = Database::connect(server.get_url()).await.unwrap();
+    publish_version(server.get_url(), FunctionConfig::default()).await;
     let mut host = services.start_host("host").await;
     let old_worker = host.start_worker(0, 1).await;
     server.kill_server();

@@ -91,6 +91,9 @@ define_controls! {
         backfill::commit_waits_for_the_values_of_a_released_node,
         backfill::commit_waits_for_the_values_from_before_the_migration,
     ];
+    trust_standby_names, "unreplicated commit acknowledged": [
+        replication_wait::primary_is_unused_until_its_commits_wait_for_standbys,
+    ];
     skip_history_check, "primary with lost history used": [
         lost_history::promoted_standby_that_lacks_one_commit_is_refused,
         lost_history::primary_with_an_old_disk_is_refused_until_the_restore_is_accepted,

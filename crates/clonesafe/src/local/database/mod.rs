@@ -3,12 +3,16 @@
 mod replicated;
 mod single;
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use clonesafe_postgres::ServerSize;
+use anyhow::{Context, Result, ensure};
+use clonesafe_database::Database;
+use clonesafe_postgres::{MEMBER_COUNT, ServerSize};
+use clonesafe_transport::write_private_file;
 
-use self::replicated::ReplicatedDatabase;
+use self::replicated::{ReplicatedDatabase, format_member_name};
 use self::single::SingleDatabase;
 use super::data_directory::DataDirectory;
 use super::ports::PortTable;
@@ -18,6 +22,10 @@ use crate::cluster_file::NodeRecord;
 const POSTMASTER_ROLE: &str = "database";
 /// Covers crash recovery.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+/// Exists from the first start on a restored database until `accept_restore` has run there.
+const RESTORE_MARKER: &str = "restore-pending";
+/// Nodes write to these only once they have used a database.
+const NODE_DIRECTORIES: [&str; 3] = ["hosts", "state", "store"];
 
 pub enum LocalDatabase {
     Single(SingleDatabase),
@@ -25,7 +33,7 @@ pub enum LocalDatabase {
 }
 
 impl LocalDatabase {
-    /// Refuses to change `is_replicated`, since the other database would start empty.
+    /// Refuses to change `is_replicated`, or to create a database where one is missing.
     pub fn prepare(
         directory: &DataDirectory,
         ports: &mut PortTable,
@@ -34,19 +42,57 @@ impl LocalDatabase {
     ) -> Result<Self> {
         let server_directory = directory.get_path("postgres");
         let config_path = directory.get_path("replication.json");
+        let has_member_data = (0..MEMBER_COUNT)
+            .any(|index| has_files(&directory.get_path(&format_member_name(index)).join("data")));
+        ensure!(
+            config_path.exists() || !has_member_data,
+            "{} is missing, although the members of --ha have data; put it back",
+            config_path.display()
+        );
         if is_replicated {
             ensure!(
                 !server_directory.exists(),
                 "the data directory was created without --ha; omit --ha, or pass another --data-dir"
             );
-            let database = ReplicatedDatabase::prepare(directory, config_path, ports, size)?;
-            Ok(Self::Replicated(Box::new(database)))
         } else {
             ensure!(
                 !config_path.exists(),
                 "the data directory was created with --ha; add --ha, or pass another --data-dir"
             );
-            SingleDatabase::prepare(&server_directory, ports, size).map(Self::Single)
+        }
+        let is_used = NODE_DIRECTORIES
+            .iter()
+            .any(|name| has_files(&directory.get_path(name)));
+        ensure!(
+            !is_used || has_member_data || has_files(&server_directory.join("data")),
+            "the cluster in {} has run before, but its database ({}) is missing, and in a new one every \
+             retry would execute again; put it back, restore a backup, or pass another --data-dir",
+            directory.get_path("").display(),
+            if is_replicated {
+                "database-N/data"
+            } else {
+                "postgres/data"
+            }
+        );
+        let (is_restored, database) = if is_replicated {
+            let database = ReplicatedDatabase::prepare(directory, config_path, ports, size)?;
+            (database.is_restored(), Self::Replicated(Box::new(database)))
+        } else {
+            let database = SingleDatabase::prepare(&server_directory, ports, size)?;
+            (database.is_restored(), Self::Single(database))
+        };
+        if is_restored {
+            let path = directory.get_path(RESTORE_MARKER);
+            write_private_file(&path, b"")
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(database)
+    }
+
+    /// Ends a shutdown that a signal has begun. Each agent does it for its own server.
+    pub fn escalate_shutdown(&self) {
+        if let Self::Single(database) = self {
+            database.escalate_shutdown();
         }
     }
 
@@ -86,4 +132,21 @@ impl LocalDatabase {
             Self::Replicated(_) => Ok(()),
         }
     }
+}
+
+/// Runs `accept_restore` if the database was restored, since the operator's call can have failed.
+pub async fn accept_pending_restore(database: &Database, directory: &DataDirectory) -> Result<()> {
+    let path = directory.get_path(RESTORE_MARKER);
+    if path.exists() {
+        tracing::info!("accepting the restore of the database");
+        database.accept_restore().await?;
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// A new filesystem's `lost+found` does not count.
+fn has_files(directory: &Path) -> bool {
+    let mut entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name() != "lost+found")
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clonesafe_postgres::{
     MEMBER_COUNT, MemberAddress, ReplicationConfig, Role, ServerSize, Status, fetch_statuses,
-    read_postmaster_pid,
+    has_accepted_data_loss, read_postmaster_pid,
 };
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
@@ -45,7 +45,7 @@ impl ReplicatedDatabase {
         let mut members = Vec::new();
         let mut member_ports = [[0; MemberAddress::PORT_COUNT]; MEMBER_COUNT];
         for (member_index, member_ports) in member_ports.iter_mut().enumerate() {
-            let name = format!("database-{member_index}");
+            let name = format_member_name(member_index);
             for (port_index, port) in member_ports.iter_mut().enumerate() {
                 *port = ports
                     .reserve_for_database(&format!("{name}-{port_index}"))?
@@ -92,7 +92,7 @@ impl ReplicatedDatabase {
                 address: None,
                 tier: Tier::Database,
                 stop_signal: Signal::TERM,
-                create_command: prepare_subcommand(arguments, None)?,
+                create_command: prepare_subcommand(arguments, Vec::new())?,
             })
         };
         self.members.iter().enumerate().map(build_spec).collect()
@@ -116,6 +116,12 @@ impl ReplicatedDatabase {
         Ok(())
     }
 
+    pub fn is_restored(&self) -> bool {
+        self.members
+            .iter()
+            .any(|member| has_accepted_data_loss(&member.directory))
+    }
+
     pub fn find_postmasters(&self) -> Vec<NodeRecord> {
         let find_postmaster = |member: &Member| {
             Some(NodeRecord {
@@ -127,6 +133,11 @@ impl ReplicatedDatabase {
         };
         self.members.iter().filter_map(find_postmaster).collect()
     }
+}
+
+/// Returns the name of a member, and of its directory.
+pub fn format_member_name(member_index: usize) -> String {
+    format!("database-{member_index}")
 }
 
 fn is_caught_up(status: &Status) -> bool {

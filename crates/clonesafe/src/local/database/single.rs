@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use clonesafe_postgres::{PrivateServer, ServerSize};
@@ -13,6 +14,7 @@ use crate::local::ports::PortTable;
 use crate::local::supervisor::{NodeSpec, Tier};
 
 const NODE_NAME: &str = "database-0";
+const RECOVERY_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct SingleDatabase {
     server: Arc<PrivateServer>,
@@ -47,7 +49,20 @@ impl SingleDatabase {
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
-        Ok(self.server.wait_until_ready(START_TIMEOUT).await?)
+        self.server.wait_until_ready(START_TIMEOUT).await?;
+        // The replay of a WAL archive can take any time.
+        while let Err(error) = self.server.wait_until_writable(RECOVERY_LOG_INTERVAL).await {
+            tracing::info!(%error, "waiting for the end of the database's recovery");
+        }
+        Ok(())
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.server.is_backup()
+    }
+
+    pub fn escalate_shutdown(&self) {
+        self.server.escalate_shutdown();
     }
 
     /// Kills the backends that remain if the postmaster had to be killed.

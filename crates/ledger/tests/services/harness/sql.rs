@@ -32,6 +32,10 @@ impl Sql {
         self.client.query_one(sql, &[]).await.unwrap().get(0)
     }
 
+    pub async fn query_number(&self, query: &str) -> i64 {
+        self.client.query_one(query, &[]).await.unwrap().get(0)
+    }
+
     pub async fn count_entries(&self) -> i64 {
         self.count_rows("clonesafe.ledger_entries").await
     }

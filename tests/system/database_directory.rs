@@ -1,0 +1,95 @@
+//! `clonesafe up` on a database directory that is missing, old or restored.
+
+use std::fs;
+use std::process::Command;
+
+use clonesafe_postgres::find_postgres_directory;
+
+use crate::harness::{Cluster, Signal, run_command, wait_until};
+
+#[tokio::test]
+async fn missing_database_is_refused_and_keeps_its_password() {
+    let mut cluster = Cluster::start_default().await;
+    cluster.stop_nodes();
+    let directory = cluster.get_data_directory();
+    let moved_path = cluster.get_path().join("volume");
+    for name in ["postgres/data", "postgres"] {
+        fs::rename(directory.join(name), &moved_path).unwrap();
+        let output = run_command(cluster.create_up_command()).await;
+        output.assert_failure("its database (postgres/data) is missing");
+        fs::rename(&moved_path, directory.join(name)).unwrap();
+    }
+    cluster.restart_nodes().await;
+}
+
+#[tokio::test]
+async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
+    let mut cluster = Cluster::start_default().await;
+    let directory = cluster.get_data_directory();
+    let (data_path, backup_path) = (
+        directory.join("postgres/data"),
+        cluster.get_path().join("backup"),
+    );
+    let mut command = Command::new(
+        find_postgres_directory(&data_path)
+            .unwrap()
+            .join("pg_basebackup"),
+    );
+    command.args([
+        "--checkpoint=fast",
+        "--dbname",
+        &cluster.read_cluster_file().database_url,
+    ]);
+    command.arg("--pgdata").arg(&backup_path);
+    run_command(command).await.assert_success();
+    cluster.restart_nodes().await;
+    // A marker that is saved from now on belongs to a process that started after the backup.
+    let marker_path = directory.join("state/lease-0/commit-marker.json");
+    let _ = fs::remove_file(&marker_path);
+    wait_until("a marker is saved", async || marker_path.exists()).await;
+    cluster.stop_nodes();
+
+    let mut command = Command::new("chown");
+    command
+        .args(["-R", "--reference"])
+        .arg(&data_path)
+        .arg(&backup_path);
+    run_command(command).await.assert_success();
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(&backup_path, &data_path).unwrap();
+    let marker = fs::read(&marker_path).unwrap();
+    cluster.restart_nodes().await;
+    let events = cluster.run_client(&["events"]).await;
+    assert!(
+        events.stdout.contains(r#""action":"restore""#),
+        "no restore was logged"
+    );
+
+    // The same marker in the current history is a commit that the database has lost.
+    let mut lost_marker: serde_json::Value = serde_json::from_slice(&marker).unwrap();
+    lost_marker["restored_at_us"] = i64::MAX.into();
+    cluster.allow_error("lacks commits that were acknowledged");
+    // The node can replace the file before it is killed.
+    let is_refused = async || {
+        let is_refused = cluster
+            .read_log("lease-0")
+            .contains("lacks commits that were acknowledged");
+        if !is_refused && fs::read(&marker_path).unwrap() != lost_marker.to_string().as_bytes() {
+            fs::write(&marker_path, lost_marker.to_string()).unwrap();
+            cluster.kill_node("lease-0").await;
+        }
+        is_refused
+    };
+    wait_until("the restarted node refuses the database", is_refused).await;
+}
+
+#[tokio::test]
+async fn postmaster_that_gets_sigterm_is_restarted() {
+    let cluster = Cluster::start_default().await;
+    let pid = cluster.get_node("database-0").pid;
+    cluster.signal_node("database-0", Signal::TERM);
+    wait_until("the restart", async || {
+        cluster.get_node("database-0").pid != pid
+    })
+    .await;
+}
