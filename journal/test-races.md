@@ -29,9 +29,24 @@ Tokio clock: leases and credentials expire by the database's clock.
 
 ## Cold responses are not workers
 
-`aws_runtimes` expected 10 to 19 cold responses from 20 requests, and failed once without printing the count. The inferred cause
-is a hedge, which leaves a worker whose first response is warm. The test now counts generations, with the same bounds. The
-failure was not reproduced.
+`aws_runtimes` expected 10 to 19 cold responses from 20 requests, and failed once without printing the count. A hedge was
+inferred as the cause, and commit fb581f7 made the test count generations instead. A reviewer who had not written it then forced
+each cause, with the Python function and two requests for each worker:
+
+| Forced | Workers | Cold responses |
+|---|---|---|
+| Nothing | 10 | 10 |
+| One slow handler, whose hedge runs and loses | 11 | 10 |
+| One slow handler, whose hedge is cancelled during its worker's restore hook | 10 | **9** |
+| Two slow handlers, with `hedge = false` | 10 | 10 |
+| Workers that become ready 56 to 70 ms after each response, four runs | 10 | 10 |
+
+So a hedge does fail the old test, but only a cancelled one: its worker then serves two warm requests. The system was right.
+The code also lets a worker that becomes ready late take a new worker's request, but the last row never hit that window.
+
+The replacement was weaker. It would pass with no cold response at all, because it only forbade a cold response after a worker's first.
+The test now excludes both causes, with `hedge = false` and `extend_ready_grace_period`, and requires a response to be cold exactly
+if it is its worker's first. That implies the assertions of both earlier versions.
 
 ## Closed clients are sockets
 

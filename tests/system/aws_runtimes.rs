@@ -11,6 +11,12 @@ const PYTHON_FUNCTION: &str = "tests/functions/aws-python";
 const WORKER_COUNT: usize = 10;
 const REQUESTS_PER_WORKER: usize = 2;
 
+/// A worker's first response is warm if a hedge or a worker that became ready late took its own
+/// request. The fault excludes the second, and the functions' manifests the first.
+async fn start_cluster() -> Cluster {
+    Cluster::start_with_faults(&["extend_ready_grace_period"]).await
+}
+
 /// Deploys the function, and checks the hooks and the container credentials of several workers.
 async fn check_workers(
     cluster: &Cluster,
@@ -38,11 +44,10 @@ async fn check_workers(
             body["access_key_id"],
             format!("ASIA{:016X}", response.get_generation())
         );
-        // A worker's first response is warm if a hedge or another worker took its own request.
-        if generations.insert(response.get_generation()) {
+        let is_new_worker = generations.insert(response.get_generation());
+        assert_eq!(response.is_cold_start(), is_new_worker, "request {index}");
+        if is_new_worker {
             assert!(first_tokens.insert(body["token"].to_string()));
-        } else {
-            assert!(!response.is_cold_start());
         }
         bodies.push(body);
     }
@@ -56,7 +61,7 @@ async fn check_workers(
 
 #[tokio::test]
 async fn lambda_runtime_runs_its_snapstart_hooks() {
-    let cluster = Cluster::start_default().await;
+    let cluster = start_cluster().await;
     let expected_events = json!(["before_snapshot", "after_restore"]);
     check_workers(
         &cluster,
@@ -69,7 +74,7 @@ async fn lambda_runtime_runs_its_snapstart_hooks() {
 
 #[tokio::test]
 async fn client_that_never_calls_restore_next_is_resumed() {
-    let cluster = Cluster::start_default().await;
+    let cluster = start_cluster().await;
     check_workers(
         &cluster,
         RUST_FUNCTION,
@@ -81,7 +86,7 @@ async fn client_that_never_calls_restore_next_is_resumed() {
 
 #[tokio::test]
 async fn awslambdaric_runs_its_snapstart_hooks_and_reports_errors() {
-    let cluster = Cluster::start_default().await;
+    let cluster = start_cluster().await;
     let expected_events = json!(["before_snapshot", "after_restore"]);
     for body in check_workers(&cluster, PYTHON_FUNCTION, &[], expected_events).await {
         assert_eq!(body["has_image_token"], false);

@@ -227,6 +227,9 @@ async fn a_downloaded_image_has_huge_pages_like_a_built_one() {
     let cluster = Cluster::start_default().await;
     deploy_model(&cluster, 64, &[]).await;
     let built_kib = measure_huge_pages_kib(&cluster, "1").await;
+    if built_kib == 0 {
+        return clonesafe_test_support::report_skipped_check("huge pages in a tmpfs");
+    }
     cluster.kill_node("host-0").await;
     let downloaded_kib = measure_huge_pages_kib(&cluster, "2").await;
     assert!(
@@ -360,14 +363,18 @@ async fn without_a_serving_half_a_replacement_leaves_the_current_version_no_host
     assert_eq!(replace_version(&cluster).await.0, 0);
 }
 
-/// Leaves one of two hosts with version 1, which is current, and the other with the canary.
+/// Leaves one of two hosts with version 2, which is current, and the other with the canary, which
+/// is older and so comes first in the catalog.
 async fn start_canary_on_small_hosts() -> Cluster {
     let builder = Cluster::create_builder().set_host_count(2);
     let builder = builder.add_arguments(&["--image-cache-mib=64"]);
     let cluster = builder.start_cluster().await;
     deploy_model(&cluster, 32, &[]).await;
     wait_for_hosts(&cluster, 1, 2).await;
-    deploy_model(&cluster, 32, &["--canary=5"]).await;
+    deploy_model(&cluster, 32, &[]).await;
+    wait_for_hosts(&cluster, 2, 2).await;
+    let output = cluster.run_client(&["canary", "tokenize", "1", "5"]).await;
+    output.assert_success();
     wait_for_hosts(&cluster, 1, 1).await;
     wait_for_hosts(&cluster, 2, 1).await;
     cluster
@@ -379,8 +386,8 @@ async fn current_version_displaces_the_canary_when_its_last_host_is_drained() {
     let holder = &inspect_image(&cluster, "tokenize").await.host_ids[0];
     let output = cluster.run_client(&["hosts", "drain", holder]).await;
     output.assert_success();
-    wait_for_hosts(&cluster, 2, 0).await;
-    wait_for_hosts(&cluster, 1, 1).await;
+    wait_for_hosts(&cluster, 1, 0).await;
+    wait_for_hosts(&cluster, 2, 1).await;
     assert_function_serves(&cluster, "after-the-drain").await;
 }
 
@@ -392,23 +399,22 @@ async fn restarted_host_loads_the_current_version_before_the_canary() {
         .into_iter()
         .find(|name| *name != current_holder);
     let canary_holder = canary_holder.unwrap();
-    // Without an order, each restart has an even chance to load the canary.
-    for _ in 0..6 {
+    for _ in 0..3 {
         let list_loads = || read_counters(&cluster.read_log(canary_holder), "version_id");
         let load_count = list_loads().len();
         cluster.kill_node(canary_holder).await;
         let find_load = async || list_loads().get(load_count).copied();
         let version_id = wait_for_value("the host loads an image", find_load).await;
-        assert_eq!(version_id, 1, "the restarted host loaded the canary");
+        assert_eq!(version_id, 2, "the restarted host loaded the canary");
     }
 }
 
 #[tokio::test]
 async fn deploy_replaces_the_canary_after_the_current_version_is_revoked() {
     let cluster = start_canary_on_small_hosts().await;
-    let output = cluster.run_client(&["revoke", "tokenize", "1"]).await;
+    let output = cluster.run_client(&["revoke", "tokenize", "2"]).await;
     output.assert_success();
-    wait_for_hosts(&cluster, 2, 2).await;
+    wait_for_hosts(&cluster, 1, 2).await;
     deploy_model(&cluster, 32, &[]).await;
     assert_function_serves(&cluster, "after-the-deploy").await;
 }

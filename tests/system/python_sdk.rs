@@ -1,5 +1,8 @@
 //! The Python SDK's hooks, context, ledger client and error reports.
 
+use std::collections::HashSet;
+
+use futures::{StreamExt, stream};
 use serde_json::json;
 
 use crate::harness::Cluster;
@@ -75,9 +78,23 @@ async fn failure_is_reported_and_commits_nothing() {
 #[tokio::test]
 async fn image_with_threads_that_compete_for_the_gil_resumes_under_load() {
     let cluster = Cluster::start_default().await;
-    for _ in 0..3 {
-        cluster
-            .deploy_directory(FUNCTION_DIRECTORY, &["--env=THREAD_COUNT=24"])
-            .await;
+    let options = ["--env=THREAD_COUNT=24", "--max-invocations-per-worker=1"];
+    let (image_count, resume_count) = (3, 20);
+    let mut generations = HashSet::new();
+    for image_index in 0..image_count {
+        cluster.deploy_directory(FUNCTION_DIRECTORY, &options).await;
+        let resume_worker = async |request_index| {
+            let request_id = format!("{image_index}-{request_index}");
+            let response = cluster
+                .get_client()
+                .invoke_until_acknowledged("python-sdk", &request_id, json!({"action": "describe"}))
+                .await;
+            let generation = response.get_generation();
+            assert_eq!(response.parse_json()["identity"][0], generation);
+            generation
+        };
+        let resumes = stream::iter(0..resume_count).map(resume_worker);
+        generations.extend(resumes.buffer_unordered(4).collect::<Vec<_>>().await);
     }
+    assert_eq!(generations.len(), image_count * resume_count);
 }

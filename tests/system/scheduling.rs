@@ -106,7 +106,7 @@ async fn workers_weigh_a_quarter_of_the_cores_or_as_much_as_an_autogroup() {
     let quarter_weight = (core_count / 4).max(1);
     let cluster = Cluster::start_default().await;
     let Some((path, weight)) = find_workers_cgroup(&cluster) else {
-        return;
+        return clonesafe_test_support::report_skipped_check("cgroups");
     };
     let own_cgroup = path.parent().unwrap();
     let is_root_cgroup =

@@ -173,6 +173,8 @@ async fn find_leaks(faults: &[&str]) -> String {
     // A machine that sends core dumps elsewhere must not get one from the negative control.
     if faults.is_empty() || are_core_dumps_local() {
         crash_gateway(&cluster, faults).await;
+    } else {
+        clonesafe_test_support::report_skipped_check("core dumps in the working directory");
     }
     let pids = list_descendants(cluster.get_supervisor_pid());
     let mut leaks = String::new();

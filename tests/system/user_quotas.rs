@@ -195,7 +195,7 @@ async fn run_doctor(cluster: &Cluster, path: &str) -> Value {
 #[tokio::test]
 async fn rootless_host_with_subordinate_ids_has_a_user_for_each_slot() {
     if !rustix::process::geteuid().is_root() {
-        return;
+        return clonesafe_test_support::report_skipped_check("root");
     }
     let ranges = tempfile::NamedTempFile::new().unwrap();
     fs::write(&ranges, SUBORDINATE_RANGE).unwrap();

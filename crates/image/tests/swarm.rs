@@ -323,7 +323,20 @@ async fn a_peer_that_sends_wrong_content_is_harmless() {
         .await
         .unwrap();
     fs::write(image.directory.join("model"), vec![0; MODEL_BYTES]).unwrap();
-    finish_downloads(hosts, start_downloads(hosts, &image), &image).await;
+
+    // Until a host has the index, the faulty host is the only source, so its offers are known.
+    fleet.store.is_down.store(true, SeqCst);
+    let loadings = start_downloads(hosts, &image);
+    let has_index = |host: &Host| (host.directory.join(format!("{}/model", image.id))).exists();
+    Poller::new(TIMEOUT, Duration::from_millis(1))
+        .wait_until("a host has the index", async || hosts.iter().any(has_index))
+        .await;
+    fleet.store.is_down.store(false, SeqCst);
+    let results = finish_downloads(hosts, loadings, &image).await;
+    assert!(
+        (results.iter()).any(|(_, counters)| counters.corrupt_response_count > 0),
+        "no host read from the faulty host"
+    );
 }
 
 #[tokio::test]

@@ -11,6 +11,14 @@ pub use function_builds::{remove_variables, reuse_function_builds};
 pub use negative_control::assert_test_fails;
 pub use poller::Poller;
 
+/// Reports a check that this machine cannot make. With `CLONESAFE_FORBID_SKIPS`, that fails the test.
+#[track_caller]
+pub fn report_skipped_check(requirement: &str) {
+    let is_allowed = std::env::var_os("CLONESAFE_FORBID_SKIPS").is_none();
+    assert!(is_allowed, "a check was skipped: it needs {requirement}");
+    println!("a check was skipped: it needs {requirement}");
+}
+
 /// Returns settings with a fixed seed, so that every run checks the same `case_count` inputs.
 pub fn create_proptest_config(case_count: u32) -> Config {
     Config {

@@ -166,5 +166,11 @@ pub async fn find_files(directory: impl AsRef<Path>, text: &str) -> String {
     command
         .args(["-rlaF", "-D", "skip", "-e", text])
         .arg(directory.as_ref());
-    run_command(command).await.stdout
+    command.env("LC_ALL", "C");
+    let output = run_command(command).await;
+    // A running cluster removes files during the search.
+    let is_vanished_file = |line: &str| line.ends_with("No such file or directory");
+    let is_complete = directory.as_ref().exists() && output.stderr.lines().all(is_vanished_file);
+    assert!(is_complete, "grep did not search every file: {output:?}");
+    output.stdout
 }

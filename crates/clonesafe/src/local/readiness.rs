@@ -15,6 +15,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::services::{ServiceNode, Services};
 use crate::client::GatewayClient;
@@ -32,7 +33,8 @@ pub struct ReadinessCheck {
     database: Database,
     /// A host's lease from the previous run can still be live, so only a new epoch counts.
     previous_epochs: HashMap<String, u64>,
-    versions: Vec<FunctionVersion>,
+    /// A version's token is cancelled when a host has failed to load its image.
+    versions: Vec<(FunctionVersion, CancellationToken)>,
     /// The time of the last query and its result, which the checks of all hosts share.
     routes: Mutex<(Instant, HashMap<String, HostRoute>)>,
 }
@@ -40,13 +42,15 @@ pub struct ReadinessCheck {
 impl ReadinessCheck {
     /// Must be called before the hosts start.
     pub async fn prepare(database: Database) -> Result<Self> {
-        let versions = database.load_catalog().await?.versions;
+        let versions = database.load_catalog().await?.versions.into_iter();
         let hosts = database.list_routable_hosts().await?.into_iter();
         Ok(Self {
             database,
             routes: Mutex::new((Instant::now(), HashMap::new())),
             previous_epochs: hosts.map(|host| (host.host_id, host.epoch)).collect(),
-            versions,
+            versions: versions
+                .map(|version| (version, CancellationToken::new()))
+                .collect(),
         })
     }
 
@@ -73,6 +77,8 @@ impl ReadinessCheck {
     }
 
     /// An image that does not load is reported, and does not keep other functions from serving.
+    /// One host's failure ends the wait for all: only a few hosts at a time may read an image from
+    /// the store, and the others do not learn of a damaged object before that.
     async fn wait_for_host(&self, identity: &NodeIdentity, host: &ServiceNode) -> Result<()> {
         let name = host.name.as_str();
         let previous_epoch = self.previous_epochs.get(name).copied();
@@ -80,16 +86,19 @@ impl ReadinessCheck {
             .await?;
         let channel = connect_lazily(identity, Role::Host, &host.address.to_string())?;
         let mut client = HostClient::new(channel);
-        for version in &self.versions {
+        for (version, failure) in &self.versions {
             let function_name = &version.function_name;
             tracing::info!("{name} is loading the image of {function_name}");
-            match timeout(IMAGE_TIMEOUT, client.load_image(version.clone())).await {
-                Ok(Ok(_)) => {
+            let load = failure.run_until_cancelled(client.load_image(version.clone()));
+            match timeout(IMAGE_TIMEOUT, load).await {
+                Ok(None) => {}
+                Ok(Some(Ok(_))) => {
                     let version_id = &version.version_id;
                     self.wait_for_route(name, |route| route.ready_version_ids.contains(version_id))
                         .await?;
                 }
-                Ok(Err(status)) => {
+                Ok(Some(Err(status))) => {
+                    failure.cancel();
                     tracing::warn!("{name} cannot load {function_name}: {}", status.message());
                 }
                 Err(_) => tracing::warn!("{name} is still loading {function_name}"),

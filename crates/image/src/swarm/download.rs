@@ -37,6 +37,8 @@ pub struct TransferCounters {
     pub peer_bytes: u64,
     /// Copied from other trees in this host's memory.
     pub reused_bytes: u64,
+    /// The responses of peers whose content did not match its ID.
+    pub corrupt_response_count: u64,
 }
 
 /// The objects that a download needs next: the header, the listing or the content.
@@ -261,6 +263,10 @@ impl Download {
                 if is_lost && now - phase.progressed_at > LOST_OBJECT_TIMEOUT {
                     return Err(error.into());
                 }
+                // The store is reachable, so the other objects need not wait.
+                if is_lost && !phase.schedule.mark_lost(request.object_index) {
+                    return Ok(());
+                }
                 // The next renewal of the lease retries.
                 if std::mem::replace(&mut self.seed_until, now) > now {
                     tracing::warn!(%error, "cannot read the image store; retrying");
@@ -268,6 +274,7 @@ impl Download {
             }
             (Err(TreeError::Store(error)), peer_index) => {
                 let is_corrupt = matches!(error, StoreError::Corrupt(_));
+                self.counters.corrupt_response_count += u64::from(is_corrupt);
                 if is_corrupt && let Some(peer) = &self.peers.peers[peer_index] {
                     tracing::warn!(peer.address, %error, "a peer sent wrong content");
                 }

@@ -26,6 +26,8 @@ type SourceSet = u8;
 #[derive(Clone, Copy, Default)]
 struct ObjectState {
     is_done: bool,
+    /// The store has reported it as missing or damaged.
+    is_lost: bool,
     offered_by: SourceSet,
     requested_from: SourceSet,
 }
@@ -61,6 +63,12 @@ impl Schedule {
 
     pub fn record_offer(&mut self, object_index: usize, peer_index: usize) {
         self.objects[object_index].offered_by |= 1 << peer_index;
+    }
+
+    /// Moves an object behind all others in the requests to the store. Returns whether it was
+    /// already known to be lost.
+    pub fn mark_lost(&mut self, object_index: usize) -> bool {
+        std::mem::replace(&mut self.objects[object_index].is_lost, true)
     }
 
     pub fn withdraw_offers(&mut self, peer_index: usize) {
@@ -107,7 +115,7 @@ impl Schedule {
             .filter(|&index| self.count_requests(index) < peer_limit)
             .fold(0, |set: SourceSet, index| set | 1 << index)
             & !late_sources;
-        let mut candidates = (self.objects.iter().enumerate())
+        let candidates = (self.objects.iter().enumerate())
             .filter(|(_, object)| !object.is_done && object.requested_from & !late_sources == 0);
         let rarest = (candidates.clone())
             .filter(|(_, object)| object.offered_by & available_peers != 0)
@@ -124,10 +132,12 @@ impl Schedule {
                 peers.min_by_key(|&index| self.count_requests(index))?,
             )
         } else if is_seed && self.count_requests(STORE_INDEX) < store_limit {
-            let (object_index, _) = candidates.find(|(_, object)| {
+            let mut unoffered = candidates.filter(|(_, object)| {
                 object.offered_by & !late_sources == 0
                     && object.requested_from & (1 << STORE_INDEX) == 0
-            })?;
+            });
+            let intact = unoffered.clone().find(|(_, object)| !object.is_lost);
+            let (object_index, _) = intact.or_else(|| unoffered.next())?;
             (object_index, STORE_INDEX)
         } else {
             return None;
@@ -169,6 +179,21 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(100);
+
+    #[test]
+    fn a_lost_object_is_requested_again_only_after_all_others() {
+        let (mut schedule, now) = (Schedule::new(4), Instant::now());
+        let object_indices = [(); 5].map(|()| {
+            let request = schedule.start_request(true, false, now).expect("a request");
+            let is_lost = request.object_index == 0;
+            schedule.finish_request(request, !is_lost, now);
+            if is_lost {
+                schedule.mark_lost(0);
+            }
+            request.object_index
+        });
+        assert_eq!(object_indices, [0, 1, 2, 3, 0]);
+    }
 
     proptest! {
         #![proptest_config(create_proptest_config(256))]
