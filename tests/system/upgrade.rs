@@ -275,6 +275,12 @@ async fn released_data_survives_an_upgrade_and_a_downgrade() {
 
     scenario.restart_and_verify(Binary::Released).await;
     scenario.commit_requests("downgraded", &deployments).await;
+    let refusal = "and this build reads version 1";
+    scenario.cluster.allow_error(refusal);
+    wait_until("the released host refuses the new image", async || {
+        scenario.cluster.read_log("host-0").contains(refusal)
+    })
+    .await;
 
     scenario.restart_and_verify(Binary::Current).await;
     scenario
