@@ -18,6 +18,8 @@ mod endpoint;
 mod error;
 #[path = "../../crates/sql-endpoint/src/frames.rs"]
 mod frames;
+#[path = "../../crates/sql-endpoint/src/image_sessions.rs"]
+mod image_sessions;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
 #[path = "../../crates/sql-endpoint/src/literals.rs"]
@@ -32,6 +34,8 @@ mod portal;
 mod remote;
 #[path = "../../crates/sql-endpoint/src/session.rs"]
 mod session;
+#[path = "../../crates/sql-endpoint/src/session_collector.rs"]
+mod session_collector;
 #[path = "../../crates/sql-endpoint/src/setting_changes.rs"]
 mod setting_changes;
 #[path = "../../crates/sql-endpoint/src/settings.rs"]
@@ -105,7 +109,13 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
     LISTENER.set_nonblocking(true)?;
     let listener = TcpListener::from_std(LISTENER.try_clone()?)?;
     let mut stream = TcpStream::connect(listener.local_addr()?).await?;
-    let endpoint = endpoint::SqlEndpoint::start(listener, Arc::new(SqlClient), "function");
+    let endpoint = endpoint::SqlEndpoint::start(
+        listener,
+        Vec::new(),
+        Default::default(),
+        Arc::new(SqlClient),
+        "function",
+    );
     if input.len().is_multiple_of(2) {
         let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
         endpoint.begin_invocation("request", deadline, deadline);

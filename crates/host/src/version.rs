@@ -10,6 +10,7 @@ use clonesafe_engine::{CacheDirectory, Engine, EngineError, Limits, LoadedImage}
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::OutboundError;
 use clonesafe_protocol::rpc::FunctionConfig;
+use clonesafe_sql_endpoint::ImageSessions;
 use clonesafe_transport::ReplicaSet;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,8 @@ pub struct GuestState {
     /// The secrets that initialization read, and that the image's memory therefore holds too.
     #[serde(default)]
     pub secret_values: Vec<String>,
+    #[serde(default)]
+    pub sql_sessions: ImageSessions,
 }
 
 impl GuestState {

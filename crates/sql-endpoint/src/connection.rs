@@ -2,11 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::CStr;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use clonesafe_faults::is_injected;
 use clonesafe_protocol::postgres::{EMPTY_BINDING, MAX_STATEMENT_BYTES, write_message};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::budget::Charge;
@@ -14,8 +16,9 @@ use crate::command::Command;
 use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::frames::ConnectionId;
+use crate::image_sessions::SavedSession;
 use crate::parser::{has_early_commit, parse_statement, take_statement};
-use crate::portal::{Portal, PreparedStatement, parse_types};
+use crate::portal::{Portal, PreparedStatement, Statements, parse_types};
 use crate::session::Session;
 use crate::startup::{accept_startup, read_startup_message};
 use crate::stream::GuestStream;
@@ -33,7 +36,7 @@ struct Connection {
     stream: BufReader<GuestStream>,
     output: BytesMut,
     session: Session,
-    statements: HashMap<Bytes, Arc<PreparedStatement>>,
+    statements: Statements,
     portals: HashMap<Bytes, Portal>,
     /// The portals that have not run, and so have no snapshot yet.
     bound_names: HashSet<Bytes>,
@@ -45,6 +48,7 @@ struct Connection {
 
 pub(crate) async fn serve_connection(
     mut stream: TcpStream,
+    client_address: SocketAddr,
     id: ConnectionId,
     is_excess: bool,
     worker: Arc<WorkerState>,
@@ -58,32 +62,93 @@ pub(crate) async fn serve_connection(
         Ok(settings) => settings,
         Err(error) => return stream.write_all(&error.0).await.ok(),
     };
-    let stream = GuestStream::new(stream, id, worker.clone());
-    let mut connection = Connection {
-        stream: BufReader::with_capacity(INPUT_BUFFER_BYTES, stream),
-        output,
-        session: Session::new(worker, id, settings),
-        statements: HashMap::new(),
-        portals: HashMap::new(),
-        bound_names: HashSet::new(),
-        described_portal: None,
-        is_skipping: false,
-    };
-    connection.serve_messages().await;
-    let result = connection.session.end_block(false).await;
-    connection.session.discard_tables().await;
-    result.ok()
+    let stream = buffer_input(GuestStream::new(stream, id, worker.clone()));
+    let mut connection =
+        Connection::new(stream, output, Session::new(worker.clone(), id, settings));
+    if let Err(error) = connection.session.load_reported_settings().await {
+        connection.output.put(error.0);
+        return connection.flush_output().await;
+    }
+    let is_idle = connection.send_ready().await.is_some()
+        && connection.serve_messages().await.is_some()
+        && connection.is_idle();
+    let request = worker.session_requests.lock().remove(&client_address);
+    if let Some(sender) = request.filter(|_| is_idle || is_injected("replace_busy_connections")) {
+        let settings = connection.session.get_settings();
+        let _ = sender.send(SavedSession::new(id, settings, &connection.statements));
+    }
+    connection.end_session().await
+}
+
+/// Serves the connection that replaces one of the image. Its session is built when the guest first
+/// uses it, from the one at `index` of the image's sessions.
+pub(crate) async fn serve_replaced_connection(
+    stream: GuestStream,
+    index: usize,
+    worker: Arc<WorkerState>,
+) -> Option<()> {
+    let mut stream = buffer_input(stream);
+    stream.fill_buf().await.ok()?.first()?;
+    // Boxed, so that the task of an unused connection is small.
+    Box::pin(async move {
+        let saved = &worker.image_sessions.0[index];
+        let (settings, statements) = match saved.restore_state(&worker.budget).await {
+            Ok(restored) => restored,
+            Err(error) => return stream.get_mut().send_output(&mut error.0.into()).await.ok(),
+        };
+        let mut session = Session::new(worker.clone(), saved.id, settings);
+        // The driver has received these before the checkpoint.
+        session.write_statuses(&mut BytesMut::new());
+        let mut connection = Connection::new(stream, BytesMut::new(), session);
+        connection.statements = statements;
+        connection.serve_messages().await;
+        connection.end_session().await
+    })
+    .await
+}
+
+fn buffer_input(stream: GuestStream) -> BufReader<GuestStream> {
+    BufReader::with_capacity(INPUT_BUFFER_BYTES, stream)
 }
 
 impl Connection {
-    /// Returns when the connection ends.
-    async fn serve_messages(&mut self) -> Option<()> {
-        if let Err(error) = self.session.load_reported_settings().await {
-            self.output.put(error.0);
-            return self.flush_output().await;
+    fn new(stream: BufReader<GuestStream>, output: BytesMut, session: Session) -> Self {
+        Self {
+            stream,
+            output,
+            session,
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            bound_names: HashSet::new(),
+            described_portal: None,
+            is_skipping: false,
         }
-        self.send_ready().await?;
+    }
+
+    /// Returns whether the settings and the prepared statements are all of the connection's state.
+    /// That holds also after a Parse and a Describe with a Flush but no Sync, as asyncpg sends them.
+    fn is_idle(&self) -> bool {
+        self.session.is_idle()
+            && self.output.is_empty()
+            && self.portals.is_empty()
+            && self.described_portal.is_none()
+            && !self.is_skipping
+    }
+
+    async fn end_session(&mut self) -> Option<()> {
+        let result = self.session.end_block(false).await;
+        self.session.discard_tables().await;
+        result.ok()
+    }
+
+    /// Returns when the connection ends: `Some` if its input has ended between two messages.
+    async fn serve_messages(&mut self) -> Option<()> {
         loop {
+            let buffered_byte_count = self.stream.buffer().len();
+            self.stream.get_ref().begin_message(buffered_byte_count);
+            if self.stream.fill_buf().await.ok()?.is_empty() {
+                return Some(());
+            }
             let (tag, message) = self.read_message().await?;
             if tag == b'X' {
                 return None;
@@ -108,8 +173,6 @@ impl Connection {
     }
 
     async fn read_message(&mut self) -> Option<(u8, Result<Message, GuestError>)> {
-        let buffered_byte_count = self.stream.buffer().len();
-        self.stream.get_ref().begin_message(buffered_byte_count);
         let tag = self.stream.read_u8().await.ok()?;
         let length = self.stream.read_u32().await.ok()?.checked_sub(4)? as usize;
         let charge = match length > MAX_STATEMENT_BYTES {

@@ -9,15 +9,19 @@ use bytes::Bytes;
 use clonesafe_protocol::outbound::SQL_ENDPOINT_PORT;
 use clonesafe_protocol::rpc::SqlStatement;
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use rustix::net::sockopt::set_socket_linger;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::budget::Budget;
-use crate::connection::serve_connection;
+use crate::connection::{serve_connection, serve_replaced_connection};
 use crate::frames::ConnectionId;
+use crate::image_sessions::ImageSessions;
 use crate::membership::Membership;
 use crate::remote::Begin;
+use crate::session_collector::{SessionCollector, SessionRequests};
+use crate::stream::GuestStream;
 use crate::transaction::{SharedTransaction, Transaction};
 use crate::{SqlClient, UsedTransaction};
 
@@ -45,6 +49,8 @@ pub(crate) struct WorkerState {
     pub(crate) function_name: String,
     pub(crate) budget: Budget,
     pub(crate) membership: Membership,
+    pub(crate) image_sessions: ImageSessions,
+    pub(crate) session_requests: SessionRequests,
     invocation: Mutex<Option<Invocation>>,
     /// See [`SqlEndpoint::is_worker_inconsistent`].
     pub(crate) is_inconsistent: AtomicBool,
@@ -110,23 +116,38 @@ pub struct SqlEndpoint {
 }
 
 impl SqlEndpoint {
-    pub fn start(listener: TcpListener, client: Arc<SqlClient>, function_name: &str) -> Self {
+    /// `replaced_connections` has the host's end of a new connection for each of `image_sessions`.
+    pub fn start(
+        listener: TcpListener,
+        replaced_connections: Vec<std::net::TcpStream>,
+        image_sessions: ImageSessions,
+        client: Arc<SqlClient>,
+        function_name: &str,
+    ) -> Self {
         let state = Arc::new(WorkerState {
             client,
             function_name: function_name.to_owned(),
             budget: Budget::new(),
             membership: Membership::default(),
+            image_sessions,
+            session_requests: SessionRequests::default(),
             invocation: Mutex::new(None),
             is_inconsistent: AtomicBool::new(false),
             closed_portal_names: Mutex::default(),
             recording: Mutex::new(None),
         });
         let mut acceptor = JoinSet::new();
-        acceptor.spawn(accept_connections(listener, state.clone()));
+        let connections = start_replaced_connections(replaced_connections, &state);
+        acceptor.spawn(accept_connections(listener, connections, state.clone()));
         Self {
             state,
             _acceptor: acceptor,
         }
+    }
+
+    /// Returns the collector for the checkpoint of this endpoint's guest.
+    pub fn create_session_collector(&self) -> Arc<SessionCollector> {
+        Arc::new(SessionCollector::new(self.state.clone()))
     }
 
     /// Keeps the start of what each invocation executes, for the clone check.
@@ -172,10 +193,43 @@ impl SqlEndpoint {
     }
 }
 
-async fn accept_connections(listener: TcpListener, state: Arc<WorkerState>) {
+/// Resets those whose sessions are outdated. That precedes the guest's start, so a pool's check sees it.
+fn start_replaced_connections(
+    streams: Vec<std::net::TcpStream>,
+    state: &Arc<WorkerState>,
+) -> JoinSet<Option<()>> {
     let mut connections = JoinSet::new();
-    for connection_id in 0.. {
-        let Ok((stream, _)) = listener.accept().await else {
+    for ((index, stream), saved) in streams
+        .into_iter()
+        .enumerate()
+        .zip(state.image_sessions.0.iter())
+    {
+        if saved.is_outdated.load(Ordering::Relaxed) {
+            let _ = set_socket_linger(&stream, Some(Duration::ZERO));
+        } else if let Ok(stream) = stream
+            .set_nodelay(true)
+            .and_then(|()| TcpStream::from_std(stream))
+        {
+            let stream = GuestStream::new(stream, saved.id, state.clone());
+            connections.spawn(serve_replaced_connection(stream, index, state.clone()));
+        }
+    }
+    connections
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    mut connections: JoinSet<Option<()>>,
+    state: Arc<WorkerState>,
+) {
+    let first_id = state
+        .image_sessions
+        .0
+        .iter()
+        .map(|saved| saved.id + 1)
+        .max();
+    for connection_id in first_id.unwrap_or(0).. {
+        let Ok((stream, client_address)) = listener.accept().await else {
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
@@ -185,6 +239,7 @@ async fn accept_connections(listener: TcpListener, state: Arc<WorkerState>) {
             let is_excess = connections.len() >= MAX_CONNECTION_COUNT;
             connections.spawn(serve_connection(
                 stream,
+                client_address,
                 connection_id,
                 is_excess,
                 state.clone(),

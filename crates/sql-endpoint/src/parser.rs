@@ -23,6 +23,7 @@ static THREAD_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(core_count.div_ceil(CORES_PER_THREAD))
 });
 
+#[derive(Clone)]
 pub(crate) struct ParsedStatement {
     pub(crate) text: Bytes,
     pub(crate) command: Command,

@@ -2,6 +2,7 @@
 //! any backend can serve any connection and none keeps a plan that a migration outdates. Only a query
 //! that has effects and is fetched in parts gets a portal on the backend.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -14,12 +15,13 @@ use parking_lot::Mutex;
 use postgres_protocol::escape::escape_identifier;
 
 use crate::binding::{Binding, TEXT_FORMAT};
-use crate::budget::Charge;
+use crate::budget::{Budget, Charge};
 use crate::command::Command;
 use crate::effects::{Effects, Kind};
 use crate::endpoint::WorkerState;
 use crate::error::{GuestError, find_error_code};
-use crate::parser::ParsedStatement;
+use crate::image_sessions::{SavedBytes, SavedStatement};
+use crate::parser::{ParsedStatement, parse_statement};
 use crate::session::Session;
 
 /// The bytes of a column's description after its name: table, column number, type and so on.
@@ -27,6 +29,9 @@ const COLUMN_SUFFIX_BYTES: usize = 18;
 
 /// A column's name and type.
 type Column<'a> = (&'a [u8], &'a [u8]);
+
+/// A connection's prepared statements, by name.
+pub(crate) type Statements = HashMap<Bytes, Arc<PreparedStatement>>;
 
 pub(crate) struct PreparedStatement {
     text: Bytes,
@@ -36,7 +41,7 @@ pub(crate) struct PreparedStatement {
     /// What the driver was told, and therefore relies on.
     description: OnceLock<Description>,
     /// The columns of the last portal that was described. Some drivers rely on these instead.
-    portal_description: Mutex<Option<(Bytes, Charge)>>,
+    portal_description: Mutex<Option<Description>>,
     charge: Option<Charge>,
 }
 
@@ -47,7 +52,57 @@ struct Description {
     _charge: Charge,
 }
 
+impl Description {
+    fn new(messages: Bytes, budget: &Budget) -> Result<Self, GuestError> {
+        Ok(Self {
+            parameter_types: parse_parameter_types(&messages),
+            _charge: budget.charge_bytes(messages.len())?,
+            messages,
+        })
+    }
+
+    /// A slice would keep the whole buffer of the ledger's stream alive.
+    fn copy_messages(messages: &[u8], session: &Session) -> Result<Self, GuestError> {
+        Self::new(Bytes::copy_from_slice(messages), &session.worker.budget)
+    }
+}
+
 impl PreparedStatement {
+    pub(crate) async fn from_saved(
+        saved: &SavedStatement,
+        budget: &Budget,
+    ) -> Result<Arc<Self>, GuestError> {
+        let (text, types) = (&saved.text.0, &saved.declared_types);
+        let charge = budget.charge_bytes(text.len() + size_of_val(&types[..]))?;
+        let parsed = saved.parsed.get_or_init(|| parse_statement(text.clone()));
+        let statement = Self::new(parsed.await.clone(), types.clone(), Some(charge));
+        let restore = |saved: &SavedBytes| Description::new(saved.0.clone(), budget);
+        if let Some(description) = saved.description.as_ref().map(restore).transpose()? {
+            statement.description.get_or_init(|| description);
+        }
+        *statement.portal_description.lock() =
+            saved.portal_description.as_ref().map(restore).transpose()?;
+        Ok(statement)
+    }
+
+    pub(crate) fn to_saved(&self, name: &Bytes) -> SavedStatement {
+        let save = |known: &Description| SavedBytes(known.messages.clone());
+        SavedStatement {
+            name: SavedBytes(name.clone()),
+            text: SavedBytes(self.text.clone()),
+            declared_types: self.declared_types.clone(),
+            description: self.description.get().map(save),
+            portal_description: self.portal_description.lock().as_ref().map(save),
+            parsed: Default::default(),
+        }
+    }
+
+    /// Returns the error for a result that no longer has the columns that the driver knows.
+    async fn reject_outdated(&self, session: &mut Session) -> GuestError {
+        session.worker.image_sessions.mark_outdated(&self.text);
+        session.reject_outdated_statement().await
+    }
+
     pub(crate) fn new(
         parsed: ParsedStatement,
         declared_types: Vec<u32>,
@@ -70,12 +125,7 @@ impl PreparedStatement {
         }
         let statement = self.create_statement(Bytes::new(), false);
         let messages = self.run_command(session, statement).await?;
-        let description = Description {
-            parameter_types: parse_parameter_types(&messages),
-            _charge: session.worker.budget.charge_bytes(messages.len())?,
-            // A slice would keep the whole buffer of the ledger's stream alive.
-            messages: Bytes::copy_from_slice(&messages),
-        };
+        let description = Description::copy_messages(&messages, session)?;
         self.description.get_or_init(|| description);
         Ok(messages)
     }
@@ -104,12 +154,8 @@ impl PreparedStatement {
     /// Returns the RowDescription or NoData that the driver has last received.
     fn get_known_description(&self) -> Option<Bytes> {
         let portal_description = self.portal_description.lock();
-        let of_portal = portal_description
-            .as_ref()
-            .map(|(description, _)| description);
-        of_portal
-            .or(self.description.get().map(|known| &known.messages))
-            .cloned()
+        let known = portal_description.as_ref().or(self.description.get());
+        known.map(|known| known.messages.clone())
     }
 }
 
@@ -219,9 +265,8 @@ impl Portal {
         };
         // Only a statement that has a charge outlives its portal.
         if self.statement.charge.is_some() {
-            let charge = session.worker.budget.charge_bytes(description.len())?;
             *self.statement.portal_description.lock() =
-                Some((Bytes::copy_from_slice(&description), charge));
+                Some(Description::copy_messages(&description, session)?);
         }
         Ok(description)
     }
@@ -309,7 +354,7 @@ impl Portal {
         let description = self.statement.run_command(session, describe).await?;
         let column_count = list_columns(find_description(&description)).len();
         if column_count < known_count {
-            return Err(session.reject_outdated_statement().await);
+            return Err(self.statement.reject_outdated(session).await);
         }
         let mut formats = binding.result_formats.to_vec();
         formats.resize(column_count, TEXT_FORMAT);
@@ -359,7 +404,7 @@ impl Portal {
             if !columns.starts_with(&known_columns)
                 && !clonesafe_faults::is_injected("skip_result_type_check")
             {
-                return Err(session.reject_outdated_statement().await);
+                return Err(self.statement.reject_outdated(session).await);
             }
             if columns.len() > known_columns.len() {
                 known_column_count = u16::try_from(known_columns.len()).ok();

@@ -120,6 +120,20 @@ impl Session {
         }
     }
 
+    pub(crate) fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Returns whether no block is open, and no command since the last Sync has left an effect.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.state == BlockState::Implicit
+            && !self.is_read_only
+            && self
+                .settings
+                .create_change(&self.levels[0].settings)
+                .is_none()
+    }
+
     /// Returns 1, plus the number of savepoints.
     pub(crate) fn get_depth(&self) -> usize {
         self.levels.len()

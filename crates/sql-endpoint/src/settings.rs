@@ -6,10 +6,12 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use clonesafe_protocol::postgres::{create_command, write_message};
 use clonesafe_protocol::rpc::SqlStatement;
+use serde::{Deserialize, Serialize};
 
 use crate::budget::{Budget, Charge};
 use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
+use crate::image_sessions::SavedSetting;
 use crate::literals::quote_text;
 
 const MAX_SETTING_COUNT: usize = 64;
@@ -23,7 +25,7 @@ pub(crate) const REPORTED_SETTINGS: [(&str, &str); 5] = [
     ("standard_conforming_strings", "on"),
 ];
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Scope {
     Startup,
     Session,
@@ -43,6 +45,23 @@ struct Setting {
 pub(crate) struct Settings(Vec<Arc<Setting>>);
 
 impl Settings {
+    pub(crate) fn from_saved(saved: &[SavedSetting], budget: &Budget) -> Result<Self, GuestError> {
+        let mut settings = Self::default();
+        for SavedSetting { scope, name, value } in saved {
+            settings.add_setting(*scope, name, value, budget)?;
+        }
+        Ok(settings)
+    }
+
+    pub(crate) fn to_saved(&self) -> Vec<SavedSetting> {
+        let save_setting = |setting: &Arc<Setting>| SavedSetting {
+            scope: setting.scope,
+            name: setting.name.clone(),
+            value: setting.value.clone(),
+        };
+        self.0.iter().map(save_setting).collect()
+    }
+
     pub(crate) fn add_setting(
         &mut self,
         scope: Scope,

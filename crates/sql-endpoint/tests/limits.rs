@@ -71,7 +71,13 @@ async fn start_ledger() -> Arc<SqlClient> {
 async fn start_endpoint(client: &Arc<SqlClient>) -> (SqlEndpoint, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let endpoint = SqlEndpoint::start(listener, client.clone(), "function");
+    let endpoint = SqlEndpoint::start(
+        listener,
+        Vec::new(),
+        Default::default(),
+        client.clone(),
+        "function",
+    );
     (endpoint, address)
 }
 

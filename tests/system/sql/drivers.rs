@@ -24,7 +24,7 @@ async fn psycopg_works_and_commits_nothing_outside_an_invocation() {
     let in_initialization_and_hook = json!([1, "error 25006", 1, "error 25006"]);
     assert_eq!(
         invoke(json!({"action": "use_image"})).await,
-        json!(["error None", in_initialization_and_hook])
+        json!([1, in_initialization_and_hook])
     );
     let expected = ["a", "a-0", "a-1", "a-2"];
     assert_eq!(

@@ -5,6 +5,7 @@ mod comparison;
 mod credentials;
 mod drivers;
 mod failures;
+mod image_connections;
 mod isolation;
 mod load;
 mod locks;

@@ -7,6 +7,8 @@ use std::time::Duration;
 use clonesafe_engine::{
     CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, Limits, PendingCall,
 };
+use clonesafe_sql_endpoint::{ImageSessions, SqlEndpoint};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::{Build, BuildError, compute_grant_deadline};
@@ -59,7 +61,12 @@ impl Build {
         let (mut initializer, mut endpoints) = engine.start_initializer(directory, spec).await?;
         let mut outbound = Outbound::new(&routes, &mut endpoints, &grant.epoch);
         outbound.open_gate();
-        let _sql = start_sql_endpoint(&mut endpoints, &self.pool.sql, &self.function_name);
+        let sql = start_sql_endpoint(
+            &mut endpoints,
+            ImageSessions::default(),
+            &self.pool.sql,
+            &self.function_name,
+        );
         let log = Arc::new(FunctionLog::new(&self.function_name, secrets.clone()));
         let mut session = Session::new(endpoints, grant, log);
 
@@ -76,9 +83,17 @@ impl Build {
         .map_err(|error| BuildError::describe_failure(error, &session.server.output.take_tail()))?;
         guest.secret_values.extend(secret_values);
         // The session keeps all connections open during the checkpoint.
+        let collector = sql.as_ref().map(SqlEndpoint::create_session_collector);
+        let save_connection = Box::new({
+            let (collector, runtime) = (collector.clone(), Handle::current());
+            move |guest_end| runtime.block_on(collector.as_ref()?.save_session(guest_end))
+        });
         let (directory, report) = initializer
-            .write_checkpoint(pending_call, Box::new(|_| None))
+            .write_checkpoint(pending_call, save_connection)
             .await?;
+        if let Some(collector) = collector {
+            guest.sql_sessions = collector.take_sessions();
+        }
         grants
             .revoke_grant(&session.credentials.grant, compute_grant_deadline())
             .await?;
@@ -165,6 +180,7 @@ async fn wait_for_pending_call(
                     is_closing: session.server.is_closing(connection),
                     reports_reseeding: reseed_thread_id.is_some(),
                     secret_values: Vec::new(),
+                    sql_sessions: ImageSessions::default(),
                 },
                 PendingCall {
                     client_port,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::{EngineError, ExitReason, GuestEndpoints};
 use clonesafe_faults::is_injected;
-use clonesafe_sql_endpoint::{SqlClient, SqlEndpoint, UsedTransaction};
+use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
 pub use lifecycle::LifecycleLimits;
 use lifecycle::{Input, Lifecycle, State, Termination};
@@ -112,7 +112,12 @@ impl Worker {
             tokio::try_join!(biased; timed_grant, timed_restore)?;
         let mut worker = Self {
             outbound: Outbound::new(&version.routes, &mut endpoints, &grant.epoch),
-            sql: start_sql_endpoint(&mut endpoints, sql_client, &version.function_name),
+            sql: start_sql_endpoint(
+                &mut endpoints,
+                version.guest.sql_sessions.clone(),
+                sql_client,
+                &version.function_name,
+            ),
             process,
             epoch_end: Box::pin(grant.epoch.wait_for_end()),
             session: Session::new(endpoints, grant, version.log.clone()),
@@ -371,11 +376,19 @@ impl Worker {
 /// Call it after the outbound listeners are taken. The SQL endpoint's is the one that remains.
 pub fn start_sql_endpoint(
     endpoints: &mut GuestEndpoints,
+    image_sessions: ImageSessions,
     client: &Arc<SqlClient>,
     function_name: &str,
 ) -> Option<SqlEndpoint> {
     let listener = endpoints.extra_listeners.pop()?;
-    Some(SqlEndpoint::start(listener, client.clone(), function_name))
+    let connections = std::mem::take(&mut endpoints.replaced_connections);
+    Some(SqlEndpoint::start(
+        listener,
+        connections,
+        image_sessions,
+        client.clone(),
+        function_name,
+    ))
 }
 
 fn describe_staging_result(result: Result<(), StagingError>) -> Response {
