@@ -53,6 +53,9 @@ const POLLING_CONNECTION_COUNT: usize = 2;
 const MAX_DEPLOYMENT_COUNT: usize = 64;
 const MAX_LOG_READER_COUNT: usize = 16;
 
+/// See journal/bug-55-late-answers.md.
+pub const DEFAULT_MAX_STARVED_ATTEMPT_COUNT: usize = 128;
+
 pub struct GatewayConfig {
     pub identity: NodeIdentity,
     /// Serves the HTTP API to clients.
@@ -65,6 +68,8 @@ pub struct GatewayConfig {
     pub join_address: String,
     /// How long after `shutdown` the gateway still accepts requests.
     pub drain_delay: std::time::Duration,
+    /// The most open attempts while the gateway is short of CPU time.
+    pub max_starved_attempt_count: usize,
     pub api_token: String,
     pub database_url: String,
     pub root_keys: RootKeys,
@@ -100,6 +105,7 @@ struct Gateway {
     routing: Arc<RoutingTable>,
     versions: VersionDirectory,
     invoker: Arc<Invoker>,
+    max_starved_attempt_count: usize,
     /// Empty until the first connection succeeds.
     database: SetOnce<Database>,
     /// Set before `database`.
@@ -145,6 +151,7 @@ pub async fn run_gateway(
         routing,
         versions: VersionDirectory::default(),
         invoker: Arc::new(invoker),
+        max_starved_attempt_count: config.max_starved_attempt_count,
         database: SetOnce::new(),
         keys: SetOnce::new(),
         ledger,

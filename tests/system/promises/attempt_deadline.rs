@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::function::{SINGLE_USE, deploy_function};
 use super::history::History;
@@ -62,6 +64,28 @@ async fn check_answer_after_late_read(faults: &[&str]) -> Verdict {
 #[tokio::test]
 async fn deadline_counts_the_time_before_the_gateway_reads_a_request() {
     check_answer_after_late_read(&[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn payload_timeout_does_not_add_to_a_late_read() {
+    let cluster = Cluster::start_default().await;
+    let token = cluster.read_cluster_file().api_token;
+    let address = cluster.get_client().gateway_url.replace("http://", "");
+    let pause = Pause::stop_process(cluster.get_node("gateway-0").pid);
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let head = format!(
+        "POST /2015-03-31/functions/f/invocations HTTP/1.1\r\nHost: gateway\r\n\
+         Authorization: Bearer {token}\r\nContent-Length: 2\r\nConnection: close\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    drop(pause);
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(
+        response.starts_with("HTTP/1.1 429") && response.contains("within 5.5s"),
+        "the payload had its own timeout: {response}"
+    );
 }
 
 #[tokio::test]

@@ -94,6 +94,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         store_listener,
         join_address: (arguments.service).format_address(join_listener.local_addr()?)?,
         drain_delay: arguments.drain_delay,
+        max_starved_attempt_count: clonesafe_gateway::DEFAULT_MAX_STARVED_ATTEMPT_COUNT,
         ledger: (node.member.view).connect_service(Service::Ledger, &arguments.ledger)?,
         gateways: node.member.view.connect_service(Service::Store, &[])?,
         leases: node.member.view.connect_service(Service::Lease, &[])?,

@@ -21,6 +21,7 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::admission_deadline::limit_admission;
 use super::document::MAX_DOCUMENT_BYTES;
 use super::error::ApiError;
 use super::qualifier::split_function_reference;
@@ -227,9 +228,10 @@ impl Login<'_> {
         // No function has this name, so unverified bodies use no function's share.
         let share_name = format!("/{}", signature.access_key_id);
         let (payload, _permit) = if access == Access::Function(Scope::Invoke) {
-            (self.gateway.admission)
-                .read_payload(&share_name, unread_body, MAX_PAYLOAD_BYTES)
-                .await?
+            let admission = &self.gateway.admission;
+            let payload = admission.read_payload(&share_name, unread_body, MAX_PAYLOAD_BYTES);
+            let ReceiptTime(time) = *parts.extensions.get().expect("the server adds the time");
+            limit_admission(time, payload).await??
         } else {
             (self.gateway.unverified_uploads)
                 .read_upload_in_share(&share_name, unread_body, MAX_DOCUMENT_BYTES)

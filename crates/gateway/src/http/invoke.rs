@@ -21,8 +21,9 @@ use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::{PhaseTiming, RequestKey};
 use schemars::JsonSchema;
 use serde::Deserialize;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
+use super::admission_deadline::limit_admission;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::qualifier::{
@@ -38,10 +39,6 @@ use crate::invoke::{Acknowledgement, Invocation, Outcome};
 use crate::monitoring::{Observation, RequestOutcome};
 use crate::routing::Target;
 
-/// A request that has waited longer for this gateway has too little of its deadline left.
-const MAX_READ_DELAY: Duration = Duration::from_millis(5500);
-/// Also from the receipt. Loading a route can wait twice for the database.
-const MAX_ROUTING_DELAY: Duration = Duration::from_secs(6);
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a refusal waits for the lookup that can replace it with a stored response.
 const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -234,30 +231,27 @@ async fn run_invocation(
 ) -> Result<Response, ApiError> {
     let is_request_id_new = options.request_id.is_generated();
     let requires_own_response = options.request_id.requires_own_response();
-    let (payload, mut admission_permit) = gateway
-        .admission
-        .read_payload(target.function_name, body, MAX_PAYLOAD_BYTES)
-        .await?;
-    if receipt_time.elapsed() > MAX_READ_DELAY {
-        let cause = format!("the gateway did not read the request within {MAX_READ_DELAY:?}");
-        return Err(ApiError::Refused(cause));
-    }
+    let payload = (gateway.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
+    let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
     let key = create_request_key(target, payload.clone()).await;
-    let destination = timeout_at(
-        receipt_time + MAX_ROUTING_DELAY,
-        find_destination(gateway, target),
-    );
-    let destination = destination.await.map_err(|_| {
-        ApiError::Refused(format!(
-            "the request was not routed within {MAX_ROUTING_DELAY:?}"
-        ))
-    })?;
+    let destination = limit_admission(receipt_time, find_destination(gateway, target)).await?;
     caller.confirm_credential(gateway, receipt_time).await?;
-    let find_replay = async |key, deadline| match gateway.invoker.find_replay(key, deadline).await {
+    let replay_deadline = receipt_time + REPLAY_TIMEOUT;
+    let find_replay = async |key| match gateway.invoker.find_replay(key, replay_deadline).await {
         Some(Outcome::Acknowledged(_)) if requires_own_response => Some(Outcome::ForeignCommit),
         outcome => outcome,
     };
-    let outcome = match destination? {
+    let destination = match destination? {
+        Destination::Route(_)
+            if !options.is_dry_run
+                && !(gateway.invoker).admits_attempt(gateway.max_starved_attempt_count) =>
+        {
+            let cause = "the gateway is short of CPU time".to_owned();
+            Destination::ReplayOnly(ApiError::Refused(cause))
+        }
+        destination => destination,
+    };
+    let outcome = match destination {
         Destination::Route(_) if options.is_dry_run => {
             return Ok(StatusCode::NO_CONTENT.into_response());
         }
@@ -280,8 +274,9 @@ async fn run_invocation(
                 }
                 Err(refusal) if is_request_id_new => return Err(refusal),
                 // A replay needs no worker.
-                Err(refusal) => find_replay(key, Instant::now() + REFUSAL_LOOKUP_TIMEOUT)
+                Err(refusal) => timeout(REFUSAL_LOOKUP_TIMEOUT, find_replay(key))
                     .await
+                    .unwrap_or_default()
                     .filter(|outcome| !matches!(outcome, Outcome::Unavailable(_)))
                     .ok_or(refusal)?,
             }
@@ -289,10 +284,7 @@ async fn run_invocation(
         Destination::ReplayOnly(error) if is_request_id_new || options.is_dry_run => {
             return Err(error);
         }
-        Destination::ReplayOnly(error) => {
-            let replay = find_replay(key, receipt_time + REPLAY_TIMEOUT);
-            replay.await.ok_or(error)?
-        }
+        Destination::ReplayOnly(error) => find_replay(key).await.ok_or(error)?,
     };
     let admit_response = |content| {
         gateway

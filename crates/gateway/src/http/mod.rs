@@ -1,6 +1,7 @@
 //! The HTTP API: the router, and what its handlers share.
 
 mod admission;
+mod admission_deadline;
 mod audit;
 mod authorization;
 mod credentials;

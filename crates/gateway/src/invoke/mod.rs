@@ -106,6 +106,11 @@ impl Invoker {
         }
     }
 
+    /// Returns false while the gateway is short of CPU time and has `max_count` open attempts.
+    pub fn admits_attempt(&self, max_count: usize) -> bool {
+        self.running_attempts.lock().len() < max_count || !self.response_margin.is_starved()
+    }
+
     /// Returns the outcome by the invocation's deadline.
     pub async fn run_invocation(self: &Arc<Self>, invocation: Invocation) -> Outcome {
         let (attempt_id, requires_own_response) =

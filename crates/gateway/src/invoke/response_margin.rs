@@ -4,11 +4,15 @@
 //! behind thousands of others. The margin follows the measured lag of timers. The end of an outage
 //! raises that lag faster than it can be measured, so attempts that the outage has delayed also
 //! keep a margin that grows with their number. See journal/late-responses.md.
+//!
+//! No margin helps once the lag keeps growing with the number of open attempts, so a gateway that
+//! stalls repeatedly also limits that number. See journal/bug-55-late-answers.md.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// A sample is as old as the lag that it measures, and the lag may have doubled since.
@@ -23,12 +27,27 @@ const MARGIN_PER_DELAYED_ATTEMPT: Duration = Duration::from_micros(400);
 const MAX_MARGIN: Duration = Duration::from_secs(3);
 /// The longest sleep between two samples, and between two reads of the margin.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// A longer lag is a stall. It is half of what an attempt's deadline leaves for scheduling delays.
+const STALL_LAG: Duration = Duration::from_millis(250);
+/// Fewer stalls can be a pause or a burst, after which the gateway catches up.
+const MIN_STARVATION_STALL_COUNT: u32 = 3;
+/// Stalls that are further apart are unrelated.
+const MAX_STALL_INTERVAL: Duration = Duration::from_secs(10);
+/// The lag of a starved gateway varies widely. Its margin can exceed [`MAX_MARGIN`] by this factor.
+const STARVED_LAG_FACTOR: f64 = 1.75;
+
+/// Stalls that do not overlap, each within [`MAX_STALL_INTERVAL`] of the one before.
+struct Stalls {
+    count: u32,
+    end_time: Instant,
+}
 
 pub struct ResponseMargin {
     origin: Instant,
     /// When the margin for the measured lag will have decayed to zero, since `origin`.
     zero_time_us: AtomicU64,
     delayed_count: AtomicU32,
+    stalls: Mutex<Stalls>,
 }
 
 impl Default for ResponseMargin {
@@ -37,6 +56,10 @@ impl Default for ResponseMargin {
             origin: Instant::now(),
             zero_time_us: AtomicU64::new(0),
             delayed_count: AtomicU32::new(0),
+            stalls: Mutex::new(Stalls {
+                count: 0,
+                end_time: Instant::now(),
+            }),
         }
     }
 }
@@ -66,7 +89,38 @@ impl ResponseMargin {
         }
     }
 
-    fn record_lag(&self, lag: Duration) {
+    /// Returns whether the gateway has stalled repeatedly, and still lags.
+    pub fn is_starved(&self) -> bool {
+        self.indicates_starvation(self.compute_lag_margin(Instant::now()))
+    }
+
+    fn indicates_starvation(&self, lag_margin: Duration) -> bool {
+        lag_margin > STALL_LAG * LAG_FACTOR
+            && self.stalls.lock().count >= MIN_STARVATION_STALL_COUNT
+            && !is_injected("skip_starvation_limit")
+    }
+
+    fn compute_lag_margin(&self, now: Instant) -> Duration {
+        let zero_time = Duration::from_micros(self.zero_time_us.load(Ordering::Relaxed));
+        MAX_MARGIN.min(zero_time.saturating_sub(now - self.origin) / DECAY_FACTOR)
+    }
+
+    fn record_lag(&self, tick_time: Instant) {
+        let lag = tick_time.elapsed();
+        if lag > STALL_LAG {
+            let mut stalls = self.stalls.lock();
+            if let Some(interval) = tick_time.checked_duration_since(stalls.end_time) {
+                let earlier_count = if interval < MAX_STALL_INTERVAL {
+                    stalls.count
+                } else {
+                    0
+                };
+                *stalls = Stalls {
+                    count: earlier_count.saturating_add(1),
+                    end_time: tick_time + lag,
+                };
+            }
+        }
         let zero_time = self.origin.elapsed() + MAX_MARGIN.min(lag * LAG_FACTOR) * DECAY_FACTOR;
         let zero_time_us = u64::try_from(zero_time.as_micros()).unwrap_or(0);
         self.zero_time_us.fetch_max(zero_time_us, Ordering::Relaxed);
@@ -76,14 +130,19 @@ impl ResponseMargin {
         if is_injected("skip_response_margin") {
             return Duration::ZERO;
         }
-        let zero_time = Duration::from_micros(self.zero_time_us.load(Ordering::Relaxed));
-        let lag_margin = zero_time.saturating_sub(now - self.origin) / DECAY_FACTOR;
+        let lag_margin = self.compute_lag_margin(now);
+        let min_margin = match self.indicates_starvation(lag_margin) {
+            true => lag_margin.mul_f64(STARVED_LAG_FACTOR),
+            false => lag_margin,
+        };
         if !is_delayed {
-            return lag_margin.min(MAX_MARGIN);
+            return min_margin;
         }
         let backlog_margin =
             MARGIN_PER_DELAYED_ATTEMPT * self.delayed_count.load(Ordering::Relaxed);
-        MAX_MARGIN.min(backlog_margin.max(lag_margin * DELAYED_LAG_FACTOR))
+        MAX_MARGIN
+            .min(backlog_margin.max(lag_margin * DELAYED_LAG_FACTOR))
+            .max(min_margin)
     }
 }
 
@@ -112,7 +171,7 @@ impl ResponseTimer<'_> {
         let time_left = self.compute_time_left(now).min(wake_time - now);
         let tick_time = now + time_left.min(TICK_INTERVAL);
         sleep_until(tick_time).await;
-        self.margin.record_lag(tick_time.elapsed());
+        self.margin.record_lag(tick_time);
     }
 
     async fn wait_until_due(&self) {
@@ -190,6 +249,27 @@ mod tests {
             let duration = measure_wait(&margin, true, intervals_ms).await;
             assert!(duration <= Duration::from_secs(8), "late: {duration:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_repeated_stalls_limit_open_attempts() {
+        let margin = ResponseMargin::default();
+        for is_limit_expected in [false, false, true] {
+            let tick_time = Instant::now();
+            advance(Duration::from_secs(1)).await;
+            (0..1000).for_each(|_| margin.record_lag(tick_time));
+            assert_eq!(margin.is_starved(), is_limit_expected, "wrong limit");
+        }
+        advance(MAX_STALL_INTERVAL).await;
+        assert!(!margin.is_starved(), "an old or single stall counts");
+        measure_wait(&margin, false, [30_000]).await;
+        assert!(!margin.is_starved(), "an old or single stall counts");
+    }
+
+    #[test]
+    fn starved_gateway_admits_every_attempt_without_the_limit() {
+        let path = "invoke::response_margin::tests::only_repeated_stalls_limit_open_attempts";
+        clonesafe_test_support::assert_test_fails(path, "skip_starvation_limit", "wrong limit");
     }
 
     #[test]

@@ -74,8 +74,15 @@ impl Cluster {
         }
         let store_directory = TempDir::new()?;
         let cluster = Self {
-            gateway: Gateway::start_node(&authority, &postgres, &ledger_node, &store_directory)
-                .await?,
+            // The clients share the gateway's thread, and stall it on a busy machine.
+            gateway: Gateway::start_node(
+                &authority,
+                &postgres,
+                &ledger_node,
+                &store_directory,
+                usize::MAX,
+            )
+            .await?,
             hosts,
             ledger,
             database,
@@ -90,11 +97,17 @@ impl Cluster {
     }
 
     pub async fn add_gateway(&self) -> TestResult<Gateway> {
+        self.add_limited_gateway(usize::MAX).await
+    }
+
+    /// `max_count` is its `max_starved_attempt_count`.
+    pub async fn add_limited_gateway(&self, max_count: usize) -> TestResult<Gateway> {
         Gateway::start_node(
             &self.authority,
             &self.postgres,
             &self.ledger_node,
             &self.store_directory,
+            max_count,
         )
         .await
     }
@@ -127,6 +140,7 @@ impl Gateway {
         postgres: &TemporaryServer,
         ledger_node: &Node,
         store_directory: &TempDir,
+        max_starved_attempt_count: usize,
     ) -> TestResult<Self> {
         let identity = authority.issue_identity(Role::Gateway, "gateway")?;
         let config = GatewayConfig {
@@ -136,6 +150,7 @@ impl Gateway {
             store_listener: TcpListener::bind("127.0.0.1:0").await?,
             join_address: JOIN_ADDRESS.to_owned(),
             drain_delay: Duration::ZERO,
+            max_starved_attempt_count,
             api_token: API_TOKEN.to_owned(),
             database_url: postgres.get_url().to_owned(),
             root_keys: clonesafe_protocol::keys::RootKeys::parse(&"7".repeat(64))?,

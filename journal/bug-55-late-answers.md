@@ -1,0 +1,36 @@
+# Attempts were answered after more than 8 s
+
+**Found by** the history checker: [818 late responses in one run](late-responses.md), up to 11.6 s, mostly under CPU steal.
+
+## Causes and fixes
+
+| Cause | Fix | Test |
+|---|---|---|
+| A waiting attempt polls, looks up and dispatches for seconds, so a starved gateway's lag grows with their number, beyond any margin | After three stalls it keeps at most 128 attempts open, and widens its margin. Further requests get one lookup, and then 429. | `gateway::deadlines`, `response_margin` |
+| Tasks that overflow the runtime's local queue waited for seconds while newer ones ran | The gateway alternates between the two queues | None |
+| The payload's timeout of 5 s started when the gateway read the request, and so added to a late read | Reading and routing end 5.5 s after the kernel's receipt | `payload_timeout_does_not_add_to_a_late_read` |
+| A gateway that had just started answered 503 after waiting 2 s for its pool | The waits for routes and credentials now last 5 s, since they also have to outlast a failover | None |
+
+The limit needs three stalls because refusing on any lag would also refuse the backlog after one pause, which the gateway can serve.
+The first version refused committed requests too.
+
+## Measurements
+
+An earlier build of the limit ran the history checker on 3 cores beside 90 busy loops, with a lease outage of 14 s. Without the limit, 5,395 of
+253,361 and 10,131 of 288,226 attempts were late. With it, 0 of 146,084, 1 of 225,138 and 0 of 162,161 were. The one got no response, for an unknown reason.
+
+This build, a test build on 4 shared cores, ran with its lease node paused and its gateway stopped for 0.05 to 1 s at a time, under open-loop load for 25 s:
+
+| Requests/s, and the gateway's share of the time | No limit | 512 | **128** |
+|---|---|---|---|
+| 1,000, 5%: slowest | 7.0 s | 6.5 s | 5.9 s |
+| 1,200, 4%: slowest, in two runs | 7.4 and 7.6 s | 6.4 and 8.4 s | 6.3 and 5.8 s |
+| 2,000, 3%: late of 50,000, in two runs | 25,558 and 29,419 | 37,381 and 23,804 | 20,377 and 25,972 |
+
+## What remains
+
+**The limit of 8 s holds only while a gateway can still refuse what arrives.** In the last row it cannot, and requests wait in their sockets, where no
+deadline helps. Closing the listener would leave refusing to the kernel, but gives clients no status. A higher priority needs a privilege, and does not help against steal.
+The 11.6 s of a starting gateway were not reproduced.
+
+**Cost.** Three pauses within 20 s count as starvation, and refuse load that the gateway might have served, for up to 5 s after the last.
