@@ -235,6 +235,21 @@ impl Database {
         Ok(query.await?.pop())
     }
 
+    /// Returns those of `keys`, each a function's name and a version number, that exist.
+    pub async fn find_versions(
+        &self,
+        keys: &[(String, u32)],
+    ) -> Result<Vec<StoredVersion>, DatabaseError> {
+        let (names, numbers): (Vec<_>, Vec<_>) = keys
+            .iter()
+            .map(|(name, number)| (name.clone(), number.cast_signed()))
+            .unzip();
+        let condition =
+            "(function_name, version_number) IN (SELECT * FROM unnest($1::text[], $2::integer[]))";
+        self.query_versions(condition, parameters![names, numbers])
+            .await
+    }
+
     /// Returns the published and revoked versions, ordered by number.
     pub async fn list_versions(
         &self,

@@ -7,11 +7,11 @@ use clonesafe_protocol::identifiers::format_worker_id;
 
 use crate::{Database, DatabaseError, Row, parameters};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const TIME_COLUMN: &str = "(extract(epoch FROM committed_at) * 1000)::bigint AS unix_time_ms";
 
 impl Database {
-    /// The entries include those of earlier commits of the request ID, which have expired.
+    /// The entries include those of earlier commits of the request ID, which have expired. The call
+    /// has no timeout, so that its caller knows for how long it occupies a connection.
     pub async fn load_request_history(
         &self,
         function_name: &str,
@@ -23,7 +23,7 @@ impl Database {
                 WHERE function_name = $1 AND request_id = $2 {order}"
             );
             let parameters = parameters![function_name.to_owned(), request_id.to_owned()];
-            self.query_rows(&sql, parameters, READ_TIMEOUT).await
+            self.query_rows(&sql, parameters, Duration::MAX).await
         };
         let columns = "generation, host_id, is_cold_start, (
             SELECT version_number FROM clonesafe.function_versions

@@ -7,6 +7,7 @@ mod access;
 mod audit;
 mod deploy;
 mod function_logs;
+mod guarded_query;
 mod health;
 mod http;
 mod image_store;
@@ -114,12 +115,12 @@ struct Gateway {
     store: ImageStore,
     deployment_permits: Arc<Semaphore>,
     /// Audits run one at a time, since each needs memory in proportion to the ledger.
-    audit_lock: Mutex<()>,
+    audit_lock: Arc<Mutex<()>>,
     gateways: ReplicaSet,
     join_address: String,
     monitoring: Monitoring,
     request_events: RequestEvents,
-    request_search_lock: Mutex<()>,
+    request_search_lock: Arc<Mutex<()>>,
     log_permits: Arc<Semaphore>,
     shutdown: CancellationToken,
 }
@@ -157,12 +158,12 @@ pub async fn run_gateway(
         ledger,
         store: ImageStore::open_location(config.store_location)?,
         deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
-        audit_lock: Mutex::new(()),
+        audit_lock: Arc::default(),
         gateways: config.gateways,
         join_address: config.join_address,
         monitoring: Monitoring::new(config.leases),
         request_events,
-        request_search_lock: Mutex::new(()),
+        request_search_lock: Arc::default(),
         log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
         shutdown: shutdown.clone(),
     });

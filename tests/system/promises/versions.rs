@@ -288,6 +288,7 @@ async fn revoked_paused_and_deleted_functions_only_replay() {
         404,
         "not deployed",
     );
+    assert_replay().await;
     assert_eq!(redeploy_function(&cluster, "").await, 3);
     assert_command_fails(&cluster, "rollback pay --to 1", "no version 1").await;
     join_all((0..20).map(|_| assert_replay())).await;

@@ -12,11 +12,13 @@ use clonesafe_protocol::api::AuditReport;
 use clonesafe_protocol::rpc::ledger_client::LedgerClient;
 use clonesafe_protocol::rpc::{CommittedRequest, FunctionVersion, ScanRequestsRequest};
 use clonesafe_transport::ReplicaSet;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 use tonic::Status;
 
 use self::checks::RequestChecker;
 use self::unique_values::ValueCollector;
+use crate::guarded_query::run_guarded_query;
 
 const MAX_DESCRIPTION_COUNT: u16 = 100;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,9 +32,11 @@ pub enum AuditError {
     Ledger(#[from] Status),
 }
 
+/// `guard` excludes other audits.
 pub async fn run_audit(
     database: &Database,
     ledger: &ReplicaSet,
+    guard: OwnedMutexGuard<()>,
 ) -> Result<AuditReport, AuditError> {
     let mut report = AuditReport::default();
     let mut checker = RequestChecker::default();
@@ -52,7 +56,9 @@ pub async fn run_audit(
         report.violation_count += finder.get_unexamined_count();
     }
 
-    let orphans = database.find_orphan_entries(MAX_DESCRIPTION_COUNT).await?;
+    let database = database.clone();
+    let query = async move { database.find_orphan_entries(MAX_DESCRIPTION_COUNT).await };
+    let orphans = run_guarded_query(guard, query).await?;
     report.violation_count += orphans.request_count - orphans.examples.len() as u64;
     for (function_name, request_id) in orphans.examples {
         let description = format!(

@@ -1,5 +1,7 @@
 //! The audit of the ledger.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use clonesafe_protocol::api::AuditReport;
@@ -12,8 +14,8 @@ use crate::audit;
 pub(super) async fn audit_ledger(
     State(gateway): GatewayState,
 ) -> Result<Json<AuditReport>, ApiError> {
-    let _guard = gateway.audit_lock.lock().await;
-    let report = audit::run_audit(&get_database(&gateway)?, &gateway.ledger).await;
+    let guard = Arc::clone(&gateway.audit_lock).lock_owned().await;
+    let report = audit::run_audit(&get_database(&gateway)?, &gateway.ledger, guard).await;
     let report = report.map_err(|error| ApiError::Unavailable(error.to_string()))?;
     Ok(Json(report))
 }

@@ -1,23 +1,29 @@
 //! A function's logs, and the history of one request.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::Response;
+use clonesafe_database::DatabaseError;
 use clonesafe_protocol::diagnostics::{EventReport, RequestReport};
 use clonesafe_protocol::identifiers::is_valid_request_id;
 use clonesafe_protocol::rpc::FindEventsRequest;
 use schemars::JsonSchema;
 use serde::Deserialize;
+use tokio::time::timeout;
 
 use super::database::get_database;
 use super::error::ApiError;
 use super::stream::stream_events;
 use super::{FunctionName, GatewayState};
 use crate::function_logs::{LogReader, MAX_LINE_COUNT};
+use crate::guarded_query::run_guarded_query;
 use crate::request_events::collect_events;
+
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize, JsonSchema)]
 pub(super) struct LogQuery {
@@ -75,13 +81,20 @@ pub(super) async fn describe_request(
         request_id,
     };
     let database = get_database(&gateway)?;
-    // Each search can occupy a connection, and routing needs the others.
-    let _guard = gateway.request_search_lock.lock().await;
+    // Each search can occupy a connection, and other management calls need the rest.
+    let search = async {
+        let guard = Arc::clone(&gateway.request_search_lock).lock_owned().await;
+        let (database, key) = (database.clone(), query.clone());
+        let query = async move {
+            (database.load_request_history(&key.function_name, &key.request_id)).await
+        };
+        run_guarded_query(guard, query).await
+    };
     let (history, (events, unreachable_gateways)) = tokio::join!(
-        database.load_request_history(&query.function_name, &query.request_id),
+        timeout(SEARCH_TIMEOUT, search),
         collect_events(&gateway.gateways, &query)
     );
-    let (commit, entries) = history?;
+    let (commit, entries) = history.unwrap_or(Err(DatabaseError::Timeout))?;
     let events = events.into_iter().map(|event| EventReport {
         unix_time_ms: event.unix_time_ms,
         description: event.description,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_protocol::identifiers::is_valid_function_name;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::error::ApiError;
 use crate::Gateway;
@@ -63,26 +63,33 @@ pub(super) async fn find_destination(
     let mut selection = match gateway.routing.find_route(target).await {
         Ok(selection) => selection,
         Err(RouteError::FunctionNotFound) => {
-            return Err(VersionError::FunctionNotFound(name()).into());
+            // The requests of a deleted function stay committed.
+            let error = VersionError::FunctionNotFound(name());
+            return Ok(Destination::ReplayOnly(error.into()));
         }
         Err(RouteError::DatabaseUnavailable) => return Err(create_outage_error()),
     };
-    if matches!(selection, Selection::InactiveVersion) {
-        // The snapshot's barrier has just confirmed the primary.
-        let database = gateway.database.get().ok_or_else(create_outage_error)?;
-        let activation = gateway
-            .versions
-            .activate_version(database, &gateway.routing, target);
-        match timeout(ACTIVATION_TIMEOUT, activation).await {
-            Ok(Ok(())) => {
-                selection = gateway
-                    .routing
-                    .get_cached_route(target)
-                    .unwrap_or(selection)
+    if let (Selection::InactiveVersion, Some(number)) = (&selection, target.qualifier) {
+        let Gateway {
+            routing, versions, ..
+        } = gateway;
+        let deadline = Instant::now() + ACTIVATION_TIMEOUT;
+        let activation = timeout_at(deadline, async {
+            // The snapshot's barrier has just confirmed the primary.
+            let database = gateway.database.get()?;
+            let result = versions.find_version_id(database, (name(), number), deadline);
+            let result = result.await?;
+            if let Ok(version_id) = result {
+                let activation = versions.activate_version(database, routing, target, version_id);
+                activation.await.ok()?;
             }
-            Ok(Err(VersionError::Database(_))) | Err(_) => return Err(create_outage_error()),
-            Ok(Err(error)) => return Ok(Destination::ReplayOnly(error.into())),
+            Some(result)
+        });
+        let result = activation.await.ok().flatten();
+        if let Err(error) = result.ok_or_else(create_outage_error)? {
+            return Ok(Destination::ReplayOnly(error.into()));
         }
+        selection = routing.get_cached_route(target).unwrap_or(selection);
     }
     Ok(match selection {
         Selection::Route(route) => {

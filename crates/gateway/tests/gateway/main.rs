@@ -1,6 +1,7 @@
 //! A real gateway and PostgreSQL, with hosts and a ledger that the tests control.
 
 mod audit;
+mod cancellation;
 mod cluster;
 mod command_order;
 mod deadlines;
@@ -10,6 +11,7 @@ mod http;
 mod isolation;
 mod management;
 mod peers;
+mod qualifiers;
 mod request_ids;
 mod stalls;
 mod versions;
