@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::limits::{MAX_RPC_MESSAGE_BYTES, MAX_SMALL_COMMIT_BYTES};
 use clonesafe_protocol::rpc::ledger_client::LedgerClient;
 use clonesafe_protocol::rpc::{
     CommitItem, CommitRequest, CommitResult, CommitStatus, SqlFailure, StoredResponse,
 };
 use clonesafe_transport::{
-    Backoff, BatchError, BatchLimits, Batcher, ExtraBatches, ReachabilityMonitor, ReplicaSet,
+    Backoff, BatchError, BatchLimits, Batcher, ByteShares, ExtraBatches, ReachabilityMonitor,
+    ReplicaSet,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -26,6 +27,8 @@ const BATCH_LIMITS: BatchLimits = BatchLimits {
     queue_capacity: 65_536,
 };
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Includes the wait for its turn on the ledger node.
+const LARGE_CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A call that takes this long makes the host check whether it still reaches a ledger node.
 const SLOW_CALL_DURATION: Duration = Duration::from_millis(100);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -69,13 +72,14 @@ impl Rejection {
 }
 
 pub struct CommitClient {
-    batcher: Batcher<Arc<CommitItem>, CommitOutcome>,
+    /// For small and for large commits, which share no connection.
+    batchers: [Batcher<Arc<CommitItem>, CommitOutcome>; 2],
+    shares: ByteShares,
     reachability: Arc<ReachabilityMonitor>,
 }
 
 impl CommitClient {
     pub fn new(service: ReplicaSet) -> Self {
-        let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(400));
         let commit_nothing = |channel| async move {
             LedgerClient::new(channel)
                 .commit(CommitRequest::default())
@@ -86,14 +90,22 @@ impl CommitClient {
             IDLE_PROBE_INTERVAL,
             commit_nothing,
         ));
-        let sender = Arc::new(BatchSender {
-            service,
-            reachability: Arc::clone(&reachability),
-            backoff: Mutex::new(backoff),
-        });
-        let send_batch = move |items| sender.clone().send_batch(items);
+        // A large commit is slow on any node, so a copy follows only when a small one would time out.
+        let large_service = (service.clone_with_new_connections()).with_hedge_delay(CALL_TIMEOUT);
+        let spawn_batcher = |(service, call_timeout)| {
+            let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(400));
+            let sender = Arc::new(BatchSender {
+                service,
+                call_timeout,
+                reachability: Arc::clone(&reachability),
+                backoff: Mutex::new(backoff),
+            });
+            Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
+        };
         Self {
-            batcher: Batcher::spawn(BATCH_LIMITS, send_batch),
+            batchers: [(service, CALL_TIMEOUT), (large_service, LARGE_CALL_TIMEOUT)]
+                .map(spawn_batcher),
+            shares: ByteShares::default(),
             reachability,
         }
     }
@@ -103,12 +115,26 @@ impl CommitClient {
     }
 
     pub async fn commit_item(&self, item: CommitItem, deadline: Instant) -> CommitOutcome {
-        let body_bytes = item.response.as_ref().map_or(0, |stored| stored.body.len());
-        let byte_count = body_bytes + item.entries.iter().map(String::len).sum::<usize>();
-        let (item, mut was_sent) = (Arc::new(item), false);
+        let byte_count = item.count_content_bytes();
+        let is_large = byte_count > MAX_SMALL_COMMIT_BYTES;
+        let function_name = item.key.as_ref().map_or("", |key| &key.function_name);
+        let permit = (self.shares).acquire_bytes(function_name, byte_count, is_large);
+        // In an overload, every commit would otherwise get its turn too late to meet its deadline.
+        let share_deadline = deadline - (deadline - Instant::now()) / 4;
+        let Ok(_permit) = tokio::time::timeout_at(share_deadline, permit).await else {
+            return CommitOutcome::Rejected(Rejection::Deadline);
+        };
+        let (mut item, mut was_sent) = (Arc::new(item), false);
         loop {
-            match self
-                .batcher
+            if is_large {
+                let timeout_ms = (share_deadline - Instant::now()).as_millis();
+                if was_sent && timeout_ms == 0 {
+                    return CommitOutcome::Unknown;
+                }
+                Arc::make_mut(&mut item).share_timeout_ms =
+                    u32::try_from(timeout_ms + 1).unwrap_or(u32::MAX);
+            }
+            match self.batchers[usize::from(is_large)]
                 .submit_item(item.clone(), byte_count, deadline)
                 .await
             {
@@ -141,6 +167,7 @@ impl From<CommitResult> for CommitOutcome {
 
 struct BatchSender {
     service: ReplicaSet,
+    call_timeout: Duration,
     reachability: Arc<ReachabilityMonitor>,
     backoff: Mutex<Backoff>,
 }
@@ -148,7 +175,7 @@ struct BatchSender {
 impl BatchSender {
     /// After a failure, the delay occupies an in-flight batch, which paces all waiters.
     async fn send_batch(self: Arc<Self>, items: Vec<Arc<CommitItem>>) -> Vec<CommitOutcome> {
-        let call = self.service.call_any_replica(CALL_TIMEOUT, |channel| {
+        let call = self.service.call_any_replica(self.call_timeout, |channel| {
             let items = items.iter().map(|item| CommitItem::clone(item)).collect();
             let mut client =
                 LedgerClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);

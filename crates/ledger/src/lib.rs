@@ -3,6 +3,7 @@
 
 mod commit;
 mod commit_batch;
+mod fairness;
 mod lookup;
 mod metrics;
 mod retention;
@@ -92,6 +93,7 @@ pub async fn run_service(
         let lock_monitor = database.clone().monitor_locks();
         let telemetry = publish_probe(metrics::LedgerProbe(database.clone()));
         let service = service::LedgerService {
+            shares: Default::default(),
             commits,
             lookups,
             database,

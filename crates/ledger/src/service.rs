@@ -9,15 +9,17 @@ use clonesafe_protocol::rpc::ledger_server::Ledger;
 use clonesafe_protocol::rpc::{
     CommitRequest, CommitResponse, LookupRequest, LookupResponse, LookupResult, ScanRequestsRequest,
 };
-use clonesafe_transport::{Role, authorize_peer};
+use clonesafe_transport::{ByteShares, Role, authorize_peer};
 use tonic::{Request, Response, Status};
 
 use crate::commit::Commits;
+use crate::fairness::commit_in_share;
 use crate::lookup::{Lookups, Record};
 use crate::metrics::record_batch;
 use crate::scan::{Pages, scan_requests};
 
 pub(crate) struct LedgerService {
+    pub(crate) shares: ByteShares,
     pub(crate) commits: Arc<Commits>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) database: Database,
@@ -35,7 +37,7 @@ impl Ledger for LedgerService {
         let host_id = authorize_peer(&request, Role::Host)?;
         let items = check_item_count(request.into_inner().items)?;
         let start_time = Instant::now();
-        let results = self.commits.commit_items(&host_id, items).await?;
+        let results = commit_in_share(&self.shares, &self.commits, host_id, items).await?;
         record_batch(&results, start_time);
         Ok(Response::new(CommitResponse { results }))
     }

@@ -1,5 +1,7 @@
 //! Size limits that several nodes enforce.
 
+use crate::rpc::CommitItem;
+
 /// The largest request payload, and the largest response.
 pub const MAX_PAYLOAD_BYTES: usize = 6 * 1024 * 1024;
 
@@ -18,3 +20,13 @@ pub const MAX_CALL_ITEM_COUNT: usize = 4096;
 pub const MAX_SECRET_BYTES: usize = 32 * 1024;
 /// The secrets of one function.
 pub const MAX_SECRET_COUNT: u8 = 64;
+
+/// A commit with more content is *large*. It waits for its turn, so that it delays no small commit.
+pub const MAX_SMALL_COMMIT_BYTES: usize = 32 * 1024;
+
+impl CommitItem {
+    pub fn count_content_bytes(&self) -> usize {
+        let body_bytes = self.response.as_ref().map_or(0, |stored| stored.body.len());
+        body_bytes + self.entries.iter().map(String::len).sum::<usize>()
+    }
+}

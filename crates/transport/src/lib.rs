@@ -2,6 +2,7 @@
 
 mod backoff;
 mod batcher;
+mod byte_shares;
 mod call_stream;
 mod certificate;
 mod connection;
@@ -19,6 +20,7 @@ mod role;
 
 pub use backoff::Backoff;
 pub use batcher::{BatchError, BatchLimits, Batcher, ExtraBatches};
+pub use byte_shares::{BytePermit, ByteShares};
 pub use call_stream::{CallMessage, CallStream, serve_calls};
 pub use certificate::{CertificateAuthority, DEFAULT_CERTIFICATE_LIFETIME, Peer, check_node_name};
 pub use connection::{

@@ -57,7 +57,7 @@ async fn check_image_credential_at_database(cluster: &Cluster) -> Verdict {
         credential,
         entries: vec!["0".to_owned()],
         deadline_unix_ms: get_unix_time_ms() + 600_000,
-        unique_fields: Vec::new(),
+        ..CommitItem::default()
     };
     let address = cluster.get_node("ledger-0").address.unwrap();
     let channel = cluster

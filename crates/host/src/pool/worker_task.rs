@@ -227,6 +227,7 @@ impl WorkerTask {
             entries: output.entries,
             deadline_unix_ms: request.get_commit_deadline_ms(),
             unique_fields: self.version.unique_fields.clone(),
+            share_timeout_ms: 0,
         };
         self.record_phase("handler", delivered_at.elapsed());
         let submitted_at = Instant::now();

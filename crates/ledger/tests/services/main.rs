@@ -7,6 +7,7 @@ mod backfill;
 mod credentials;
 mod exactly_once;
 mod failover;
+mod fairness;
 mod fence;
 mod harness;
 mod leases;

@@ -306,7 +306,7 @@ impl Host {
             credential: derive_credential(&worker.claims, &worker.proof, credential_key),
             entries: vec![build_entry(-5), build_entry(5)],
             deadline_unix_ms: get_unix_time_ms() + 60_000,
-            unique_fields: Vec::new(),
+            ..CommitItem::default()
         }
     }
 

@@ -1,0 +1,24 @@
+# One function's large responses starved the others
+
+**Found** on the reference cluster: beside 100 retrying clients with 6 MB responses, a third of other functions' first attempts failed, and their p99 was 12.9 s.
+
+**Cause.** All commits shared one queue, one connection and the ledger's batches, in arrival order. A slow large commit was also hedged to the other ledger node, and all of them filled the primary's link to its standbys.
+
+**Fix.** Hosts and ledger nodes bound each function's bytes in flight. Large commits have their own connections, take turns, and leave a pause for small ones.
+
+These figures are from an earlier build of the same rules, and were not measured again:
+
+| Step | Others' p99 | The large function |
+|---|---|---|
+| None | 21 s | |
+| Byte shares, and connections of their own with a hedge only after 3 s | 0.9 to 3.2 s | |
+| A pause of twice the duration after each | 0.08 to 0.2 s | On one machine, 2 commits a second instead of 13 |
+| **The pause only while several other batches commit, and no start in the last quarter of the deadline** | 0.13 to 0.26 s | 6 a second on one machine |
+
+Shares alone failed because one commit from each ledger node kept the replication link full. A queue in arrival order then gave each large commit its turn just before its deadline.
+
+**Tests.** `ledger::fairness`, with the control `skip_commit_shares`, and `transport::byte_shares`.
+
+**Cost.** Large commits are slower, and take 3 s to leave a paused ledger node.
+
+**What remains.** Nothing else is acknowledged during the replication of one 6 MB commit. Commits with SQL, and replays of large responses, have no share.
