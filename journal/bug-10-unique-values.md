@@ -17,8 +17,11 @@ through those from before the migration. A partial index instead would read all 
 
 The first design indexed them only in the background, and so accepted repeats until it had finished. Now a commit with values first waits until
 every request that preceded it is indexed. Waiting for an empty queue would never end while old nodes commit. Concurrent commits share one such check,
-which is one read once the queue is empty. The check and the commit are separate transactions, so a failover between them during an upgrade can miss an old node's last commit.
-An old node's own commits are not checked.
+which is one read once the queue is empty.
+
+**What remains.** A commit through an old node is not checked, and refusing those would end rolling upgrades for functions with `unique_fields`. The check and the commit are
+separate transactions, so a new node can also miss an old node's concurrent commit. A model tester saw two such pairs, 1 and 48 ms apart. Closing that window
+would only change which of the two nodes accepts the repeat. The audit reports both cases. Test: `known_issue_commit_through_a_released_node_is_not_checked`.
 
 ## Rejected by reasoning
 

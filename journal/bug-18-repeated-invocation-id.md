@@ -9,7 +9,8 @@
 **Fix.** Each commit stores its attempt's random ID. A first attempt whose request ID came from the SDK gets 409 if the stored ID is another, or if it has
 dispatched nothing. It gets its own commit also through a hedge or after a lost result. If an old node stored no ID and the attempt has dispatched, the answer is 503, and the SDK's retry replays.
 
-A proxy's resend is indistinguishable, so the message names `clonesafe request`. A collision on a later attempt remains undetectable, as the manual says.
+A proxy's resend is indistinguishable, so the message names `clonesafe request`. A collision on a later attempt remains undetectable, as the manual says: it is byte for byte
+the first call's own retry (`known_issue_repeated_invocation_id_is_not_detected_on_a_retry`).
 
 **Tests.** The three tests of first SDK attempts in `gateway::request_ids`.
 

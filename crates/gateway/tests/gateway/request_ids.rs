@@ -202,3 +202,15 @@ async fn error_of_the_authorization_has_the_request_id() -> TestResult {
     assert_eq!(cluster.ledger.looked_up_key_count.load(SeqCst), 0);
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "a second call got the first call's response")]
+async fn known_issue_repeated_invocation_id_is_not_detected_on_a_retry() {
+    let cluster = Cluster::start_nodes(1).await.expect("a cluster");
+    let first_call = create_sdk_request(&cluster, "a", 1).send().await;
+    assert_replayed(&first_call.expect("a response"), "false");
+    // The second call's first attempt was lost before it reached a gateway.
+    let second_call = create_sdk_request(&cluster, "a", 2).send().await;
+    let status = second_call.expect("a response").status();
+    assert_ne!(status, 200, "a second call got the first call's response");
+}

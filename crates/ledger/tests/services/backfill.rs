@@ -104,3 +104,17 @@ async fn backfill_extends_the_retention_of_a_repeated_value() {
     let source = "clonesafe.unique_values WHERE retention_tick > 0";
     assert_eq!(sql.count_rows(source).await, 2);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a released node repeated a value")]
+async fn known_issue_commit_through_a_released_node_is_not_checked() {
+    let (server, services, _sql) = start_all().await;
+    publish_pointers(server.get_url()).await;
+    let host = services.start_host("host").await;
+    let worker = host.start_worker(0, 1).await;
+    let first = build_item(&host, &worker, 1, false);
+    assert_eq!(host.commit_item(&first).await, CommitStatus::Committed);
+    let status = host.commit_item(&build_item(&host, &worker, 1, true)).await;
+    let is_committed = status == CommitStatus::Committed;
+    assert!(!is_committed, "a released node repeated a value");
+}
