@@ -9,6 +9,10 @@
 | A destination's reset looked like the end of its data | A socket reports its error once, and the relay ignored a failed write | The relay remembers the error, unless it is `EPIPE`, which follows a real FIN |
 | 128 closed connections to a stalled destination blocked all others | A relay waited for the destination's FIN without a bound | At the limit, the oldest half-closed relay ends. A timeout would have cut off a slow answer to a half-closed request. Relays also have TCP keepalive. |
 
+The first version of this fix stopped reading once the socket was empty. The model tester for the fix showed that this dropped a
+small write that Nagle's algorithm still held, and then sent FIN. The host now acknowledges at once while it drains, and reads on
+after the kill (`last_small_write_arrives`).
+
 **Tests.** `tests/system/outbound/endings.rs` has one for each row.
 
 **Cost.** Two reads of `/proc` when a worker closes a connection, and up to 8 MiB of the host's memory for 2 s after a worker's last request.

@@ -28,7 +28,7 @@ line (`0.[redacted]`), and every SDK ID and millisecond timestamp was lost.
 | Recognize what is not a card, and redact all other runs (chosen) | See below. |
 
 No issuer has 13, 16 or 19 digits that start with 15 to 21, so Unix times need no check digit. Track data and
-EMV records are hexadecimal, so a hexadecimal word that is no UUID and no SDK ID is kept only if it holds no
+EMV records are hexadecimal, so a hexadecimal word that is no SDK ID is kept only if it holds no
 valid card number.
 
 ### Figures
@@ -65,3 +65,7 @@ No JSON line became invalid. A line takes 1.7 µs instead of 1.2 µs, with the c
 `0.4111111111111111` is a fraction (37/90) and is kept. An 18-digit snowflake ID is redacted.
 
 Keeping a hexadecimal word because a label such as `sha256` precedes it was built and removed: it logged a card inside such a word.
+
+The figures above are from before two further exceptions were removed, after the model tester for the fix logged cards through them.
+14% of the EMV records `5A08<PAN>5F2403YYMMDD` look like a UUID without hyphens, and `1.<PAN>` looks like a float. So such a UUID, or the
+fraction of a number above 1, is now redacted if it holds a valid card number.

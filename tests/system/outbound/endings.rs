@@ -32,6 +32,16 @@ def handler(event, context):
         connection.recv(1)
         os.kill(os.getpid(), signal.SIGSEGV)
         os._exit(1)
+    if event["action"] == "record":
+        # An exchange makes the host delay its acknowledgements, so Nagle holds the last write.
+        for _ in range(40):
+            connection.recv(1)
+            connection.sendall(b"?")
+        select.select([connection], [], [])
+        if event["reads_input"]:
+            connection.recv(1)
+        connection.sendall(b"amount_minor=12")
+        return connection.sendall(b"50")
     # This fills the buffers up to the destination, which is not reading yet.
     connection.settimeout(0.5)
     byte_count = 0
@@ -79,6 +89,27 @@ async fn last_bytes_arrive_although_the_worker_left_input_unread() {
     let result = stream.read_to_end(&mut bytes).await;
     assert!(result.is_ok(), "the connection was cut: {result:?}");
     assert_eq!(response.parse_json(), bytes.len(), "bytes were dropped");
+}
+
+#[tokio::test]
+async fn last_small_write_arrives() {
+    let (cluster, listener) = start_function(super::SINGLE_USE).await;
+    for reads_input in [true, false] {
+        let receive_record = async {
+            let mut stream = accept_and_greet(&listener).await;
+            for _ in 0..40 {
+                stream.read_u8().await.unwrap();
+                stream.write_all(b"!").await.unwrap();
+            }
+            let mut record = String::new();
+            stream.read_to_string(&mut record).await.unwrap();
+            record
+        };
+        let payload = json!({"action": "record", "reads_input": reads_input});
+        let invoke = invoke_function(&cluster, "client", payload);
+        let (_, record) = tokio::join!(invoke, receive_record);
+        assert_eq!(record, "amount_minor=1250", "the last write was dropped");
+    }
 }
 
 #[tokio::test]

@@ -107,13 +107,12 @@ fn is_hexadecimal_id(word: &[u8]) -> bool {
         .iter()
         .filter(|byte| byte.is_ascii_alphabetic())
         .count();
-    let is_uuid = word.len() == 32 && b"13457".contains(&word[12]) && b"89ab".contains(&word[16]);
     let contains_card = || {
         (CARD_LENGTHS.flat_map(|length| word.windows(length)))
             .any(|window| window.iter().all(u8::is_ascii_digit) && is_valid_card(window))
     };
     let is_hexadecimal = (word.len() == 16 || word.len() >= 24) && letter_count > 1;
-    is_sdk_id || is_uuid && letter_count > 0 || is_hexadecimal && !contains_card()
+    is_sdk_id || is_hexadecimal && !contains_card()
 }
 
 /// Matches Unix times from 2017 to 2039 in s, ms, µs and ns, which include generations, and times
@@ -146,13 +145,13 @@ fn is_fraction(text: &[u8], group: &Range<usize>) -> bool {
             after,
             [b'e' | b'E', b'+', b'1', b'2'..=b'8', ..] | [b'e' | b'E', b'1', b'2'..=b'8', ..]
         );
-    // A float has at most 17 significant digits, so a longer number may be two fields.
-    let fits_float = integer == b"0" || integer.len() + digits.len() <= 17;
+    // After any other integer, the dot may separate two fields.
+    let is_below_one = is_number && integer == b"0";
     // Four digits may be the first group of a card.
     !integer.is_empty()
         && digits.len() != 4
         && !is_card_as_float
-        && (is_number && fits_float || !is_valid_card(digits))
+        && (is_below_one || !is_valid_card(digits))
 }
 
 /// Checks the length, the first digit and the Luhn check digit of the digits in `text`.

@@ -37,14 +37,14 @@ const CARD_CONTEXTS: &[&str] = &[
 ];
 const OTHER_VALUE_PATTERNS: &[&str] = &[
     r"-?0\.0{0,4}[0-9]{10,17}",
-    r"[1-9]\.[0-9]{12,16}(e-[0-9]{2})?",
-    r"[1-9][0-9]{2}\.[0-9]{12,14}",
+    r"[1-9]\.[0179][0-9]{11,15}(e-[0-9]{2})?",
+    r"[1-9][0-9]{2}\.[0179][0-9]{11,13}",
     r"1[78][0-9]{8}(\.[0-9]{6,7})?",
     "1[78][0-9]{8}([0-9]{3}){1,3}",
     "20270108[01][0-9]{5}",
     r"2027-01-08T04:12:21\.[0-9]{9}-0500",
     "[0-9]{8}(-[0-9a]{4}){3}-[0-9]{12}",
-    "[0-9]{12}4[0-9]{3}a[0-9]{15}",
+    "[0-9]{10}be4[0-9]{3}a[0179]{15}",
     "w-0006[0-9a]{12}",
     "0006[0-9a]{12}0{7}[0-9]",
     "0006[0-9a]{12}0{15}[0-9]{17}",
@@ -157,13 +157,12 @@ proptest! {
     }
 
     #[test]
-    fn card_number_in_a_hexadecimal_record_is_redacted(
-        // With another fifth digit, the word could be a UUID.
-        digits in "[45][0-9]{3}[026][0-9]{3}[026][0-9]{6}",
-        context in select(&["@", "trace_id=@", "sha256:@@"][..]),
+    fn valid_card_number_in_a_record_is_redacted(
+        digits in "[45][0-9]{14}",
+        context in select(&["@", "trace_id=@", "sha256: @"][..]),
     ) {
         let card = append_check_digit(&digits);
-        for record in ["@0000000000000000", "@D27121010000000F", "5a08@5f2403271231", "1b2c3d4e@a1b2c3d4"] {
+        for record in ["1.@", "@0000000000000000", "@D27121010000000F", "5a08@5f2403271231", "1b2c3d4e@a1b2c3d4"] {
             let text = context.replace('@', &record.replace('@', &card));
             assert!(!redact_text(&text).contains(&card), "{text}");
         }

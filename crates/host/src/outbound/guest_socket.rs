@@ -42,19 +42,24 @@ impl GuestSocket {
             // The worker's end, which follows `take_final_bytes`, makes the socket readable.
             self.stream.readable().await?;
             let mut final_bytes = self.final_bytes.lock();
-            let result = match &mut *final_bytes {
-                Some(FinalBytes { bytes, is_complete }) if *is_complete || !bytes.is_empty() => {
+            let is_finished = match &mut *final_bytes {
+                Some(FinalBytes { bytes, .. }) if !bytes.is_empty() => {
                     return Ok(bytes.split().freeze());
                 }
-                Some(_) => return Err(io::ErrorKind::ConnectionAborted.into()),
-                None => read_bytes(&self.stream),
+                Some(FinalBytes {
+                    is_complete: false, ..
+                }) => {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                final_bytes => final_bytes.is_some(),
             };
-            match result {
+            let has_died = || !is_finished && self.exit_probe.is_some_and(ExitProbe::is_exiting);
+            match read_bytes(&self.stream) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                // A finished worker's socket is reset if it has unread input.
+                Err(_) if is_finished => return Ok(Bytes::new()),
                 // The kernel closes a dying process's sockets in an orderly way.
-                Ok(bytes)
-                    if bytes.is_empty() && self.exit_probe.is_some_and(ExitProbe::is_exiting) =>
-                {
+                Ok(bytes) if bytes.is_empty() && has_died() => {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
                 result => return result,
@@ -68,6 +73,8 @@ impl GuestSocket {
         let mut final_bytes = self.final_bytes.lock();
         let (mut bytes, mut buffer) = (BytesMut::new(), [0; BUFFER_BYTES]);
         let is_complete = loop {
+            // Nagle's algorithm holds the guest's last bytes until the earlier ones are acknowledged.
+            let _ = rustix::net::sockopt::set_tcp_quickack(&self.stream, true);
             // The runtime may not have seen these bytes arrive.
             match rustix::io::read(&self.stream, &mut buffer) {
                 Ok(0) | Err(rustix::io::Errno::AGAIN) => break true,
