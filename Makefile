@@ -75,7 +75,7 @@ install-packages:
 # The history checker injects faults with iproute2 and nftables, the manual's examples use jq, and
 # the status page is tested in Chromium.
 install-test-packages: install-packages
-	scripts/install-packages.sh iproute2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver)
+	scripts/install-packages.sh iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver)
 
 # These two download packages, so they must not run while apt-get replaces its lists.
 install-ha-tools install-monitoring-tools: install-test-packages

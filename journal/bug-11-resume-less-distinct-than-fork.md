@@ -57,6 +57,8 @@ executable allows no marker, and a musl node is too plain to recognize without o
   handlers, and leaves those threads stopped.
 - libuv resets its pool lazily, after that comparison, and gRPC closes its listeners. Skipping every library that has a thread would also
   skip an executable's reseeding, so these two are skipped by name.
+- jemalloc's child handler empties its lists of threads, so workers died of `SIGSEGV` once a thread of the image exited: 16 of 20 requests, as a model tester
+  of this fix found. It is often linked statically, so its symbol or, without symbols, one of its messages identifies it. The Boehm collector is skipped for the same reason, untested.
 - Workers on glibc 2.28 crashed: before 2.34, freeing the other threads' stacks is itself an at-fork handler.
 
 A wrong guess: every Python worker died with `SIGSEGV`, and gRPC's handler was blamed. The launcher had left the function's

@@ -23,6 +23,12 @@ The search reads the image's writable memory once for each build. Images of form
 
 `tests/system/loaded_libraries.rs` forces the reuse: it gives one library's device and inode numbers to another in the host's cache. Its control gets the wrong fee.
 
+## Other libraries
+
+HDF5 and others also recognize an open file by its numbers, in structures that no search knows. So the image lists the numbers of every open or mapped file.
+A host that loads it copies each other file that has one of them to a new inode (`root_files.rs` has the test), and a slot mounts `/tmp` and `/dev/shm` again
+until their devices are none of those. That part has no test that forces it, because device numbers belong to the whole machine.
+
 ## SQLite
 
 The first guess was that equal inode numbers suffice. They make the error disappear, and leave a worse

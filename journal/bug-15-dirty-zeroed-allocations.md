@@ -42,7 +42,7 @@ Medians in three workers of a small Python image, with a test build on a machine
 | Grow 1 MiB of the image to 3 MiB | 1,385 to 1,737 |
 | The same for a mapping of the worker | 15 to 19 |
 
-The round trip and reading `maps` are most of a discard. `PROCMAP_QUERY` (Linux 6.11) was not tried.
+The round trip and reading `maps` are most of a discard. These figures precede the changes below.
 
 ## Other failures that a library can ignore
 
@@ -54,5 +54,17 @@ The round trip and reading `maps` are most of a discard. `PROCMAP_QUERY` (Linux 
 | `membarrier`, `mincore`, `splice`, `memfd_create`, `io_uring`, `inotify` | The caller needs the result, or a registration's, to go on. |
 | `sync`, `syncfs` | `/tmp` is memory. |
 
-Three cases remain. The kernel cancels a selected call with `EINTR` if a signal handler without `SA_RESTART` runs before the host has taken it.
+## Two faults of the fix
+
+A model tester who checked it found both.
+
+- `malloc_trim(0)` discards each free chunk. Each discard split a mapping and read `maps` from its start, so 500 chunks took 2.6 s and 1,500 timed out.
+  The checkpoint now trims the heap, and the host lets the kernel discard pages that are zero in the image. Other calls use `PROCMAP_QUERY`.
+  Writing zeros through `/proc/PID/mem` would split nothing, but would allocate the pages that the call should free.
+- The kernel cancels a selected call with `EINTR` if a handler without `SA_RESTART` runs before the host has taken it, and snmalloc ignores that too.
+  No flag prevents it. The checkpoint rewrites 16 bytes of glibc's `madvise` into a loop.
+
+## What remains
+
+A call that bypasses that function can still be interrupted: a raw system call, musl, or a stripped static program (`worker_known_issues.rs`).
 Images of format 1 keep the denial. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.

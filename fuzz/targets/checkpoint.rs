@@ -38,7 +38,7 @@ fn open_image(input: &[u8]) -> io::Result<()> {
     if summarize_process(manifest.as_bytes()).is_ok() {
         fs::write(DIRECTORY.path().join(MANIFEST_FILE_NAME), manifest)?;
         fs::write(DIRECTORY.path().join("process.data"), [1; 8192])?;
-        let _ = Image::open(DIRECTORY.path());
+        let _ = Image::open(DIRECTORY.path(), DIRECTORY.path());
     }
     Ok(())
 }

@@ -252,3 +252,40 @@ async fn pool_and_grpc_break_if_their_handlers_meet_the_images_threads() {
         );
     }
 }
+
+/// Returns the number of threads that jemalloc knows in a worker with five.
+async fn count_jemalloc_threads(faults: &[&str]) -> Value {
+    const SOURCE: &str = "import ctypes, threading
+libc, barrier = ctypes.CDLL(None), threading.Barrier(5)
+def allocate_and_wait():
+    libc.malloc(1)
+    barrier.wait()
+    threading.Event().wait()
+for _ in range(4):
+    threading.Thread(target=allocate_and_wait, daemon=True).start()
+barrier.wait()
+def handler(event, context):
+    count, size = ctypes.c_uint(), ctypes.c_size_t(4)
+    libc.mallctl(b'epoch', None, None, ctypes.byref(ctypes.c_uint64(1)), ctypes.c_size_t(8))
+    libc.mallctl(b'stats.arenas.4096.nthreads', ctypes.byref(count), ctypes.byref(size), None, None)
+    return count.value";
+    let cluster = Cluster::start_with_faults(faults).await;
+    let settings = "env.LD_PRELOAD = '/var/task/allocator.so'\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("jemalloc", SOURCE, settings);
+    let library_path = "/usr/lib/x86_64-linux-gnu/libjemalloc.so.2";
+    fs::copy(library_path, directory.join("allocator.so")).unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    Clones::invoke_function(&cluster, "jemalloc", 1)
+        .await
+        .0
+        .remove(0)
+}
+
+#[tokio::test]
+async fn jemalloc_keeps_the_threads_of_the_image() {
+    let counts = tokio::join!(
+        count_jemalloc_threads(&[]),
+        count_jemalloc_threads(&["run_all_fork_handlers"])
+    );
+    assert_eq!(counts, (5.into(), 1.into()));
+}

@@ -130,3 +130,62 @@ async fn large_memory_map_takes_bounded_host_memory() {
     println!("{growth_mib} MiB, and {control_mib} MiB without the limit");
     assert!(growth_mib < 64 && control_mib > 128);
 }
+
+/// Returns whether a discard failed while a timer sent 5,000 signals a second.
+async fn is_discard_interrupted(faults: &[&str]) -> bool {
+    const SOURCE: &str = "import mmap, signal
+memory = mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE)
+memory.write(b'x' * len(memory))
+def handler(event, context):
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    try:
+        for _ in range(event):
+            memory.madvise(mmap.MADV_DONTNEED)
+        return any(memory[::4096])
+    except InterruptedError:
+        return True
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)";
+    let cluster = Cluster::start_with_faults(faults).await;
+    let settings = format!("hedge = false\nhandler_timeout = '60s'\n{NO_CLONE_CHECK}");
+    let directory = cluster.write_python_function("signals", SOURCE, &settings);
+    cluster.deploy_directory(directory, &[]).await;
+    // The control ends at its first failure.
+    let call_count = if faults.is_empty() { 2000 } else { 1_000_000 };
+    invoke_function(&cluster, "signals", &json!(call_count)).await == true
+}
+
+#[tokio::test]
+async fn signal_does_not_interrupt_a_discard() {
+    let outcomes = tokio::join!(
+        is_discard_interrupted(&[]),
+        is_discard_interrupted(&["keep_madvise"])
+    );
+    assert_eq!(outcomes, (false, true));
+}
+
+/// Replacing the pages of each free chunk would take two more mappings and a stop of the thread.
+#[tokio::test]
+async fn malloc_trim_leaves_the_mappings_of_the_image_whole() {
+    const SOURCE: &str = "import ctypes
+rows = [b'r' * 12000 for _ in range(1000)]
+del rows[::2]
+def handler(event, context):
+    ctypes.CDLL(None).malloc_trim(0)
+    return all(row == b'r' * 12000 for row in rows)";
+    let cluster = Cluster::create_builder()
+        .set_host_count(1)
+        .start_cluster()
+        .await;
+    let settings = format!("hedge = false\nhandler_timeout = '60s'\n{NO_CLONE_CHECK}");
+    let directory = cluster.write_python_function("trim", SOURCE, &settings);
+    cluster.deploy_directory(directory, &[]).await;
+    assert_eq!(invoke_function(&cluster, "trim", &json!({})).await, true);
+    let maps = fs::read_to_string(format!("/proc/{}/maps", cluster.list_workers()[0].pid));
+    let area_count = maps.unwrap().lines().count();
+    assert!(
+        area_count < 500,
+        "the 500 free chunks left {area_count} areas"
+    );
+}

@@ -39,21 +39,21 @@ def handler(event, context): return ctypes.CDLL(None).rand_r(state)";
 /// The handler repeats the call until a signal has arrived before the host took it.
 #[tokio::test]
 #[should_panic(expected = "a signal made MADV_DONTNEED fail")]
-async fn known_issue_signal_interrupts_a_discard_of_image_memory() {
-    const SOURCE: &str = "import mmap, signal, time
+async fn known_issue_signal_interrupts_a_discard_that_bypasses_glibc() {
+    const SOURCE: &str = "import ctypes, errno, mmap, signal, time
+libc = ctypes.CDLL(None, use_errno=True)
 memory = mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE)
 memory.write(b'x' * len(memory))
+address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+arguments = list(map(ctypes.c_long, (28, address, len(memory), mmap.MADV_DONTNEED)))
 def handler(event, context):
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
     deadline = time.monotonic() + 20
-    try:
-        while time.monotonic() < deadline:
-            memory.madvise(mmap.MADV_DONTNEED)
-    except InterruptedError:
-        return True
-    finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)";
+    while time.monotonic() < deadline and libc.syscall(*arguments) == 0:
+        pass
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return ctypes.get_errno() == errno.EINTR";
     let cluster = Cluster::start_default().await;
     deploy_function(&cluster, SOURCE, "").await;
     let response = invoke_function(&cluster, "request").await;

@@ -63,6 +63,10 @@ pub(crate) struct ProcessImage {
     pub file_locks: Vec<FileLock>,
     #[serde(default)]
     pub stored_file_ids: Vec<StoredFileId>,
+    /// The device and inode numbers and the path of each file that was open or mapped. No other
+    /// file of a worker may have those numbers.
+    #[serde(default)]
+    pub used_file_ids: Vec<([u64; 2], String)>,
     /// The 32-bit words that a restore sets to the worker's PID.
     #[serde(default)]
     pub stored_pid_addresses: Vec<u64>,

@@ -1,8 +1,9 @@
 //! The parser of `/proc/PID/maps` and `/proc/PID/smaps`.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 
 use clonesafe_sandbox::Context;
 use rustix::io::Errno;
@@ -58,6 +59,9 @@ pub(crate) fn read_overlapping_areas(
     range: &Range<u64>,
 ) -> Result<Vec<MemoryArea>, CheckpointError> {
     let file = File::open(format!("/proc/{tid}/maps")).context("open a memory map")?;
+    if let Some(areas) = query_areas(&file, range) {
+        return Ok(areas);
+    }
     let mut remaining_bytes = match clonesafe_faults::is_injected("skip_memory_map_limit") {
         true => u64::MAX,
         false => MAX_GUEST_MAP_BYTES,
@@ -76,18 +80,70 @@ pub(crate) fn read_overlapping_areas(
             break;
         }
         if area.end > range.start {
-            // An area that another thread merges between two reads is listed again from its start.
-            while areas
-                .pop_if(|last: &mut MemoryArea| last.start >= area.start)
-                .is_some()
-            {}
-            if let Some(last) = areas.last_mut() {
-                last.end = last.end.min(area.start);
-            }
-            areas.push(area);
+            append_area(&mut areas, area);
         }
     }
     Ok(areas)
+}
+
+/// Asks for each area by its address, so that those below `range` cost nothing. Returns `None` before
+/// Linux 6.11, and if the areas' paths are too long.
+fn query_areas(maps: &File, range: &Range<u64>) -> Option<Vec<MemoryArea>> {
+    let (mut areas, mut name, mut byte_count) = (Vec::new(), [0u8; 4096], 0);
+    let mut address = range.start;
+    while address < range.end {
+        // SAFETY: the structure holds only integers. The kernel writes it, and at most
+        // `vma_name_size` bytes to `name`.
+        let (result, query) = unsafe {
+            let mut query: libc::procmap_query = std::mem::zeroed();
+            query.size = size_of_val(&query) as u64;
+            query.query_flags = libc::PROCMAP_QUERY_COVERING_OR_NEXT_VMA.into();
+            query.query_addr = address;
+            query.vma_name_addr = name.as_mut_ptr().expose_provenance() as u64;
+            query.vma_name_size = name.len().try_into().ok()?;
+            (
+                libc::ioctl(maps.as_raw_fd(), libc::PROCMAP_QUERY, &raw mut query),
+                query,
+            )
+        };
+        if result != 0 {
+            return (io::Error::last_os_error().kind() == io::ErrorKind::NotFound).then_some(areas);
+        }
+        byte_count += u64::from(query.vma_name_size);
+        if byte_count > MAX_GUEST_MAP_BYTES {
+            return None;
+        }
+        // The size includes a NUL.
+        let name = &name[..query.vma_name_size.saturating_sub(1) as usize];
+        let area = MemoryArea {
+            start: query.vma_start,
+            end: query.vma_end,
+            // The first three flags equal the `PROT_` bits.
+            protection: query.vma_flags & 0b111,
+            is_shared: query.vma_flags & u64::from(libc::PROCMAP_QUERY_VMA_SHARED) != 0,
+            offset: query.vma_offset,
+            file_id: (
+                format!("{:02x}:{:02x}", query.dev_major, query.dev_minor),
+                query.inode,
+            ),
+            name: String::from_utf8_lossy(name).into_owned(),
+            ..MemoryArea::default()
+        };
+        address = area.end;
+        if area.start < range.end {
+            append_area(&mut areas, area);
+        }
+    }
+    Some(areas)
+}
+
+/// An area that another thread merges between two reads is listed again from its start.
+fn append_area(areas: &mut Vec<MemoryArea>, area: MemoryArea) {
+    while areas.pop_if(|last| last.start >= area.start).is_some() {}
+    if let Some(last) = areas.last_mut() {
+        last.end = last.end.min(area.start);
+    }
+    areas.push(area);
 }
 
 fn parse_areas(text: &str) -> Option<Vec<MemoryArea>> {

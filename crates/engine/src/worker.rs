@@ -28,8 +28,8 @@ impl Engine {
         limits: Limits,
         extra_addresses: Vec<SocketAddrV4>,
     ) -> Result<LoadedImage, EngineError> {
-        let path = directory.get_path().to_owned();
-        let image = tokio::task::spawn_blocking(move || Image::open(&path));
+        let (path, root) = (directory.get_path().to_owned(), directory.get_root_path());
+        let image = tokio::task::spawn_blocking(move || Image::open(&path, &root));
         let image = image.await.map_err(|_| EngineError::Stopped)??;
         Ok(LoadedImage(
             SlotPool::create(self.clone(), image, directory, limits, extra_addresses).await?,

@@ -132,15 +132,28 @@ impl SlotFilesystem {
 
     /// Replaces each writable directory that was touched with an empty one. The slot must be empty.
     pub(crate) fn renew_tmp(&mut self, host: &Host) -> Result<(), SystemError> {
+        let keeps_files = clonesafe_faults::is_injected("keep_tmp");
+        self.replace_directories(host, |directory| !directory.is_untouched() && !keeps_files)
+    }
+
+    pub(crate) fn replace_directories(
+        &mut self,
+        host: &Host,
+        needs_replacement: impl Fn(&WritableDirectory) -> bool,
+    ) -> Result<(), SystemError> {
+        // These keep their device numbers from the next mounts.
+        let mut replaced_directories = Vec::new();
         for directory in &mut self.writable_directories {
-            if directory.is_untouched() || clonesafe_faults::is_injected("keep_tmp") {
-                continue;
-            }
-            host.run_outside_mount_namespace(|| {
-                move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Mount))
+            while needs_replacement(directory) {
+                replaced_directories.push(host.run_outside_mount_namespace(|| {
+                    move_into_link_name_space(
+                        self.namespace.as_fd(),
+                        Some(LinkNameSpaceType::Mount),
+                    )
                     .context("enter the slot's mount namespace")?;
-                directory.replace_mount(&self.tmp_options)
-            })?;
+                    directory.replace_mount(&self.tmp_options)
+                })?);
+            }
         }
         Ok(())
     }

@@ -130,7 +130,7 @@ pub struct MemoryCall {
 }
 
 /// Receives the selected calls of all processes of one slot. It hangs up when the slot has ended.
-pub struct MemoryCallListener(pub(crate) OwnedFd);
+pub struct MemoryCallListener(OwnedFd);
 
 impl AsRawFd for MemoryCallListener {
     fn as_raw_fd(&self) -> RawFd {
@@ -139,6 +139,14 @@ impl AsRawFd for MemoryCallListener {
 }
 
 impl MemoryCallListener {
+    pub(crate) fn new(fd: OwnedFd) -> Self {
+        /// The caller and the host hand one CPU to each other. Linux before 6.6 refuses it.
+        const SYNC_WAKE_UP: u64 = 1;
+        // SAFETY: the request takes its flags by value.
+        unsafe { ioctl(fd.as_raw_fd(), SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP) };
+        Self(fd)
+    }
+
     /// Returns `None` if no call arrives within `timeout`.
     pub fn receive_call(&self, timeout: Duration) -> Option<MemoryCall> {
         let timeout = Timespec::try_from(timeout).ok()?;

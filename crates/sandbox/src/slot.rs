@@ -303,7 +303,7 @@ impl Slot {
         }
         self.run_routine(routine, &[])?;
         self.memory = None;
-        Ok(listener.map(MemoryCallListener))
+        Ok(listener.map(MemoryCallListener::new))
     }
 
     /// Destroys what the last worker left and binds new listeners. The last worker must have
@@ -312,6 +312,11 @@ impl Slot {
         self.page.clear_words();
         self.filesystem.renew_tmp(&self.host)?;
         self.network.enter_and_listen()
+    }
+
+    /// Mounts each empty writable directory again until its device number fails `is_excluded`.
+    pub fn avoid_devices(&mut self, is_excluded: impl Fn(u64) -> bool) -> Result<(), SystemError> {
+        (self.filesystem).replace_directories(&self.host, |directory| is_excluded(directory.device))
     }
 
     /// Starts a child. [`Report::Started`] and [`Report::Exited`] follow.

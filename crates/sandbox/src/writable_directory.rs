@@ -26,6 +26,7 @@ struct State {
 
 pub(crate) struct WritableDirectory {
     guest_path: &'static str,
+    pub device: u64,
     directory: File,
     initial_state: State,
 }
@@ -41,6 +42,7 @@ impl WritableDirectory {
             directory.set_times(FileTimes::new().set_modified(UNIX_EPOCH))?;
             Ok(Self {
                 guest_path,
+                device: fstat(&directory)?.st_dev,
                 initial_state: read_state(&directory)?,
                 directory,
             })
@@ -52,13 +54,15 @@ impl WritableDirectory {
         read_state(&self.directory).is_ok_and(|state| state == self.initial_state)
     }
 
-    /// The calling thread must be in the slot's mount namespace.
-    pub(crate) fn replace_mount(&mut self, options: &CStr) -> Result<(), SystemError> {
+    /// The calling thread must be in the slot's mount namespace. Returns the old directory.
+    pub(crate) fn replace_mount(&mut self, options: &CStr) -> Result<Self, SystemError> {
         let mount_point = join_absolute(GUEST_ROOT, self.guest_path);
         unmount(mount_point, UnmountFlags::DETACH)
             .with_context(|| format!("unmount {}", self.guest_path))?;
-        *self = Self::create(self.guest_path, options)?;
-        Ok(())
+        Ok(std::mem::replace(
+            self,
+            Self::create(self.guest_path, options)?,
+        ))
     }
 
     /// Returns a path that works in the host's mount namespace.

@@ -4,6 +4,7 @@ mod asyncio;
 mod channels;
 mod data_writer;
 mod descriptors;
+mod discards;
 mod fork_handlers;
 mod generators;
 mod guest_call;
@@ -24,11 +25,13 @@ mod tmp;
 pub(crate) mod tracer;
 mod tsc_clocks;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddrV4;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, read_proc_field};
+use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, list_proc_entries, read_proc_field};
 
 use self::data_writer::DataWriter;
 pub use self::generators::Generators;
@@ -40,6 +43,7 @@ pub(crate) use self::tmp::is_writable_path;
 use self::tracer::{Tracer, read_thread_state};
 use crate::error::CheckpointError;
 use crate::format::{Clocks, ProcessImage, VectorCapacity};
+use crate::proc_maps::MemoryArea;
 use crate::{cpu, proc_maps};
 
 /// Gets each TCP connection of the stopped process. If the host will serve a replacement in each
@@ -103,9 +107,10 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         resource_limits: resource_limits::dump_changed_limits(pid, target.launcher_pid)?,
         ..ProcessImage::default()
     };
+    let modules = Modules::read_from_process(pid)?;
+    discards::make_madvise_retry(&tracer, &modules)?;
     // The areas are read first, because reading the threads maps a scratch page.
     let areas = proc_maps::read_areas(&format!("/proc/{pid}/smaps"))?;
-    let modules = Modules::read_from_process(pid)?;
     threads::dump_threads(&tracer, &mut image)?;
     dump_filesystem_state(pid, &mut image)?;
 
@@ -113,6 +118,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     let mut tmp = TmpSnapshot::create(target.writable_paths, &mut writer)?;
     image.files = descriptors::dump_files(pid, target, &mut tmp, &mut writer)?;
     memory::dump_memory(&tracer, &areas, &mut tmp, &mut writer, &mut image)?;
+    image.used_file_ids = list_used_files(pid, &areas)?;
     image.file_locks = locks::dump_locks(pid, &image.files)?;
     image.stored_file_ids = sqlite::find_stored_file_ids(pid, &tracer.memory, &image)
         .context("find SQLite's open databases")?;
@@ -180,6 +186,23 @@ fn refuse_other_processes(launcher_pid: u32, pid: u32) -> Result<(), CheckpointE
         }
     }
     Ok(())
+}
+
+fn list_used_files(
+    pid: u32,
+    areas: &[MemoryArea],
+) -> Result<Vec<([u64; 2], String)>, CheckpointError> {
+    let mut files = BTreeMap::new();
+    for area in areas {
+        files.extend(area.parse_file_id().zip(convert_to_guest_path(&area.name)));
+    }
+    for fd in list_proc_entries(pid, "fd") {
+        let metadata =
+            fs::metadata(format!("/proc/{pid}/fd/{fd}")).context("inspect a descriptor")?;
+        let path = convert_to_guest_path(&read_proc_link(pid, &format!("fd/{fd}"))?);
+        files.extend(path.map(|path| ([metadata.dev(), metadata.ino()], path)));
+    }
+    Ok(files.into_iter().collect())
 }
 
 fn dump_filesystem_state(pid: u32, image: &mut ProcessImage) -> Result<(), CheckpointError> {

@@ -14,6 +14,8 @@ use super::{convert_to_guest_path, read_proc_link};
 use crate::error::CheckpointError;
 use crate::proc_maps::{MemoryArea, read_areas};
 
+pub(super) const LIBC_PREFIXES: [&str; 4] = ["libc.so", "libc-2.", "libc.musl", "ld-musl"];
+
 pub(super) type ModuleFile<'a> = ElfFile64<'a, Endianness, &'a ReadCache<File>>;
 
 pub(super) struct Modules {
@@ -132,7 +134,7 @@ impl Modules {
         names: [&str; N],
     ) -> Option<[u64; N]> {
         self.inspect_file(module, |file| {
-            let load_bias = self.compute_load_bias(module, file.segments().next()?.address());
+            let load_bias = self.read_load_bias(module, file)?;
             let mut addresses = [0; N];
             let symbols = file.dynamic_symbols().chain(file.symbols());
             for symbol in symbols.filter(ObjectSymbol::is_definition) {
@@ -146,6 +148,10 @@ impl Modules {
             }
             None
         })
+    }
+
+    pub(super) fn read_load_bias(&self, module: ModuleIndex, file: &ModuleFile) -> Option<u64> {
+        Some(self.compute_load_bias(module, file.segments().next()?.address()))
     }
 
     fn compute_load_bias(&self, module: ModuleIndex, first_segment_address: u64) -> u64 {

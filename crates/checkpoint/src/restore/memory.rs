@@ -98,7 +98,7 @@ impl MemoryPlan {
         let mapped_extents = process.mappings.iter().flat_map(|mapping| {
             (mapping.extents.iter())
                 .filter(|extent| !self.is_copied(process, mapping, extent))
-                .map(move |extent| (mapping, extent.position..extent.position + extent.length))
+                .map(move |extent| (mapping, *extent))
         });
         ImageLayout::create(process, mapped_extents, [data, &self.small_pages])
     }

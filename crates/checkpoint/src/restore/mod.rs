@@ -9,6 +9,7 @@ mod generation_files;
 mod locks;
 mod memory;
 mod memory_calls;
+mod root_files;
 mod stored_values;
 mod threads;
 mod tmp;
@@ -45,10 +46,13 @@ pub struct Image {
 }
 
 impl Image {
-    /// Opens the files that [`crate::dump_process`] wrote to `directory`.
-    pub fn open(directory: &Path) -> Result<Self, CheckpointError> {
+    /// Opens the files that [`crate::dump_process`] wrote to `directory`. No slot may use
+    /// `root`, the image's root filesystem, yet.
+    pub fn open(directory: &Path, root: &Path) -> Result<Self, CheckpointError> {
         let process = ProcessImage::read_from(directory)?;
         check_this_host(&process)?;
+        root_files::renumber_files(root, &process.used_file_ids)
+            .context("renumber the image's files")?;
         let data = File::open(directory.join(DATA_FILE_NAME)).context("open the image's data")?;
         let memory_plan = MemoryPlan::create(&process, &data)?;
         Ok(Self {
@@ -168,6 +172,12 @@ impl Image {
     /// Empties `slot`, then creates the `/tmp`, sockets and pipes of its next worker.
     pub fn prepare_generation(&self, slot: &mut Slot) -> Result<GenerationFiles, CheckpointError> {
         let network = slot.renew_generation()?;
+        slot.avoid_devices(|device| {
+            self.process
+                .used_file_ids
+                .iter()
+                .any(|(id, _)| id[0] == device)
+        })?;
         let files = GenerationFiles::create(&self.process.files, network)?;
         tmp::write_entries(&self.process.tmp_entries, &self.data, slot)?;
         Ok(files)

@@ -7,11 +7,10 @@ use std::ops::Range;
 
 use clonesafe_sandbox::Context;
 
-use super::libc_registry::LIBRARY_PREFIXES;
 use crate::dump::generators::is_search_disabled;
 use crate::dump::guest_call::GuestCaller;
 use crate::dump::memory_scan::scan_written_pages;
-use crate::dump::modules::Modules;
+use crate::dump::modules::{LIBC_PREFIXES, Modules};
 use crate::error::CheckpointError;
 use crate::format::GuestCall;
 
@@ -39,7 +38,7 @@ pub(super) fn prepare_reseeding(
     }
     (reseeding.random_ranges).extend(find_random_state(caller, modules)?);
     (reseeding.random_ranges).extend(find_musl_rand_state(caller, modules)?);
-    let find_symbol = |name| modules.find_functions(&LIBRARY_PREFIXES, [name]);
+    let find_symbol = |name| modules.find_functions(&LIBC_PREFIXES, [name]);
     // A static executable has `seed48` only if it calls it, but it has a symbol for the state.
     if let Some((_, [address])) = RAND48_STATE_NAMES.into_iter().find_map(find_symbol) {
         (reseeding.random_ranges).push(address..address + RAND48_SEED_LENGTH);
@@ -56,7 +55,7 @@ fn find_random_state(
     caller: &mut GuestCaller,
     modules: &Modules,
 ) -> Result<Option<Range<u64>>, CheckpointError> {
-    let functions = modules.find_functions(&LIBRARY_PREFIXES, ["initstate", "setstate"]);
+    let functions = modules.find_functions(&LIBC_PREFIXES, ["initstate", "setstate"]);
     let Some((_, [initstate, setstate])) = functions else {
         return Ok(None);
     };
@@ -79,7 +78,7 @@ fn find_musl_rand_state(
     modules: &Modules,
 ) -> Result<Vec<Range<u64>>, CheckpointError> {
     let mut ranges = Vec::new();
-    if let Some((module, [srand])) = modules.find_functions(&LIBRARY_PREFIXES, ["srand"]) {
+    if let Some((module, [srand])) = modules.find_functions(&LIBC_PREFIXES, ["srand"]) {
         caller.call_function("srand", srand, &[MARKER_SEED])?;
         let data_ranges = modules.list_data_ranges(module);
         scan_written_pages(caller.get_tracer(), data_ranges, |address, [word]| {

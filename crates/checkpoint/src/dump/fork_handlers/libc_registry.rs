@@ -11,11 +11,10 @@ use clonesafe_sandbox::Context;
 
 use crate::dump::guest_call::GuestCaller;
 use crate::dump::memory_scan::scan_written_pages;
-use crate::dump::modules::{ModuleIndex, Modules};
+use crate::dump::modules::{LIBC_PREFIXES, ModuleIndex, Modules};
 use crate::dump::tracer::Tracer;
 use crate::error::CheckpointError;
 
-pub(super) const LIBRARY_PREFIXES: [&str; 4] = ["libc.so", "libc-2.", "libc.musl", "ld-musl"];
 /// In glibc, `pthread_atfork` is a stub in each caller.
 const REGISTRATION_FUNCTION_NAMES: [&str; 2] = ["__register_atfork", "pthread_atfork"];
 const RETURN_INSTRUCTION: u8 = 0xc3;
@@ -39,7 +38,7 @@ const LIST_LAYOUTS: [(i64, u64); 4] = [
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Handler {
     pub prepare: u64,
-    parent: u64,
+    pub parent: u64,
     pub child: u64,
 }
 
@@ -50,7 +49,7 @@ pub(super) fn list_handlers(
 ) -> Result<Vec<Handler>, CheckpointError> {
     let tracer = caller.get_tracer();
     let registration = (REGISTRATION_FUNCTION_NAMES.into_iter())
-        .find_map(|name| modules.find_functions(&LIBRARY_PREFIXES, [name]));
+        .find_map(|name| modules.find_functions(&LIBC_PREFIXES, [name]));
     let (module, marker) = match registration {
         Some((module, [address])) => (Some(module), Some(register_marker(caller, address)?)),
         None => (modules.list_modules(&[]).pop(), None),

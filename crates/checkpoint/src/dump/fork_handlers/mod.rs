@@ -3,11 +3,13 @@
 //! The checkpoint is the first half of a `fork`: it runs the prepare handlers. Each resume is the
 //! second half, and runs the child handlers. No parent continues, so no parent handler runs.
 
+mod exclusions;
 mod libc_generators;
 mod libc_registry;
 
 use std::ops::Range;
 
+use super::discards::trim_heap;
 use super::guest_call::GuestCaller;
 use super::modules::Modules;
 use super::tracer::Tracer;
@@ -41,9 +43,11 @@ pub(super) fn run_prepare_handlers(
     let stack_pointer = caller.get_stack_pointer();
     // As in `os.fork`, Python's handlers enclose those of the C library.
     let python_calls = prepare_python(&mut caller, &modules)?;
+    // A prepare handler may leave the allocator locked.
+    trim_heap(&caller, &modules)?;
     let mut handlers = libc_registry::list_handlers(&caller, &modules)?;
     if !clonesafe_faults::is_injected("run_all_fork_handlers") {
-        handlers.retain(|handler| !is_skipped(handler.child, &modules));
+        handlers.retain(|handler| !exclusions::is_excluded(handler, &modules));
     }
     for handler in handlers.iter().rev().filter(|handler| handler.prepare != 0) {
         let path = modules.find_path(handler.prepare);
@@ -69,18 +73,6 @@ pub(super) fn run_prepare_handlers(
         fork_handlers,
         libc_reseeding.random_ranges,
     ))
-}
-
-/// Returns whether the child handler at `address` reseeds nothing and breaks what a resume keeps.
-///
-/// gRPC's closes all of its sockets, listeners too. libuv's makes the next use of its thread pool
-/// initialize a condition variable again on which the old threads wait.
-fn is_skipped(address: u64, modules: &Modules) -> bool {
-    modules.find_module(address).is_some_and(|module| {
-        modules.has_name_prefix(module, &["cygrpc.", "libgrpc.", "libuv."])
-            || (modules.resolve_symbols(module, ["uv_queue_work", "reset_once"]))
-                .is_some_and(|[_, reset_once]| reset_once == address)
-    })
 }
 
 /// SQLite has no handler, and compares PIDs only when it opens a file, so `random()` on a connection

@@ -2,14 +2,18 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use clonesafe_sandbox::{Context, MemoryCallFilter};
 use rustix::fs::{fstat, major, minor};
 
 use crate::dump::convert_to_guest_path;
 use crate::error::CheckpointError;
-use crate::format::{Backing, Mapping, ProcessImage};
+use crate::format::{Backing, Extent, Mapping, ProcessImage};
 use crate::proc_maps::{MemoryArea, read_overlapping_areas};
+
+/// Comparing more would take longer than replacing the pages.
+const MAX_COMPARED_LENGTH: usize = 512 << 10;
 
 /// What a page holds before its first write.
 #[derive(Clone, PartialEq)]
@@ -36,16 +40,21 @@ pub(super) struct Segment {
 pub(crate) struct ImageLayout {
     pub(crate) filter: MemoryCallFilter,
     extents: Vec<(Range<u64>, Origin)>,
+    /// The offset of each of `extents` in `data`.
+    data_offsets: Vec<u64>,
+    data: File,
     file_ids: Vec<(String, u64)>,
 }
 
 impl ImageLayout {
     pub(crate) fn create<'a>(
         process: &ProcessImage,
-        mapped_extents: impl Iterator<Item = (&'a Mapping, Range<u64>)>,
-        files: [&File; 2],
+        mapped_extents: impl Iterator<Item = (&'a Mapping, Extent)>,
+        files @ [data, _]: [&File; 2],
     ) -> Result<Self, CheckpointError> {
-        let mut extents = Vec::from_iter(mapped_extents.map(|(mapping, range)| {
+        let mut mapped_extents = Vec::from_iter(mapped_extents);
+        mapped_extents.sort_by_key(|(_, extent)| extent.position);
+        let extents = Vec::from_iter(mapped_extents.iter().map(|(mapping, extent)| {
             let origin = match &mapping.backing {
                 Backing::Zeros if !process.is_file_copy(mapping) => Origin::Zeros,
                 Backing::RootFile { path, offset, .. } => Origin::File {
@@ -54,9 +63,8 @@ impl ImageLayout {
                 },
                 _ => Origin::Other,
             };
-            (range, origin)
+            (extent.position..extent.position + extent.length, origin)
         }));
-        extents.sort_by_key(|(range, _)| range.start);
         let ranges = Vec::from_iter(extents.iter().map(|(range, _)| range.clone()));
         let filter = if clonesafe_faults::is_injected("skip_memory_call_emulation") {
             MemoryCallFilter::default()
@@ -74,7 +82,39 @@ impl ImageLayout {
         Ok(Self {
             filter,
             extents,
+            data_offsets: Vec::from_iter(
+                mapped_extents.iter().map(|(_, extent)| extent.data_offset),
+            ),
+            data: data.try_clone().context("open the image's data")?,
             file_ids,
+        })
+    }
+
+    fn find_extent_indexes(&self, range: &Range<u64>) -> Range<usize> {
+        let start = self
+            .extents
+            .partition_point(|(part, _)| part.end <= range.start);
+        start..start + self.extents[start..].partition_point(|(part, _)| part.start < range.end)
+    }
+
+    /// Returns whether the image has only zeros of anonymous memory in `range`. The kernel's own
+    /// discard is then right, whatever the worker has mapped there since.
+    pub(super) fn has_only_zeros(&self, range: &Range<u64>) -> bool {
+        let mut remaining_length = MAX_COMPARED_LENGTH;
+        self.find_extent_indexes(range).all(|index| {
+            let (part, origin) = &self.extents[index];
+            let (start, end) = (part.start.max(range.start), part.end.min(range.end));
+            let length = usize::try_from(end - start).unwrap_or(usize::MAX);
+            if *origin != Origin::Zeros || length > remaining_length {
+                return false;
+            }
+            remaining_length -= length;
+            let (mut bytes, offset) = (
+                vec![0; length],
+                self.data_offsets[index] + start - part.start,
+            );
+            self.data.read_exact_at(&mut bytes, offset).is_ok()
+                && bytes.iter().fold(0, |bits, byte| bits | byte) == 0
         })
     }
 
@@ -88,7 +128,7 @@ impl ImageLayout {
         for area in read_overlapping_areas(tid, range)? {
             let maps_image = self.file_ids.contains(&area.file_id);
             let parts = match maps_image {
-                true => &self.extents[..],
+                true => &self.extents[self.find_extent_indexes(range)],
                 false => &[(area.start..area.end, find_origin(&area))],
             };
             for (part, origin) in parts {

@@ -54,6 +54,10 @@ impl Operation {
             return Remap::plan_call(layout, call, range);
         }
         let is_lazy = advice & u64::from(u32::MAX) == libc::MADV_FREE as u64;
+        // The kernel refuses `MADV_FREE` on a mapping of a file.
+        if !is_lazy && layout.has_only_zeros(&range) {
+            return Ok(Ok(None));
+        }
         let mut segments = layout.read_segments(call.tid, &range)?;
         segments.retain(|segment| match segment.origin {
             Origin::Zeros => segment.maps_image,
