@@ -11,5 +11,7 @@ response was handled first, the implicit block counted as left open, and was rol
 If an implicit block with a write is still open then, or a message is incomplete, a response cannot commit: the driver may have seen
 the statement succeed. The client gets `Function.SqlTransactionFailed`.
 
+The same holds if the driver closes its socket before a write's whole result is sent.
+
 **Test.** `sql::boundaries::insert_is_acknowledged_only_with_its_sync`. Its result exceeds the socket's buffers, so the Sync is
 always unread when the handler returns.

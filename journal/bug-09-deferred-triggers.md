@@ -11,6 +11,9 @@ A trigger's writes were missing after `COMMIT`, so three withdrawals of 80 passe
 just before the runner's `RESET ALL`, which stays. A failure in the middle of an invocation leaves them queued, because the manual lets a later block satisfy a constraint.
 PostgreSQL cannot run a part of a trigger's queue, so the invocation fails if blocks with different settings have left one.
 
+At first any open block held the triggers back, so an audit connection let the three withdrawals pass again. Now only a block with triggers of its own does,
+and the invocation fails if that delays a trigger that writes.
+
 Dropping `RESET ALL` was rejected. It gives all triggers the last connection's settings, and the runner's statements too.
 
 **Tests.** `sql::session_state::deferred_trigger_refuses_a_commit_by_the_settings_of_its_block`, and two programs of `sql::comparison`.

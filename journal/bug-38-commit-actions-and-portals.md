@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| With `ON COMMIT DELETE ROWS`, 20 payouts became 50. A closed connection's temporary table took another one's inserts. | A released savepoint runs no such action. | No catalog has the action, so it is read from the connection's statements and from the source of functions, and applied before the next statement. |
+| With `ON COMMIT DELETE ROWS`, 20 payouts became 50. A closed connection's temporary table took another one's inserts. | A released savepoint runs no such action. | No catalog has the action, so it is read from the statement that has created the table, or from the functions that it has called. It is applied before the statement after its owner's `COMMIT`. |
 | `fetchval` paid out 10 rows instead of 1. | Every portal ran to completion. | A query that calls a function or locks gets a portal on the backend. Others are still buffered, so another connection's rollback cannot close them. |
 | A cursor saw rows written after it was opened, and survived `ROLLBACK TO`. | It ran at its first Execute. | It runs or is bound before any other statement. |
 | A cancelled insert committed under the answer "declined". | Cancel requests were dropped. | The statement is rolled back when it ends, and fails with 57014. |
@@ -12,6 +12,9 @@
 | XX000 became a function error. | Some invalid input causes it too, so it did not abort the invocation. | As after a deadlock, the handler sees it, and its error is retried. |
 | `BEGIN; INSERT; COMMIT; SELEC` kept the insert. | Statements were parsed one by one. | The server parses such a script first. |
 | `BEGIN READ ONLY` in a block was ignored, and `SET TRANSACTION` survived `ROLLBACK TO`. | Savepoints did not keep the mode. | They do. |
+
+The first version had no owners, and applied the source of every function to every temporary table. A model tester showed that any other connection's `COMMIT` or close then
+dropped a staged payout. New tables are now found by OID after each statement that can create one.
 
 Another connection's rollback can still close a declared cursor, which then fails with 34000. `txid_current()` is the same in all blocks.
 

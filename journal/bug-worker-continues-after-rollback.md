@@ -9,9 +9,9 @@
 **Fix.** A worker terminates if a block that may have written was committed in an invocation that was not.
 
 The same tester found a second case. In `gather(debit, credit)`, the debit raised while the credit's task was between two statements. That task resumed in the next
-request, and 10 of 10 credits committed. The host sees only idle connections then, so a worker also terminates after any handler error that follows a statement. An invocation that got
+request, and 10 of 10 credits committed. The host sees only idle connections then, so a worker also terminates after any handler error, even before its first statement. An invocation that got
 no backend does not count, or an overloaded pool would cause a resume for each refusal.
 
-**Test.** `sql::session_state::worker_terminates_if_its_handler_fails_after_sql_or_its_writes_are_rolled_back`.
+**Test.** `sql::session_state::worker_terminates_if_its_handler_fails_or_its_writes_are_rolled_back`.
 
-**Cost.** A resume after each function error that follows SQL, and after each lost hedge. A call of any function beyond a short list of built-in ones counts as a write.
+**Cost.** A resume after each function error of a function with `[sql]`, and after each lost hedge. A call of any function beyond a short list of built-in ones counts as a write.

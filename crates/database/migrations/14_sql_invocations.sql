@@ -9,14 +9,19 @@ CREATE UNLOGGED TABLE clonesafe.running_requests (
 ) WITH (vacuum_truncate = off);
 
 -- Keeps the executions of one request from seeing each other's locks. Call it first in a transaction.
--- Returns whether it has waited, for longer than a slow insert would take.
-CREATE FUNCTION clonesafe_api.lock_request(locked_request_id text) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+-- A long wait ends in an error, because the handler's own timeouts have run during it.
+CREATE FUNCTION clonesafe_api.lock_request(locked_request_id text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off
+SET lock_timeout = '50ms' AS $$
 BEGIN
     INSERT INTO clonesafe.running_requests VALUES (session_user, locked_request_id);
     DELETE FROM clonesafe.running_requests
     WHERE role_name = session_user AND request_id = locked_request_id;
-    RETURN clock_timestamp() - statement_timestamp() > interval '100 ms';
+EXCEPTION WHEN lock_not_available THEN
+    -- An execution that started at once would only meet the same lock.
+    SET LOCAL lock_timeout = 0;
+    INSERT INTO clonesafe.running_requests VALUES (session_user, locked_request_id);
+    RAISE;
 END $$;
 
 -- With session_replication_role = replica, neither guard_commit nor a foreign key's trigger fires.
@@ -76,32 +81,51 @@ BEGIN
         set_config('idle_in_transaction_session_timeout', remaining_ms::text, true);
 END $$;
 
--- Returns the scope, name and value of the given settings, and of those that the source of the given
--- functions sets. It has no SET clause, which would hide the caller's search_path.
+-- Returns the source of the functions with these names, and of those that they call. Lower OIDs are built in.
+CREATE FUNCTION clonesafe_api.list_called_sources(function_names text[]) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    RETURN QUERY
+    WITH RECURSIVE called (source) AS (
+        SELECT prosrc FROM pg_proc WHERE proname = ANY (function_names::name[]) AND oid::bigint >= 16384
+        UNION
+        SELECT callee.prosrc FROM called, LATERAL (
+            SELECT prosrc FROM pg_proc WHERE oid::bigint >= 16384 AND proname = ANY (ARRAY(
+                SELECT lower(parts[1])::name FROM regexp_matches(source, E'(\\w+)"?\\s*\\(', 'g') AS parts))
+            OFFSET 0
+        ) AS callee
+    ) SELECT source::text COLLATE "default" FROM called;
+END $$;
+
+-- Returns the scope, name and value of the given settings. Those that the source of the given functions
+-- may set follow with a fourth field. It has no SET clause, which would hide the caller's search_path.
 CREATE FUNCTION clonesafe_api.read_settings(scopes text[], names text[], function_names text[])
 RETURNS SETOF text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY
     SELECT pg_catalog.concat_ws(' ', scope, pg_catalog.encode(pg_catalog.convert_to(name, 'UTF8'), 'hex'),
-        pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name, true), 'UTF8'), 'hex'))
+        pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting(name, true), 'UTF8'), 'hex'), origin)
     FROM (
-        SELECT * FROM ROWS FROM (pg_catalog.unnest(scopes), pg_catalog.unnest(names))
-        UNION ALL SELECT * FROM clonesafe_api.list_function_settings(function_names)
-    ) AS setting (scope, name);
+        SELECT *, NULL FROM ROWS FROM (pg_catalog.unnest(scopes), pg_catalog.unnest(names))
+        UNION ALL SELECT *, 'source' FROM clonesafe_api.list_function_settings(function_names)
+    ) AS setting (scope, name, origin) WHERE pg_catalog.current_setting(name, true) IS NOT NULL;
 END $$;
 
+-- A name that the source sets in both scopes counts as local, so that no later block inherits it.
 CREATE FUNCTION clonesafe_api.list_function_settings(function_names text[])
 RETURNS TABLE (scope text, setting_name text) LANGUAGE plpgsql STABLE
-SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN QUERY
-    SELECT CASE WHEN lower(coalesce(parts[2], parts[3])) IN ('true', 'local') THEN 'block' ELSE 'session' END,
-        coalesce(parts[1], parts[4])
-    FROM pg_proc, regexp_matches(prosrc,
-        E'set_config\\s*\\(\\s*''([\\w.]+)''(?:(?!set_config)[^;])*,\\s*(true|false)\\s*\\)'
-        '|\\mset\\s+(?:(local|session)\\s+)?(\\w+\\.[\\w.]+)\\s*(?:=|to\\M)', 'gi') AS parts
-    WHERE proname = ANY (function_names::name[]) AND pronamespace <> 'pg_catalog'::regnamespace
-        AND prosrc ILIKE '%set%';
+    SELECT CASE WHEN bool_or(lower(coalesce(parts[2], parts[3])) IN ('true', 'local')) THEN 'block' ELSE 'session' END,
+        lower(coalesce(parts[1], parts[4]))
+    FROM clonesafe_api.list_called_sources(function_names) AS source,
+        regexp_matches(regexp_replace(source, E'--[^\\n]*', ' ', 'g'),
+            E'set_config\\s*\\(\\s*''([\\w.]+)''(?:(?!set_config)[^;])*,\\s*(true|false)\\s*\\)'
+            '|(?:^|[;'']|\\m(?:begin|then|else|loop)\\M)\\s*set\\s+(?:(local|session)\\s+)?([\\w.]+)\\s*(?:=|to\\M)',
+            'gi') AS parts
+    GROUP BY 2;
 END $$;
 
 -- PostgreSQL lets only a volatile function write or lock rows. That is the default, so one whose source
@@ -222,6 +246,18 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
         WHERE is_trigger AND pid = pg_backend_pid() AND mode = 'RowExclusiveLock');
 $$;
 
+-- Tells what keeps the triggers on the tables committed_ids from running: those on open_ids would run too.
+CREATE FUNCTION clonesafe_api.classify_triggers(committed_ids oid[], open_ids oid[]) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT CASE
+        WHEN bool_or(tgrelid = ANY (open_ids)) IS NOT TRUE THEN 'separate'
+        WHEN bool_or(tgrelid = ANY (committed_ids) AND clonesafe_api.can_write(proname)) THEN 'writing'
+        ELSE 'checking' END
+    FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE tgrelid = ANY (committed_ids || open_ids) AND tgdeferrable AND NOT tgisinternal
+        AND pronamespace::regnamespace::text <> 'clonesafe';
+$$;
+
 -- Runs the queued constraint triggers, and returns whether any such trigger exists. This routine and
 -- the next have no SET clause, which the triggers would inherit.
 CREATE FUNCTION clonesafe_api.run_deferred_triggers() RETURNS boolean LANGUAGE plpgsql AS $$
@@ -242,7 +278,7 @@ BEGIN
 END $$;
 
 -- Returns 'failed' if a trigger or a constraint fails, and then leaves them queued. Returns 'plain' if
--- the end of a block has nothing to do in this schema, and otherwise 'done'.
+-- no deferred trigger exists, and otherwise 'done'.
 CREATE FUNCTION clonesafe_api.try_deferred_triggers(restores_modes boolean) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     command pg_catalog.text;
@@ -267,41 +303,53 @@ BEGIN
     END LOOP;
     RETURN CASE
         WHEN has_failed THEN 'failed'
-        WHEN has_triggers OR EXISTS (SELECT FROM clonesafe_api.list_function_sources('%create%temp%table%')) THEN 'done'
+        WHEN has_triggers THEN 'done'
         ELSE 'plain' END;
 END $$;
 
--- Applies the ON COMMIT action of each temporary table that one of texts, or with has_calls one of the
--- caller's functions, creates. With is_discarded it drops them all. No catalog has that action.
-CREATE FUNCTION clonesafe_api.clear_temporary_tables(texts text[], has_calls boolean, is_discarded boolean)
+-- Returns the OID and the ON COMMIT action of each temporary table that is not among known_ids, or that
+-- the statement or a function that it calls defines. No catalog has that action.
+CREATE FUNCTION clonesafe_api.list_created_tables(known_ids oid[], statement text, function_names text[])
+RETURNS SETOF text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    table_ids oid[];
+BEGIN
+    IF pg_my_temp_schema() <> 0 THEN
+        table_ids := ARRAY(
+            SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
+                AND refobjid = pg_my_temp_schema() AND classid = 'pg_class'::regclass);
+    END IF;
+    IF cardinality(table_ids) > 0 THEN
+        RETURN QUERY
+        WITH definitions (name, action) AS (
+            SELECT coalesce(parts[1], lower(parts[2])),
+                coalesce(substring(lower(parts[3]), E'\\mon\\s+commit\\s+(drop|delete)'), 'preserve')
+            FROM (SELECT statement UNION ALL SELECT * FROM clonesafe_api.list_called_sources(function_names))
+                AS sources (source),
+                regexp_matches(regexp_replace(source, E'--[^\\n]*', ' ', 'g'),
+                    E'\\mcreate\\s+(?:\\w+\\s+){0,2}table\\s+(?:if\\s+not\\s+exists\\s+)?(?:pg_temp\\.)?(?:"([^"]+)"|([\\w$]*))([^;]*)',
+                    'gi') AS parts
+        )
+        -- A definition without a name computes it.
+        SELECT concat_ws(' ', oid, coalesce(
+            (SELECT min(action) FROM definitions WHERE name::name = relname),
+            (SELECT min(action) FROM definitions WHERE name = ''), 'preserve'))
+        FROM pg_class WHERE oid = ANY (table_ids) AND relkind IN ('r', 'p')
+            AND (oid <> ALL (known_ids) OR relname IN (SELECT name::name FROM definitions));
+    END IF;
+END $$;
+
+CREATE FUNCTION clonesafe_api.clear_temporary_tables(dropped_ids oid[], emptied_ids oid[])
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
-    table_name name;
-    is_dropped boolean;
-    emptied_names text[];
+    command text;
 BEGIN
-    IF pg_my_temp_schema() = 0 THEN
-        RETURN;
-    END IF;
-    FOR table_name, is_dropped IN
-        SELECT relname, is_discarded OR bool_and(parts[3] ~* E'\\mon\\s+commit\\s+drop')
-        FROM (
-            SELECT unnest(texts)
-            UNION ALL SELECT * FROM clonesafe_api.list_function_sources('%create%temp%table%') WHERE has_calls
-        ) AS sources (source), regexp_matches(regexp_replace(source, E'--[^\\n]*', ' ', 'g'),
-            E'\\mtemp(?:orary)?\\s+table\\s+(?:if\\s+not\\s+exists\\s+)?(?:pg_temp\\.)?(?:"([^"]+)"|([\\w$]+))([^;]*)',
-            'gi') AS parts, pg_class
-        WHERE relnamespace = pg_my_temp_schema() AND relname = coalesce(parts[1], lower(parts[2]))::name
-            AND (is_discarded OR parts[3] ~* E'\\mon\\s+commit\\s+(drop|delete)')
-        GROUP BY relname
+    FOR command IN
+        SELECT format(CASE WHEN oid = ANY (dropped_ids) THEN 'DROP TABLE %s CASCADE' ELSE 'TRUNCATE %s' END,
+            string_agg(format('pg_temp.%I', relname), ', '))
+        FROM pg_class WHERE oid = ANY (dropped_ids || emptied_ids) AND relnamespace = pg_my_temp_schema()
+        GROUP BY oid = ANY (dropped_ids) ORDER BY 1
     LOOP
-        IF is_dropped THEN
-            EXECUTE format('DROP TABLE IF EXISTS pg_temp.%I CASCADE', table_name);
-        ELSE
-            emptied_names := emptied_names || format('pg_temp.%I', table_name);
-        END IF;
+        EXECUTE command;
     END LOOP;
-    IF emptied_names IS NOT NULL THEN
-        EXECUTE 'TRUNCATE ' || array_to_string(emptied_names, ', ');
-    END IF;
 END $$;

@@ -385,7 +385,7 @@ impl Connection {
         self.session
             .worker
             .membership
-            .take_cancel_time(self.session.id);
+            .take_cancel_request(self.session.id);
         let status = self.session.get_status();
         write_message(&mut self.output, b'Z', &[&[status]]);
         if status == b'I' {
@@ -404,7 +404,15 @@ impl Connection {
 
     async fn flush_output(&mut self) -> Option<()> {
         let stream = self.stream.get_mut();
-        stream.send_output(&mut self.output).await.ok()
+        let result = stream.send_output(&mut self.output).await;
+        // The driver can have read a row of the write, and have sent its Sync, before it closed.
+        if result.is_err() && self.session.has_implicit_write() {
+            self.session
+                .worker
+                .membership
+                .record_lost_message(self.session.id);
+        }
+        result.ok()
     }
 }
 

@@ -53,6 +53,12 @@ pub(crate) enum Argument {
     Parameter(usize),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum CursorUse {
+    Declare,
+    Fetch,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Effects {
     pub(crate) kind: Kind,
@@ -65,7 +71,10 @@ pub(crate) struct Effects {
     pub(crate) is_table_lock: bool,
     pub(crate) is_notifying: bool,
     pub(crate) is_setting_constraints: bool,
-    pub(crate) is_creating_temporary_table: bool,
+    pub(crate) names_temporary_table: bool,
+    /// An expression can be evaluated for several rows.
+    pub(crate) has_from_clause: bool,
+    pub(crate) cursor_use: Option<CursorUse>,
 }
 
 impl Effects {
@@ -96,9 +105,14 @@ impl Effects {
                 _ if is_any_keyword(token, &["insert", "update", "delete", "merge"]) => {
                     write_count += usize::from(!follows(&["do"]))
                 }
-                _ if token.is_keyword("table") && follows(&["temp", "temporary"]) => {
-                    self.is_creating_temporary_table = true
+                _ if is_any_keyword(token, &["temp", "temporary", "pg_temp"]) => {
+                    self.names_temporary_table = true;
+                    // SELECT INTO creates a table.
+                    if follows(&["into"]) && !previous[0].is_keyword("insert") {
+                        self.kind = Kind::Other;
+                    }
                 }
+                _ if token.is_keyword("from") => self.has_from_clause = true,
                 _ => {}
             }
             previous = [previous[1], token];
@@ -154,6 +168,11 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
         effects.kind = kind;
     }
     effects.is_notifying |= first_word == "notify";
+    effects.cursor_use = match first_word.as_str() {
+        "declare" => Some(CursorUse::Declare),
+        "fetch" | "move" => Some(CursorUse::Fetch),
+        _ => None,
+    };
     effects.is_table_lock = first_word == "lock";
     if (write_count, effects.has_locking_clause) == (1, false) || effects.kind == Kind::Lock {
         effects.target = parse_target(text, effects.has_locking_clause);

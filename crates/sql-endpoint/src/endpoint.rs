@@ -82,7 +82,7 @@ impl WorkerState {
         Some(invocation.get_transaction(self).clone())
     }
 
-    async fn drain_invocation(self: &Arc<Self>, returned_at: Instant) -> Option<UsedTransaction> {
+    async fn drain_invocation(self: &Arc<Self>) -> Option<UsedTransaction> {
         let deadline = self.invocation.lock().as_ref()?.begin.deadline;
         // A connection that is not drained by then counts as having lost a message.
         let _ = timeout_at(deadline, self.membership.wait_until_drained()).await;
@@ -93,12 +93,7 @@ impl WorkerState {
             invocation.get_transaction(self);
         }
         let transaction = invocation.transaction?;
-        Some(UsedTransaction::new(
-            self.clone(),
-            transaction,
-            remainder,
-            returned_at,
-        ))
+        Some(UsedTransaction::new(self.clone(), transaction, remainder))
     }
 }
 
@@ -175,14 +170,26 @@ impl SqlEndpoint {
     }
 
     /// Call it before the guest learns that its result has arrived. Later statements are read-only.
-    pub fn record_handler_return(&self) {
+    pub fn record_handler_return(&self, is_error: bool) {
+        // A task of the handler may not have reached its first statement. A transaction decides later.
+        let has_transaction = |invocation: &Invocation| invocation.transaction.is_some();
+        if is_error
+            && !self
+                .state
+                .invocation
+                .lock()
+                .as_ref()
+                .is_some_and(has_transaction)
+        {
+            self.state.is_inconsistent.store(true, Ordering::Relaxed);
+        }
         self.state.membership.start_draining();
     }
 
     /// Waits until the messages that the handler has sent are processed. Returns `None` if they had
     /// no statement.
     pub async fn end_invocation(&self) -> Option<UsedTransaction> {
-        self.state.drain_invocation(Instant::now()).await
+        self.state.drain_invocation().await
     }
 
     /// Returns whether the worker must not get another request. Either a handler has failed or

@@ -16,6 +16,12 @@ pub(crate) fn quote_texts(texts: impl IntoIterator<Item = impl AsRef<str>>) -> S
     )
 }
 
+/// Returns an array of OIDs or of transaction IDs.
+pub(crate) fn format_ids<'a>(ids: impl IntoIterator<Item = &'a u32>) -> String {
+    let ids = Vec::from_iter(ids.into_iter().map(u32::to_string));
+    format!("'{{{}}}'", ids.join(","))
+}
+
 /// Returns the value of each row in `output`, a result with one text column. NULL is empty.
 pub(crate) fn list_values(output: &[u8]) -> impl Iterator<Item = &str> {
     let rows = split_messages(output).filter(|message| message[0] == b'D');

@@ -13,7 +13,6 @@ use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use crate::frames::ConnectionId;
 
@@ -38,8 +37,8 @@ pub(crate) struct Member {
     pub(crate) has_sent_statement: bool,
     /// It runs a statement, or waits to run one.
     pub(crate) is_in_statement: bool,
-    /// When the driver asked to cancel the messages that are being processed.
-    pub(crate) cancelled_at: Option<Instant>,
+    /// The driver has asked to cancel the messages that are being processed.
+    is_cancelled: bool,
 }
 
 impl Member {
@@ -113,7 +112,7 @@ impl Membership {
             read_byte_count: 0,
             has_sent_statement: false,
             is_in_statement: false,
-            cancelled_at: None,
+            is_cancelled: false,
             message_offset: 0,
             invocation_offset: (state.phase == Phase::Running).then_some(0),
         };
@@ -156,17 +155,17 @@ impl Membership {
         if let Some(member) = state.members.get_mut(&id)
             && !member.has_processed_input()
         {
-            member.cancelled_at = Some(Instant::now());
+            member.is_cancelled = true;
             self.changed.notify_waiters();
         }
     }
 
-    pub(crate) fn take_cancel_time(&self, id: ConnectionId) -> Option<Instant> {
-        self.update_member(id, |member, _| member.cancelled_at.take())
+    pub(crate) fn take_cancel_request(&self, id: ConnectionId) -> bool {
+        self.update_member(id, |member, _| std::mem::take(&mut member.is_cancelled))
     }
 
     pub(crate) async fn wait_for_cancel(&self, id: ConnectionId) {
-        self.wait_for_members(|other, member| other != id || member.cancelled_at.is_some())
+        self.wait_for_members(|other, member| other != id || member.is_cancelled)
             .await;
     }
 
@@ -190,7 +189,8 @@ impl Membership {
 
     pub(crate) fn record_lost_message(&self, id: ConnectionId) {
         let has_sent_statement = self.update_member(id, |member, _| member.has_sent_statement);
-        self.state.lock().remainder.has_lost_message |= has_sent_statement;
+        let is_lost = has_sent_statement && self.is_in_invocation(id);
+        self.state.lock().remainder.has_lost_message |= is_lost;
     }
 
     pub(crate) fn begin_invocation(&self) {

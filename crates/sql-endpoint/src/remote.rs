@@ -23,8 +23,6 @@ pub(crate) struct RemoteTransaction {
     client: Arc<SqlClient>,
     function_name: String,
     pub(crate) begin: Begin,
-    /// When the first request was answered, if it has waited for another execution of the request.
-    wait_end: Option<Instant>,
     /// Set while the ledger node has the transaction open.
     route: Option<Route>,
 }
@@ -35,7 +33,6 @@ impl RemoteTransaction {
             client: worker.client.clone(),
             function_name: worker.function_name.clone(),
             begin,
-            wait_end: None,
             route: None,
         }
     }
@@ -63,17 +60,12 @@ impl RemoteTransaction {
             };
             let route = self.route.insert(route);
             let response = self.client.send_request(route, request).await?;
-            self.wait_end = self.wait_end.or(response.has_waited.then(Instant::now));
+
             self.route
                 .take_if(|_| is_last || response.failure.is_some());
             Some(response)
         };
         timeout_at(deadline, send).await.ok()?
-    }
-
-    /// Returns whether the transaction has waited for another execution, perhaps beyond `time`.
-    pub(crate) fn was_waiting_at(&self, time: Instant) -> bool {
-        self.wait_end.is_some_and(|end| time < end)
     }
 
     fn describe_begin(&self) -> SqlBegin {

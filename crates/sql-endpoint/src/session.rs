@@ -9,7 +9,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep_until};
 
 use crate::command::Command;
-use crate::effects::Effects;
+use crate::effects::{CursorUse, Effects, Kind};
 use crate::endpoint::WorkerState;
 use crate::error::{
     FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED, find_error_code, find_error_field,
@@ -46,6 +46,10 @@ pub(crate) struct Session {
     levels: Vec<Level>,
     /// The transaction in which the block has run a statement.
     transaction: Option<SharedTransaction>,
+    /// The block has a statement whose text shows a write.
+    has_written: bool,
+    /// A cursor with `FOR UPDATE` locks its rows as they are fetched.
+    has_locking_cursor: bool,
     /// What the driver was last told.
     reported_settings: Settings,
     /// The last transaction in which a statement may have created a temporary table.
@@ -65,6 +69,8 @@ impl Session {
             }],
             settings,
             transaction: None,
+            has_written: false,
+            has_locking_cursor: false,
             reported_settings: Settings::default(),
             table_transaction: Weak::new(),
         }
@@ -134,6 +140,11 @@ impl Session {
                 .is_none()
     }
 
+    /// Returns whether a write would commit with the next Sync.
+    pub(crate) fn has_implicit_write(&self) -> bool {
+        self.state == BlockState::Implicit && self.has_written
+    }
+
     /// Returns 1, plus the number of savepoints.
     pub(crate) fn get_depth(&self) -> usize {
         self.levels.len()
@@ -174,7 +185,19 @@ impl Session {
             }
             Command::Other if statement.is_executed => {
                 self.worker.record_statement(&statement);
-                let names = list_set_config_names(effects, &statement);
+                let names = list_set_config_names(effects, &statement)?;
+                self.has_written |= effects.kind >= Kind::Write;
+                self.has_locking_cursor |=
+                    effects.cursor_use == Some(CursorUse::Declare) && effects.has_locking_clause;
+                let locking_fetch = Effects {
+                    kind: Kind::Lock,
+                    has_locking_clause: true,
+                    ..Effects::default()
+                };
+                let effects = match effects.cursor_use {
+                    Some(CursorUse::Fetch) if self.has_locking_cursor => &locking_fetch,
+                    _ => effects,
+                };
                 return self.run_statement(statement, effects, &names).await;
             }
             Command::Other => {
@@ -350,6 +373,7 @@ impl Session {
             _ => Ok(()),
         };
         self.levels.truncate(1);
+        self.has_written = false;
         if is_commit && result.is_ok() {
             self.settings.remove_settings(Scope::Block, None);
             self.levels[0].settings.clone_from(&self.settings);
@@ -435,7 +459,7 @@ impl Session {
                 membership.wait_for_input(&stateful_ids).await;
                 continue;
             }
-            transaction.check_cancellation(&caller)?;
+            Transaction::check_cancellation(&caller)?;
             let retry_time = match transaction.run_statement(&caller, &statement).await? {
                 Attempt::Finished(output) => break output,
                 Attempt::Blocked(time) => time,

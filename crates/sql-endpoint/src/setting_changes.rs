@@ -9,7 +9,7 @@ use clonesafe_protocol::rpc::SqlStatement;
 use crate::binding::Binding;
 use crate::budget::Budget;
 use crate::effects::{Argument, Effects};
-use crate::error::GuestError;
+use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
 use crate::literals::{list_values, quote_texts};
 use crate::settings::{REPORTED_SETTINGS, Scope, Settings};
 
@@ -17,7 +17,7 @@ use crate::settings::{REPORTED_SETTINGS, Scope, Settings};
 pub(crate) fn list_set_config_names(
     effects: &Effects,
     statement: &SqlStatement,
-) -> Vec<(Scope, String)> {
+) -> Result<Vec<(Scope, String)>, GuestError> {
     let get_text = |argument: &Argument| match argument {
         Argument::Constant(text) => Some(text.to_ascii_lowercase()),
         Argument::Parameter(index) => {
@@ -33,7 +33,15 @@ pub(crate) fn list_set_config_names(
         };
         Some((scope, get_text(name)?))
     };
-    Vec::from_iter(effects.setting_calls.iter().filter_map(resolve_call))
+    let names = Vec::from_iter(effects.setting_calls.iter().filter_map(resolve_call));
+    let has_both_scopes = |(scope, name): &(Scope, String)| {
+        *scope == Scope::Session && names.contains(&(Scope::Block, name.clone()))
+    };
+    if names.iter().any(has_both_scopes) {
+        let message = "one statement cannot set both the local and the session value of a setting";
+        return Err(GuestError::new(FEATURE_NOT_SUPPORTED, message));
+    }
+    Ok(names)
 }
 
 pub(crate) fn has_setting_query(names: &[(Scope, String)], effects: &Effects) -> bool {
@@ -73,14 +81,17 @@ pub(crate) fn add_queried_settings(
     let decode = |digits: &str| String::from_utf8(hex::decode(digits).ok()?).ok();
     for row in list_values(output) {
         let fields = Vec::from_iter(row.split(' '));
-        let [scope, name, value] = fields[..] else {
+        let [scope, name, value, ref origin @ ..] = fields[..] else {
             continue;
         };
         let scopes = [Scope::Startup, Scope::Session, Scope::Block];
         let scope = scopes
             .into_iter()
             .find(|known| format_scope(*known) == scope);
-        if let (Some(scope), Some(name), Some(value)) = (scope, decode(name), decode(value)) {
+        if let (Some(scope), Some(name), Some(value)) = (scope, decode(name), decode(value))
+            // A command in a function's source may not have run.
+            && (origin.is_empty() || settings.get_value(&name) != Some(&value))
+        {
             settings.add_setting(scope, &name, &value, budget)?;
         }
     }

@@ -22,6 +22,8 @@ pub enum SqlError {
     Server(ServerError),
     #[error("the transaction could not begin: {0}")]
     Begin(ServerError),
+    #[error("the transaction has waited for another execution of its request")]
+    OtherExecution,
     #[error("the transaction passed its deadline")]
     Deadline,
     #[error("the transaction got no database connection in time")]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes, BytesMut};
 use clonesafe_database::{Parameters, PrimaryWatch};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, split_messages, write_message};
+use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, timeout_at};
@@ -20,12 +20,13 @@ use tokio_postgres::types::{ToSql, Type};
 use crate::backend::Backend;
 use crate::collector::Collector;
 use crate::queue::Permit;
-use crate::wire::{read_first_column, write_parse, write_statement};
+use crate::wire::{write_parse, write_statement};
 use crate::{BackendPool, SqlError};
 
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
 /// `clonesafe.guard_commit` raises this with the outcome as its message.
 const REJECTION_CODE: &str = "CS001";
+const LOCK_TIMEOUT_CODE: &str = "55P03";
 const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
 const SERVER_TIMEOUT_MARGIN_MS: u128 = 100;
@@ -136,6 +137,11 @@ impl Transaction {
         }
         let mut response = collector.response;
         match collector.error {
+            Some(error)
+                if response.outputs.len() <= prologue.len() && error.code == LOCK_TIMEOUT_CODE =>
+            {
+                Err(SqlError::OtherExecution)
+            }
             // The function has not seen this error, or could not avoid it.
             Some(error) if response.outputs.len() <= prologue.len() => Err(SqlError::Begin(error)),
             // The handler would turn it into a function error or a response, which no client retries.
@@ -150,15 +156,7 @@ impl Transaction {
                 Err(SqlError::Deadline)
             }
             _ => {
-                // Only `lock_request` returns a boolean.
-                let mut outputs = response.outputs.drain(..prologue.len());
-                let has_waited = outputs.any(|output| {
-                    split_messages(&output).any(|message| {
-                        message[0] == b'D' && read_first_column(message) == Some("t")
-                    })
-                });
-                drop(outputs);
-                response.has_waited = has_waited;
+                response.outputs.drain(..prologue.len());
                 response.outputs.pop_if(|_| !response.has_error);
                 Ok(response)
             }

@@ -51,12 +51,29 @@ async fn pipelined_statements_share_the_outcome_of_the_invocation_that_sent_them
 async fn insert_is_acknowledged_only_with_its_sync() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     // The result exceeds the socket's buffers, and the handler reads only up to its first row.
-    let insert = "WITH added AS (INSERT INTO items VALUES ('a'))
+    let large_insert = "WITH added AS (INSERT INTO items VALUES ('a'))
         SELECT repeat('x', 1 << 20) FROM generate_series(1, 15)";
-    let steps = json!([send_statement("a", insert, "sync"), ["a", "read", "D"]]);
+    let steps = json!([
+        send_statement("a", large_insert, "sync"),
+        ["a", "read", "D"]
+    ]);
     run_program(&cluster, steps).await;
     let items = take_program_items(&cluster).await;
     assert_eq!(items, ["a"], "an acknowledged request lacks its insert");
+
+    let steps = json!([
+        send_statement("d", large_insert, "sync"),
+        ["d", "read", "D"],
+        ["d", "close"],
+        ["b", "sleep", 0.2]
+    ]);
+    let response = invoke_program(&cluster, &steps).await;
+    let is_stored = take_program_items(&cluster).await == ["a"];
+    assert_eq!(
+        response.is_acknowledged(),
+        is_stored,
+        "the answer after a close is wrong: {response:?}"
+    );
 
     let insert = insert_item("b");
     for steps in [

@@ -87,7 +87,25 @@ async fn compare_program(cluster: &Cluster, program: &str) -> bool {
     true
 }
 
-const PROGRAMS: [&str; 13] = [
+const PROGRAMS: [&str; 17] = [
+    // A connection's end or COMMIT leaves the temporary tables of others alone.
+    "a BEGIN; SELECT stage_amount(1)
+     b INSERT INTO items VALUES (lower('B'))
+     b DISCARD ALL
+     a SELECT stage_amount(2); COMMIT
+     a CREATE TEMP TABLE staged (value integer); INSERT INTO staged VALUES (abs(3))
+     a TABLE staged",
+    "a CREATE TABLE pg_temp.batch (value integer) ON COMMIT DELETE ROWS; INSERT INTO batch VALUES (1)
+     a TABLE batch",
+    "a BEGIN; SET LOCAL app.tenant = 'x'; SELECT ensure_tenant(); COMMIT
+     a SHOW app.tenant; SHOW lock_timeout
+     a SELECT ensure_tenant()
+     b SELECT 1
+     a SHOW app.tenant",
+    "a BEGIN; INSERT INTO items VALUES ('a')
+     b SET app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (0, 'x')
+     b SELECT count(*) FROM audits
+     a COMMIT",
     // Blocks on separate rows and keys.
     "a BEGIN; SELECT balance FROM accounts WHERE id = 1 FOR UPDATE
      b BEGIN; SELECT balance FROM accounts WHERE id = 2 FOR UPDATE

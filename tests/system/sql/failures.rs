@@ -203,23 +203,27 @@ async fn ha_cluster_resolves_attempts_that_block_each_other() {
     let mut cluster = start_cluster(Cluster::create_builder().add_arguments(&["--ha"])).await;
     let blocking = json!({"steps": [insert_item("a"), BARRIER_STEP], "is_strict": true});
     let independent = json!({"steps": ["INSERT INTO items VALUES (gen_random_uuid()) RETURNING name", BARRIER_STEP]});
-    for payload in [blocking.clone(), independent] {
-        let clients = [&cluster.clients[0], &cluster.clients[1]];
-        let [first, second] = race_attempts(&cluster, clients, payload).await;
-        assert!(
-            first.is_acknowledged() && second.is_acknowledged(),
-            "{first:?} {second:?}"
-        );
-        assert_eq!(first.body, second.body);
-        assert_eq!(take_items(&cluster).await.len(), 1);
+    // Attempts meet each other's rows only on nodes that do not lock their request, as during an upgrade.
+    for fault_names in [&[][..], &["skip_request_lock"]] {
+        if !fault_names.is_empty() {
+            restart_with_faults(&mut cluster, fault_names).await;
+        }
+        for payload in [blocking.clone(), independent.clone()] {
+            let clients = [&cluster.clients[0], &cluster.clients[1]];
+            let [first, second] = race_attempts(&cluster, clients, payload).await;
+            assert!(
+                first.is_acknowledged() && second.is_acknowledged(),
+                "{first:?} {second:?}"
+            );
+            assert_eq!(first.body, second.body);
+            assert_eq!(take_items(&cluster).await.len(), 1);
+        }
     }
 
-    // Attempts can deadlock only on nodes that do not lock their request, as during an upgrade.
-    restart_with_faults(&mut cluster, &["skip_request_lock"]).await;
     assert_deadlock_commits_once(&cluster).await;
 
     // Without the lookup, a client is told of a violation that its own request has caused.
-    restart_with_faults(&mut cluster, &["skip_sql_replay"]).await;
+    restart_with_faults(&mut cluster, &["skip_request_lock", "skip_sql_replay"]).await;
     wait_until("an attempt gets a function error", async || {
         take_items(&cluster).await;
         let clients = [&cluster.clients[0], &cluster.clients[1]];

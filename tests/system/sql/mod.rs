@@ -7,6 +7,7 @@ mod drivers;
 mod failures;
 mod image_connections;
 mod isolation;
+mod known_issues;
 mod load;
 mod locks;
 mod operations;
@@ -67,6 +68,12 @@ async fn run_steps(cluster: &Cluster, steps: Value) -> Value {
     let response = invoke_until_answered(cluster, FUNCTION_NAME, json!({"steps": steps})).await;
     assert!(response.is_acknowledged(), "{steps}: {response:?}");
     response.parse_json()
+}
+
+/// Returns the steps and their expected results.
+fn split_pairs(pairs: &Value) -> [Value; 2] {
+    let pairs = pairs.as_array().unwrap();
+    [0, 1].map(|index| pairs.iter().map(|pair| pair[index].clone()).collect())
 }
 
 fn insert_item(name: &str) -> String {

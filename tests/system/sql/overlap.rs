@@ -70,6 +70,16 @@ async fn statement_waits_for_the_lock_of_another_connection() {
             "INSERT INTO items VALUES (gen_random_uuid())",
         ),
         (advisory_lock, advisory_lock),
+        (advisory_lock, "SELECT lock_keys(5, 6)"),
+        (
+            advisory_lock,
+            "SELECT count(pg_advisory_xact_lock(id)) FROM generate_series(5, 6) AS id",
+        ),
+        (ROW_LOCK, "UPDATE wallets SET id = 1 WHERE id = 1"),
+        (
+            "SELECT FROM wallets WHERE id = 2 FOR UPDATE",
+            "BEGIN; DELETE FROM wallets WHERE id = 1; ROLLBACK",
+        ),
     ] {
         // A row that an earlier block has locked shows no trace of a second lock.
         for earlier_statement in ["", ROW_LOCK] {
@@ -89,7 +99,21 @@ async fn statement_waits_for_the_lock_of_another_connection() {
 async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let insert = insert_item("a");
+    let (temporary_table, posting) = (
+        "CREATE TEMP TABLE IF NOT EXISTS batch ()",
+        "INSERT INTO postings DEFAULT VALUES",
+    );
     for (first, second, expected_message) in [
+        (
+            format!("{temporary_table}; COMMIT").as_str(),
+            temporary_table,
+            "temporary table with one name",
+        ),
+        (
+            posting,
+            &format!("BEGIN; {posting}; COMMIT; SELECT 1"),
+            "deferred trigger that writes",
+        ),
         (
             "SELECT pg_try_advisory_xact_lock(5)",
             "SELECT pg_try_advisory_xact_lock(5)",
@@ -146,13 +170,15 @@ async fn connection_sees_nothing_of_a_closed_one_and_no_sequence_value_of_anothe
         ["a", "close"],
         ["b", "query", "SELECT balance FROM accounts WHERE id = 1"],
         ["b", "query", insert_item("b")],
-        ["b", "query", "INSERT INTO audits DEFAULT VALUES"],
+        ["b", "query", "BEGIN; INSERT INTO audits DEFAULT VALUES"],
         [
             "c",
             "query",
-            "INSERT INTO audits DEFAULT VALUES; SELECT lastval()"
+            "BEGIN; INSERT INTO audits DEFAULT VALUES; SELECT lastval()"
         ],
-        ["b", "query", "SELECT lastval()"],
+        ["b", "query", "SAVEPOINT s; SELECT lastval()"],
+        ["b", "query", "ROLLBACK TO s; COMMIT"],
+        ["c", "query", "COMMIT"],
     ]);
     let results = run_program(&cluster, steps).await;
     assert_eq!(results[5], "100", "an abandoned write was read");

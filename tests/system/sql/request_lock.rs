@@ -49,3 +49,37 @@ async fn ha_cluster_keeps_a_retry_from_skipping_the_lock_of_its_own_request() {
         "the negative control has no effect"
     );
 }
+
+/// A timeout in the handler can have fired during the wait, and have decided its result.
+#[tokio::test]
+async fn execution_that_has_waited_for_another_one_is_repeated() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let holder = cluster.connect_database().await;
+    let script =
+        "CREATE SEQUENCE public.statements; GRANT USAGE ON public.statements TO PUBLIC; COMMIT;
+        BEGIN; INSERT INTO clonesafe.running_requests VALUES ('fn_sql_programs', 'waiter')";
+    holder.batch_execute(script).await.unwrap();
+    let payload = json!({"steps": [["a", "query", "SELECT nextval('statements')"]]});
+    let client = cluster.get_client();
+    let release = async {
+        let is_waiting =
+            "wait_event = 'transactionid' AND clock_timestamp() - query_start > '300 ms'";
+        wait_for_backends(&cluster, is_waiting, |count| count > 0).await;
+        holder.batch_execute("ROLLBACK").await.unwrap();
+    };
+    let (response, ()) = tokio::join!(
+        client.invoke_until_acknowledged(PROGRAM_FUNCTION, "waiter", &payload),
+        release
+    );
+    assert_eq!(
+        response.parse_json(),
+        json!(["1"]),
+        "the waiter has run a statement"
+    );
+    wait_until("the waiter is aborted", async || {
+        cluster
+            .read_all_logs()
+            .contains("has waited for another execution")
+    })
+    .await;
+}

@@ -6,15 +6,7 @@ use super::*;
 /// Runs each invocation's steps, which are paired with their expected results, on one worker.
 async fn assert_invocations(cluster: &Cluster, invocations: &[Value]) {
     for pairs in invocations {
-        let [steps, expected] = [0, 1].map(|index| {
-            Value::from_iter(
-                pairs
-                    .as_array()
-                    .unwrap()
-                    .iter()
-                    .map(|pair| pair[index].clone()),
-            )
-        });
+        let [steps, expected] = split_pairs(pairs);
         assert_eq!(
             run_program(cluster, steps).await,
             expected,
@@ -232,12 +224,12 @@ async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migrati
 }
 
 #[tokio::test]
-async fn worker_terminates_if_its_handler_fails_after_sql_or_its_writes_are_rolled_back() {
+async fn worker_terminates_if_its_handler_fails_or_its_writes_are_rolled_back() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let unbalanced = "SET app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (1, 'x')";
     for (text, raises, is_terminated) in [
         (insert_item("a").as_str(), false, false),
-        ("", true, false),
+        ("", true, true),
         ("SELECT 1", true, true),
         (unbalanced, false, true),
     ] {

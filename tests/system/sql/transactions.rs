@@ -9,20 +9,8 @@ const ADVISORY_LOCK: &str = "SELECT pg_advisory_xact_lock_shared(1)";
 
 /// Each step is paired with its expected result.
 async fn assert_steps(cluster: &Cluster, pairs: Value, expected_items: &[&str]) {
-    let get_column = |index| {
-        Value::from_iter(
-            pairs
-                .as_array()
-                .unwrap()
-                .iter()
-                .map(|pair| pair[index].clone()),
-        )
-    };
-    assert_eq!(
-        run_steps(cluster, get_column(0)).await,
-        get_column(1),
-        "{pairs}"
-    );
+    let [steps, expected] = split_pairs(&pairs);
+    assert_eq!(run_steps(cluster, steps).await, expected, "{pairs}");
     assert_eq!(take_items(cluster).await, expected_items, "{pairs}");
 }
 

@@ -324,7 +324,9 @@ impl Worker {
                     } else {
                         self.process.release_cpus();
                     }
-                    self.sql.iter().for_each(SqlEndpoint::record_handler_return);
+                    if let Some(sql) = &self.sql {
+                        sql.record_handler_return(matches!(result, HandlerResult::Error(_)));
+                    }
                     output = Some(HandlerOutput {
                         result,
                         entries,

@@ -3,26 +3,17 @@
 //!
 //! That waits until the next statement, so the last block's end shares the request of the commit.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::HashSet;
 
 use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::SqlStatement;
 
-use super::{Caller, Transaction};
-use crate::budget::Charge;
-use crate::effects::Kind;
+use super::Transaction;
+use super::usage::TableId;
+use crate::effects::{Effects, Kind};
 use crate::error::GuestError;
-use crate::frames::ConnectionId;
-use crate::literals::{list_values, quote_texts};
+use crate::literals::{format_ids, list_values};
 use crate::settings::Settings;
-
-/// What may have created a connection's temporary tables.
-#[derive(Default)]
-struct TableSources {
-    texts: BTreeSet<String>,
-    has_calls: bool,
-    charges: Vec<Charge>,
-}
 
 #[derive(Default)]
 pub(super) struct BlockEnds {
@@ -33,69 +24,25 @@ pub(super) struct BlockEnds {
     /// A trigger has failed. A later block can still satisfy it, so they all wait for the commit.
     has_failed_trigger: bool,
     has_set_constraints: bool,
-    /// The database has no deferred trigger and no function that creates a temporary table.
+    /// The database has no deferred trigger.
     is_schema_plain: bool,
-    sources: HashMap<ConnectionId, TableSources>,
-    committed_ids: HashSet<ConnectionId>,
-    discarded_ids: HashSet<ConnectionId>,
+    /// The tables of the blocks that have committed beside an open one, since the last statement.
+    overlapped_table_ids: Option<HashSet<TableId>>,
 }
 
 impl BlockEnds {
-    pub(super) fn record_statement(
-        &mut self,
-        caller: &Caller,
-        text: &[u8],
-    ) -> Result<(), GuestError> {
-        let effects = caller.effects;
+    pub(super) fn record_statement(&mut self, effects: &Effects) {
         self.is_schema_plain &= effects.kind != Kind::Other;
         self.has_set_constraints |= effects.is_setting_constraints;
-        if effects.is_creating_temporary_table || !effects.called_names.is_empty() {
-            let sources = self.sources.entry(caller.id).or_default();
-            sources.has_calls |= !effects.called_names.is_empty();
-            if effects.is_creating_temporary_table {
-                // Hexadecimal doubles it in a request.
-                let charge = caller.worker.budget.charge_bytes(2 * text.len())?;
-                let is_new = sources.texts.insert(String::from_utf8_lossy(text).into());
-                sources.charges.extend(is_new.then_some(charge));
-            }
-        }
-        Ok(())
     }
 
-    pub(super) fn record_commit(&mut self, id: ConnectionId, settings: &Settings) {
+    pub(super) fn record_commit(&mut self, table_ids: HashSet<TableId>, settings: &Settings) {
         let earlier = self.trigger_settings.replace(settings.clone());
         self.has_mixed_settings |=
             earlier.is_some_and(|earlier| settings.create_change(&earlier).is_some());
-        self.committed_ids.insert(id);
-    }
-
-    pub(super) fn record_discard(&mut self, id: ConnectionId) {
-        self.discarded_ids
-            .extend(self.sources.contains_key(&id).then_some(id));
-    }
-
-    pub(super) fn list_table_owners(&self) -> impl Iterator<Item = ConnectionId> {
-        self.sources.keys().copied()
-    }
-
-    fn take_table_actions(&mut self) -> Vec<SqlStatement> {
-        let committed = self.committed_ids.drain().map(|id| (id, false));
-        let ends = committed.chain(self.discarded_ids.drain().map(|id| (id, true)));
-        let mut actions = Vec::new();
-        for (id, is_discarded) in ends {
-            if let Some(sources) = self.sources.get(&id)
-                && (!sources.texts.is_empty() || !self.is_schema_plain)
-            {
-                let (texts, has_calls) = (quote_texts(&sources.texts), sources.has_calls);
-                actions.push(create_command(format!(
-                    "SELECT clonesafe_api.clear_temporary_tables({texts}, {has_calls}, {is_discarded})"
-                )));
-            }
-            if is_discarded {
-                self.sources.remove(&id);
-            }
-        }
-        actions
+        self.overlapped_table_ids
+            .get_or_insert_default()
+            .extend(table_ids);
     }
 }
 
@@ -106,13 +53,8 @@ impl Transaction {
         if ends.is_schema_plain {
             (ends.trigger_settings, ends.has_mixed_settings) = (None, false);
         }
-        // The triggers of an open block would run too, before it is complete.
-        let has_open_writer = self
-            .locks
-            .blocks
-            .values()
-            .any(|block| block.may_have_written);
-        if !has_open_writer && ends.trigger_settings.is_some() {
+        let table_ids = ends.overlapped_table_ids.take();
+        if ends.trigger_settings.is_some() && self.can_run_triggers(table_ids).await? {
             self.check_trigger_settings().await?;
             let ends = &mut self.block_ends;
             if !ends.has_failed_trigger || ends.has_set_constraints {
@@ -128,12 +70,49 @@ impl Transaction {
                 ends.trigger_settings.take_if(|_| !ends.has_failed_trigger);
             }
         }
-        let actions = self.block_ends.take_table_actions();
-        if !actions.is_empty() {
-            self.run_block_end(&self.applied_settings.clone(), actions)
+        if let Some(statement) = self.temporary_tables.take_statement() {
+            self.run_block_end(&self.applied_settings.clone(), vec![statement])
                 .await?;
         }
         Ok(())
+    }
+
+    /// Returns false if the triggers of an open block would run too, before that block is complete.
+    async fn can_run_triggers(
+        &mut self,
+        committed_ids: Option<HashSet<TableId>>,
+    ) -> Result<bool, GuestError> {
+        let writers = Vec::from_iter(
+            self.locks
+                .blocks
+                .values()
+                .filter(|block| block.may_have_written),
+        );
+        if writers.is_empty() {
+            return Ok(true);
+        }
+        let Some(committed_ids) = committed_ids else {
+            return Ok(false);
+        };
+        let (committed_ids, open_ids) = (
+            format_ids(&committed_ids),
+            format_ids(writers.iter().flat_map(|block| &block.table_ids)),
+        );
+        let query = create_command(format!(
+            "SELECT clonesafe_api.classify_triggers({committed_ids}, {open_ids})"
+        ));
+        match self
+            .run_block_end(&self.applied_settings.clone(), vec![query])
+            .await?
+            .as_str()
+        {
+            "writing" => {
+                let message = "a block has committed with a deferred trigger that writes, which cannot run \
+                    while another connection's open block has deferred triggers; do not overlap such blocks";
+                Err(self.fail_invocation(message, true))
+            }
+            result => Ok(result == "separate"),
+        }
     }
 
     /// Returns the statements that run the remaining deferred triggers with their block's settings.

@@ -37,7 +37,6 @@ pub struct UsedTransaction {
     worker: Arc<WorkerState>,
     transaction: SharedTransaction,
     remainder: Remainder,
-    returned_at: Instant,
 }
 
 impl UsedTransaction {
@@ -45,13 +44,11 @@ impl UsedTransaction {
         worker: Arc<WorkerState>,
         transaction: SharedTransaction,
         remainder: Remainder,
-        returned_at: Instant,
     ) -> Self {
         Self {
             worker,
             transaction,
             remainder,
-            returned_at,
         }
     }
 
@@ -68,7 +65,6 @@ impl UsedTransaction {
     async fn conclude_transaction(self, end: End) -> Conclusion {
         let mut transaction = self.transaction.lock().await;
         let has_lost_statement = transaction.close_blocks().await;
-        transaction.check_begin_wait(self.returned_at);
         if (has_lost_statement || self.remainder.has_lost_message) && matches!(end, End::Commit(_))
         {
             let message = "the handler returned before its driver had sent a whole statement and \

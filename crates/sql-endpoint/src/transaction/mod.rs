@@ -4,6 +4,7 @@ mod block_end;
 pub(crate) mod conclusion;
 mod overlap;
 mod row_check;
+mod temporary_tables;
 mod usage;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 
 use self::block_end::BlockEnds;
 use self::overlap::{Admission, Locks};
+use self::temporary_tables::TemporaryTables;
 use self::usage::{USAGE_SQL, Usage};
 use crate::binding::Binding;
 use crate::effects::Effects;
@@ -79,6 +81,7 @@ pub(crate) struct Transaction {
     applied_settings: Settings,
     locks: Locks,
     block_ends: BlockEnds,
+    temporary_tables: TemporaryTables,
     /// Changes when a block that may hold locks ends.
     pub(crate) block_end_signal: watch::Sender<()>,
     /// The connection to which `currval` and `lastval` would answer.
@@ -103,6 +106,7 @@ impl Transaction {
             applied_settings: Settings::default(),
             locks: Locks::default(),
             block_ends: BlockEnds::default(),
+            temporary_tables: TemporaryTables::default(),
             block_end_signal: watch::Sender::default(),
             sequence_user_id: None,
             has_committed_writes: false,
@@ -180,7 +184,7 @@ impl Transaction {
         let has_baseline =
             is_first_lock && !is_overlapping && !caller.is_implicit && self.has_committed_writes;
         statements.extend(has_baseline.then(|| create_command(USAGE_SQL)));
-        if may_take_locks
+        if caller.effects.may_take_locks()
             && self
                 .sequence_user_id
                 .replace(id)
@@ -199,13 +203,18 @@ impl Transaction {
             ..statement.clone()
         });
         statements.extend(create_setting_query(caller.setting_names, caller.effects));
+        let table_query = self
+            .temporary_tables
+            .create_query(caller.effects, &statement.text);
+        let table_index = table_query.is_some().then_some(statements.len());
+        statements.extend(table_query);
         statements.extend(is_overlapping.then(|| create_command(USAGE_SQL)));
         let usage_index = statements.len() - 1;
         statements.extend(lock_count);
 
         let response = self.send_commands(statements, command_count).await?;
         let result = extract_output(caller, &response, index);
-        let output = match self.check_cancellation(caller).and(result) {
+        let output = match Self::check_cancellation(caller).and(result) {
             Ok(output) => output,
             Err(error) => {
                 self.roll_back_frames(id, depth - 1)?;
@@ -235,15 +244,14 @@ impl Transaction {
         }
         if may_take_locks {
             self.locks.record_statement(caller, statement);
-            if self
-                .block_ends
-                .record_statement(caller, &statement.text)
-                .is_err()
-            {
-                let message =
-                    "the definitions of temporary tables exceed the worker's memory for SQL";
-                return Err(self.fail_invocation(message, true));
-            }
+            self.block_ends.record_statement(caller.effects);
+        }
+        if let Some(output) = table_index.and_then(|index| response.outputs.get(index))
+            && self.temporary_tables.record_tables(id, output).is_err()
+        {
+            let message = "two connections have created a temporary table with one name; all connections \
+                of an invocation share their temporary tables";
+            return Err(self.fail_invocation(message, true));
         }
         // A statement that has changed no row can still have missed one that the other block deleted.
         if is_write_recorded
@@ -258,22 +266,10 @@ impl Transaction {
     }
 
     /// The backend is not interrupted, so a cancelled statement is rolled back when it has ended.
-    pub(crate) fn check_cancellation(&mut self, caller: &Caller) -> Result<(), GuestError> {
-        let Some(time) = caller.worker.membership.take_cancel_time(caller.id) else {
-            return Ok(());
-        };
-        self.check_begin_wait(time);
-        Err(GuestError::create_cancelled())
-    }
-
-    /// Fails the invocation if the handler has stopped waiting at `time` for the transaction to
-    /// begin. Its result would be a consequence of another execution's lock.
-    fn check_begin_wait(&mut self, time: Instant) {
-        if self.remote.was_waiting_at(time) {
-            self.fail_invocation(
-                "the handler did not wait for its transaction to begin",
-                false,
-            );
+    pub(crate) fn check_cancellation(caller: &Caller) -> Result<(), GuestError> {
+        match caller.worker.membership.take_cancel_request(caller.id) {
+            true => Err(GuestError::create_cancelled()),
+            false => Ok(()),
         }
     }
 
@@ -328,13 +324,13 @@ impl Transaction {
             .blocks
             .keys()
             .copied()
-            .chain(self.block_ends.list_table_owners());
+            .chain(self.temporary_tables.list_owner_ids());
         ids.filter(|other| *other != id).collect()
     }
 
     /// Drops the connection's temporary tables before the next statement.
     pub(crate) fn discard_tables(&mut self, owner: ConnectionId) {
-        self.block_ends.record_discard(owner);
+        self.temporary_tables.record_discard(owner);
     }
 
     pub(crate) fn commit_block(
@@ -346,7 +342,8 @@ impl Transaction {
             self.block_end_signal.send_replace(());
             if block.may_have_written {
                 self.has_committed_writes = true;
-                self.block_ends.record_commit(owner, settings);
+                self.block_ends.record_commit(block.table_ids, settings);
+                self.temporary_tables.record_commit(owner);
             }
         }
         self.release_frames(owner, 0)

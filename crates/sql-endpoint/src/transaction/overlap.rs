@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::postgres::{create_command, split_messages};
+use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
 use clonesafe_protocol::rpc::SqlStatement;
 use tokio::time::Instant;
 
@@ -170,9 +170,7 @@ impl Locks {
             effects: caller.effects,
             has_volatile_call: self.has_volatile_call(&caller.effects.called_names),
             target_ids,
-            row_count: split_messages(output)
-                .filter(|message| message[0] == b'D')
-                .count(),
+            row_count: parse_row_count(output).unwrap_or(0),
             foreign_ids: &self.list_foreign_table_ids(caller.id),
             has_foreign_row_locks: self.list_foreign_blocks(caller.id).any(has_row_locks)
                 && !self.blocks.get(&caller.id).is_some_and(has_row_locks),
@@ -386,4 +384,10 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+fn parse_row_count(output: &[u8]) -> Option<u64> {
+    let message = split_messages(output).find(|message| message[0] == b'C')?;
+    let tag = str::from_utf8(&message[HEADER_BYTES..]).ok()?;
+    tag.trim_end_matches('\0').rsplit(' ').next()?.parse().ok()
 }

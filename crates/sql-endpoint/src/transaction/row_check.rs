@@ -15,7 +15,7 @@ use crate::budget::Charge;
 use crate::effects::{Effects, TargetRows};
 use crate::error::GuestError;
 use crate::lexer::Lexer;
-use crate::literals::list_values;
+use crate::literals::{format_ids, list_values};
 use crate::portal::parse_parameter_types;
 use crate::settings::Settings;
 
@@ -75,9 +75,12 @@ impl Transaction {
         caller: &Caller<'_>,
         selection: &Selection,
     ) -> Result<bool, GuestError> {
-        let format_ids = |ids: &[u32]| Vec::from_iter(ids.iter().map(u32::to_string)).join(",");
         let own_block = self.locks.blocks.get(&caller.id);
-        let own_ids = format_ids(own_block.map_or(&[], |block| &block.transaction_ids));
+        let own_ids = format_ids(
+            own_block
+                .into_iter()
+                .flat_map(|block| &block.transaction_ids),
+        );
         let finished_ids = format_ids(&self.locks.finished_ids);
         // The transaction has the first ID, and a savepoint gets one only after all below it.
         let owners = self.locks.blocks.keys().filter(|id| **id != caller.id);
@@ -88,7 +91,7 @@ impl Transaction {
             first_index.and_then(|index| self.locks.usage.transaction_ids.get(index + 1));
         let first_id = first_id.map_or("NULL".to_owned(), |id| format!("'{id}'"));
         let column = format!(
-            "clonesafe_api.classify_row({ROW_ID_SQL}, xmin, xmax, '{{{own_ids}}}', '{{{finished_ids}}}', {first_id})"
+            "clonesafe_api.classify_row({ROW_ID_SQL}, xmin, xmax, {own_ids}, {finished_ids}, {first_id})"
         );
         let Some(row_ids) = self
             .select_values(selection, &column)

@@ -38,7 +38,8 @@ pub(super) struct Overlap<'a> {
     pub(super) has_volatile_call: bool,
     /// The statement's target and its partitions. Rows that it selects there are known to be free.
     pub(super) target_ids: &'a [TableId],
-    pub(super) row_count: usize,
+    /// From the command tag.
+    pub(super) row_count: u64,
     pub(super) foreign_ids: &'a HashSet<TableId>,
     /// Another block has locked rows explicitly and the statement's own has not, so the check of a
     /// foreign key could wait.
@@ -121,10 +122,13 @@ impl Usage {
             let (old, change) = get_change(id);
             if *id == ADVISORY_ID {
                 // Taking a key again leaves no trace, so each request must have added one.
-                let request_count = effects.advisory_call_count * overlap.row_count.max(1);
-                let has_hidden_request = has_run_code && old.has_code;
-                let request_count = request_count.max(has_hidden_request.into());
-                return change.strong_lock_count < request_count as u64;
+                let call_count = effects.advisory_call_count as u64;
+                let is_count_unknown = has_run_code && old.has_code
+                    || call_count > 0
+                        && (effects.has_from_clause
+                            || effects.kind == Kind::Other
+                            || overlap.row_count > 1);
+                return is_count_unknown || change.strong_lock_count < call_count;
             }
             if effects.is_table_lock || change.strong_lock_count > 0 {
                 return true;
@@ -133,7 +137,11 @@ impl Usage {
                 return change != TableUsage::default();
             }
             match rows.filter(|_| overlap.target_ids.contains(id)) {
-                Some(TargetRows::Selected(_)) => overlap.has_volatile_call && change.scan_count > 1,
+                // A trigger or a cascade needs a scan of its own to reach other rows.
+                Some(TargetRows::Selected(_)) => {
+                    change.scan_count > 1
+                        && (has_run_code || change.changed_count > overlap.row_count)
+                }
                 Some(TargetRows::Inserted) if !has_run_code => false,
                 // Each row takes one scan of the unique index.
                 Some(TargetRows::Upserted) => {

@@ -35,3 +35,24 @@ BEGIN
     INSERT INTO staged VALUES (amount);
     RETURN (SELECT sum(value) FROM staged);
 END $$;
+
+CREATE FUNCTION ensure_tenant() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF coalesce(current_setting('app.tenant', true), '') = '' THEN
+        PERFORM set_tenant('default');
+    END IF;
+    SET LOCAL lock_timeout = '77s';
+END $$;
+
+CREATE FUNCTION lock_keys(first bigint, second bigint) RETURNS void LANGUAGE sql AS $$
+    SELECT pg_advisory_xact_lock(first), pg_advisory_xact_lock(second);
+$$;
+
+CREATE FUNCTION charge_first_account() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE accounts SET balance = balance WHERE id = 1;
+    RETURN NULL;
+END $$;
+CREATE TABLE wallets (id integer PRIMARY KEY, parent_id integer REFERENCES wallets ON DELETE CASCADE);
+INSERT INTO wallets VALUES (1, NULL), (2, 1);
+CREATE TRIGGER charge AFTER UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION charge_first_account();
