@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | A `deploy` that was still building undid a later `rollback` or `delete`, and both exited 0. | Its ticket was reserved when the upload had finished. | The command reserves a ticket first, and the deployment claims it as its version ID. |
-| `promote`, `unpause` and `delete` that waited at a paused gateway undid later commands. | The ticket was reserved when the gateway resumed. | The reservation gets the request's age from the kernel. If that is over 1 s and another command for the function has started since, it is refused. |
+| `promote`, `unpause` and `delete` that waited at a paused gateway undid later commands. | The ticket was reserved when the gateway resumed. | The reservation gets the request's age from the kernel. If that is over 1 s and another command for the function has started since, it is refused. The same holds for every `PUT` and `DELETE` of one path, such as a secret's. |
 | One version ran two images: 88 responses from one, 71 from the other. | A build that moved to another host kept its version ID, under which the first host then offered its own image. | Each build has a new version ID. |
 | A gateway that resumed from a pause used old routes. | See [the deposed primary](bug-03-deposed-primary-at-the-gateway.md). | |
 | A misspelled `traffic_percent` gave all traffic. | Unknown fields were ignored. | They get 400. |

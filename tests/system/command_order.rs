@@ -70,6 +70,7 @@ async fn commands_that_waited_at_a_paused_gateway_yield_to_later_ones() {
         ),
         ("DELETE /v1/functions/app/pause", ""),
         ("DELETE /v1/functions/app", ""),
+        ("PUT /v1/functions/app/secrets/KEY", "leaked"),
     ] {
         let mut stream = TcpStream::connect(gateway.get_address()).await.unwrap();
         let request = format!(
@@ -86,6 +87,10 @@ async fn commands_that_waited_at_a_paused_gateway_yield_to_later_ones() {
     for command in ["rollback", "pause"] {
         cluster.run_client(&[command, "app"]).await.assert_success();
     }
+    cluster
+        .set_secret("app", "KEY", "replacement")
+        .await
+        .assert_success();
     drop(pause);
     for mut stream in streams {
         let mut response = String::new();

@@ -4,9 +4,14 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 
+use clonesafe_image::ObjectId;
 use clonesafe_protocol::access::NewCredential;
+use clonesafe_transport::ReservedPort;
+use reqwest::Method;
 
-use crate::harness::{Cluster, build_payment, run_command, wait_until};
+use crate::harness::{
+    Cluster, Response, S3Server, build_payment, find_repository_path, run_command, wait_until,
+};
 
 const WRONG_STORE: &str = "image store is not the cluster's";
 
@@ -32,6 +37,12 @@ async fn count_garbage(cluster: &Cluster) -> i64 {
     cluster
         .query_count("SELECT count(*) FROM clonesafe.image_garbage WHERE is_claimed")
         .await
+}
+
+async fn upload_object(cluster: &Cluster) -> Response {
+    let path = format!("/v1/objects/{}", ObjectId::hash_content(b"new"));
+    let request = cluster.get_client().build_request(Method::PUT, &path);
+    Response::send_request(request.body("new")).await.unwrap()
 }
 
 async fn wait_for_refusal(cluster: &Cluster) {
@@ -65,17 +76,7 @@ async fn gateway_refuses_an_unmounted_store_until_it_returns_or_its_loss_is_acce
         database.batch_execute(statement).await.unwrap();
         cluster.kill_node("gateway-0").await;
         wait_for_refusal(&cluster).await;
-        let path = format!(
-            "/v1/objects/{}",
-            clonesafe_image::ObjectId::hash_content(b"new")
-        );
-        let request = cluster
-            .get_client()
-            .build_request(reqwest::Method::PUT, &path)
-            .body("new");
-        let response = crate::harness::Response::send_request(request)
-            .await
-            .unwrap();
+        let response = upload_object(&cluster).await;
         assert!(
             response.status == 503 && response.body.contains(WRONG_STORE),
             "the upload was not refused: {response:?}"
@@ -114,7 +115,7 @@ async fn gateway_refuses_an_unmounted_store_until_it_returns_or_its_loss_is_acce
 #[tokio::test]
 async fn files_outlast_a_backup_and_a_restored_database_deletes_none_of_a_live_one() {
     let cluster = Cluster::start_default().await;
-    let function_directory = crate::harness::find_repository_path("tests/functions/logging");
+    let function_directory = find_repository_path("tests/functions/logging");
     cluster
         .deploy_directory(&function_directory, &["--name=app"])
         .await;
@@ -191,4 +192,25 @@ async fn files_outlast_a_backup_and_a_restored_database_deletes_none_of_a_live_o
         files.is_disjoint(&list_files(&cluster))
     })
     .await;
+}
+
+#[tokio::test]
+async fn s3_store_is_reached_without_the_proxy_of_the_environment() {
+    let server = S3Server::start_process().await;
+    let closed_port = ReservedPort::pick().unwrap();
+    let arguments = server.format_options();
+    let cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .add_arguments(&Vec::from_iter(arguments.iter().map(String::as_str)))
+        .set_variable(
+            "HTTP_PROXY",
+            &format!("http://{}", closed_port.get_address()),
+        )
+        .set_variable("NO_PROXY", "")
+        .set_variable("no_proxy", "");
+    let response = upload_object(&cluster.start_cluster().await).await;
+    assert_eq!(
+        response.status, 204,
+        "the store was not reached: {response:?}"
+    );
 }

@@ -24,6 +24,17 @@ pub(crate) struct Member {
 }
 
 pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
+    // The rest of such a password would become a member's name, which is logged.
+    if url.contains("://")
+        && url
+            .split('?')
+            .take(1)
+            .any(|text| text.matches('@').count() > 1)
+    {
+        return Err(DatabaseError::InvalidUrl(
+            "it has more than one @; write each but the one before the host as %40".into(),
+        ));
+    }
     // The parser's detail can quote part of a password.
     let parsed: Config = (url.trim().parse()).map_err(|_| {
         DatabaseError::InvalidUrl(
@@ -105,7 +116,11 @@ mod tests {
 
     #[test]
     fn invalid_url_error_omits_the_password() {
-        for url in ["postgresql://user:secret@a:port/name", "password=secret"] {
+        for url in [
+            "postgresql://user:secret@a:port/name",
+            "password=secret",
+            "postgresql://user:a@secret@host/name",
+        ] {
             let message = parse_members(url).err().unwrap().to_string();
             assert!(message.contains("invalid database URL") && !message.contains("secret"));
         }

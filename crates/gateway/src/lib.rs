@@ -123,6 +123,7 @@ struct Gateway {
     request_search_lock: Arc<Mutex<()>>,
     log_permits: Arc<Semaphore>,
     shutdown: CancellationToken,
+    tls_certificate: Option<TlsCertificate>,
 }
 
 /// Serves until `shutdown`. An unavailable dependency fails requests, never this function.
@@ -166,6 +167,7 @@ pub async fn run_gateway(
         request_search_lock: Arc::default(),
         log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
         shutdown: shutdown.clone(),
+        tls_certificate: config.tls_certificate,
     });
     let peers = LiveHosts(Arc::clone(&gateway.routing));
     let store_server = build_server()
@@ -199,7 +201,7 @@ pub async fn run_gateway(
     let serve_http = async {
         http::serve_connections(
             config.http_listener,
-            config.tls_certificate,
+            gateway.tls_certificate.as_ref(),
             router,
             shutdown,
             config.drain_delay,

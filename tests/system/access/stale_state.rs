@@ -169,13 +169,18 @@ async fn open_log_stream_does_not_keep_a_terminated_gateway_running() {
     let request = cluster
         .get_client()
         .build_request(Method::GET, "/v1/functions/app/logs?follow=true");
-    let _stream = request
+    let stream = request
         .timeout(Duration::from_secs(3600))
         .send()
         .await
         .unwrap()
         .error_for_status()
         .unwrap();
+    assert_eq!(
+        stream.headers()["x-accel-buffering"],
+        "no",
+        "nginx would buffer the stream"
+    );
     let gateway = cluster.get_node("gateway-0");
     cluster.signal_node("gateway-0", Signal::TERM);
     wait_for_value("the gateway is restarted", async || {

@@ -134,3 +134,54 @@ async fn plain_http_needs_a_loopback_address_or_a_proxy() {
         .await
         .assert_failure("certificate chain in PEM format");
 }
+
+#[tokio::test]
+async fn status_names_a_credential_and_a_certificate_before_they_expire() {
+    let cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    for arguments in ["ending --lifetime 6d", "lasting --lifetime 8d"] {
+        super::create_credential(
+            &cluster,
+            &format!("{arguments} --scope invoke --all-functions"),
+        )
+        .await;
+    }
+    let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    parameters.not_after =
+        (std::time::SystemTime::now() + std::time::Duration::from_hours(24)).into();
+    let key = KeyPair::generate().unwrap();
+    let [chain_path, key_path] = ["chain.pem", "key.pem"].map(|name| cluster.get_path().join(name));
+    // The client reads the same file as its authority, with the byte order mark.
+    fs::write(
+        &chain_path,
+        format!("\u{feff}{}", parameters.self_signed(&key).unwrap().pem()),
+    )
+    .unwrap();
+    fs::write(&key_path, key.serialize_pem()).unwrap();
+    let gateway = cluster.start_extra_node("gateway", "tls", |command| {
+        command
+            .arg("--tls-certificate-file")
+            .arg(&chain_path)
+            .arg("--tls-key-file")
+            .arg(&key_path);
+    });
+    let gateway = gateway.await;
+    wait_until("the status names both", async || {
+        let mut command = cluster.create_client_command(&["status", "--gateway-url"]);
+        command
+            .arg(format!("https://{}", gateway.get_address()))
+            .arg("--ca-file")
+            .arg(&chain_path);
+        command.env("CLONESAFE_API_TOKEN", &cluster.get_client().api_token);
+        let output = run_command(command).await.stdout;
+        assert!(
+            !output.contains("lasting"),
+            "the warning is early: {output}"
+        );
+        output.contains("within 7 days: ending")
+            && output.contains("TLS certificate is valid only until")
+    })
+    .await;
+}

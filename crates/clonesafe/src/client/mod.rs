@@ -3,6 +3,7 @@
 mod options;
 mod remedy;
 
+use std::fs;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +16,8 @@ use futures::future::select_ok;
 use reqwest::redirect::Policy;
 use reqwest::{Client, Method, RequestBuilder, Response, Url};
 use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use serde::de::DeserializeOwned;
 
@@ -195,16 +198,24 @@ pub async fn read_error_response(response: Response) -> anyhow::Error {
 }
 
 fn load_roots(ca_path: Option<&Path>) -> Result<RootCertStore> {
-    let loaded = match ca_path {
-        Some(path) => rustls_native_certs::load_certs_from_paths(Some(path), None),
-        None => rustls_native_certs::load_native_certs(),
+    let (certificates, error) = match ca_path {
+        Some(path) => {
+            let text = fs::read(path)
+                .with_context(|| format!("cannot read --ca-file {}", path.display()))?;
+            let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+            (
+                CertificateDer::pem_slice_iter(text).flatten().collect(),
+                None,
+            )
+        }
+        None => {
+            let loaded = rustls_native_certs::load_native_certs();
+            (loaded.certs, loaded.errors.first().map(ToString::to_string))
+        }
     };
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(loaded.certs);
-    let cause = loaded
-        .errors
-        .first()
-        .map_or("none was found".to_owned(), ToString::to_string);
+    roots.add_parsable_certificates(certificates);
+    let cause = error.as_deref().unwrap_or("none was found");
     ensure!(
         !roots.is_empty(),
         "cannot load a certificate authority ({cause}); name a PEM file with --ca-file"

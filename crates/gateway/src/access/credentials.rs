@@ -143,6 +143,25 @@ impl CredentialDirectory {
         key_id != API_TOKEN_NAME && (credential.has_expired() || !is_valid)
     }
 
+    /// Returns the names of the valid credentials that expire within `duration`.
+    pub fn list_expiring_names(&self, duration: Duration) -> Vec<String> {
+        let now_ms = get_unix_time_ms();
+        let snapshot = self.snapshot.borrow();
+        let statuses = snapshot
+            .by_key_id
+            .values()
+            .map(|credential| &credential.status);
+        let is_expiring = |status: &&CredentialStatus| {
+            let remaining_ms = status.expires_at_unix_ms.checked_sub(now_ms);
+            !status.is_revoked
+                && remaining_ms.is_some_and(|time| Duration::from_millis(time) < duration)
+        };
+        statuses
+            .filter(is_expiring)
+            .map(|status| status.name.clone())
+            .collect()
+    }
+
     pub async fn follow_database(&self, database: &Database, keys: &Keys) -> Infallible {
         let mut errors = RepeatFilter::default();
         loop {

@@ -15,8 +15,8 @@ use super::error::ApiError;
 
 /// Shorter than the timeout of an attempt, which it is part of.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// For management requests, which may share a slow link with many others.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// For management requests. A deploy sends 16 objects of 2 MiB at once, which takes 268 s at 1 Mbit/s.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// Management requests are counted under this name, which no function can have.
 const MANAGEMENT_NAME: &str = "";
 
@@ -279,6 +279,16 @@ mod tests {
             "skip_function_share",
             "[100, 0, 0]",
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_may_take_as_long_as_a_deploy_needs_at_one_megabit() {
+        let body = Body::from_stream(futures::stream::once(async {
+            tokio::time::sleep(Duration::from_secs(268)).await;
+            Ok::<_, std::io::Error>("content")
+        }));
+        let result = Admission::new(1, 100).read_upload(body, 100).await;
+        assert_eq!(result.unwrap().0, "content");
     }
 
     #[test]

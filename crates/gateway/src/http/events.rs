@@ -6,8 +6,9 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::{QueryRejection, RawPathParamsRejection};
 use axum::extract::{Query, RawPathParams, Request, State};
+use axum::http::Method;
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use clonesafe_database::Database;
 use clonesafe_faults::is_injected;
@@ -26,7 +27,9 @@ use super::database::get_database;
 use super::document::MAX_DOCUMENT_BYTES;
 use super::error::ApiError;
 use super::route::Logging;
+use super::server::ReceiptTime;
 use super::stream::is_stream;
+use super::tickets::check_order;
 use crate::Gateway;
 
 /// Above the size of any valid request's logged fields.
@@ -55,6 +58,7 @@ pub(super) async fn list_events(
 pub(super) async fn log_change(
     State((gateway, action, logging)): State<(Arc<Gateway>, &'static str, Logging)>,
     Extension(caller): Extension<Caller>,
+    Extension(receipt_time): Extension<ReceiptTime>,
     path: Result<RawPathParams, RawPathParamsRejection>,
     request: Request,
     next: Next,
@@ -99,7 +103,14 @@ pub(super) async fn log_change(
             return Err(ApiError::Unavailable(message));
         }
     }
-    let response = next.run(Request::from_parts(parts, body)).await;
+    let order = match parts.method {
+        Method::PUT | Method::DELETE => check_order(&gateway, parts.uri.path(), receipt_time).await,
+        _ => Ok(()),
+    };
+    let response = match order {
+        Ok(()) => next.run(Request::from_parts(parts, body)).await,
+        Err(error) => error.into_response(),
+    };
     if is_stream(&response) {
         return Ok(response.map(|body| log_last_line(body, database, event)));
     }

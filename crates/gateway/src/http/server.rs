@@ -66,7 +66,7 @@ impl ReceiptTime {
 /// Serves `router` until `drain_delay` after `termination`, and then lets running requests finish.
 pub async fn serve_connections(
     listener: TcpListener,
-    certificate: Option<TlsCertificate>,
+    certificate: Option<&TlsCertificate>,
     router: Router,
     termination: CancellationToken,
     drain_delay: Duration,
@@ -112,8 +112,7 @@ pub async fn serve_connections(
             }
         }
     };
-    let follow_certificate =
-        OptionFuture::from(certificate.as_ref().map(TlsCertificate::follow_files));
+    let follow_certificate = OptionFuture::from(certificate.map(TlsCertificate::follow_files));
     tokio::select! {
         () = accept_connections => {}
         Some(never) = follow_certificate => match never {},

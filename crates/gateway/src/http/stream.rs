@@ -38,7 +38,8 @@ pub(super) fn stream_events<
         };
         Some((Ok::<_, Infallible>(line + "\n"), receiver))
     });
-    let headers = [(CONTENT_TYPE, JSON_LINES)];
+    // Without the second header, nginx holds the lines back, and the client sees a silent gateway.
+    let headers = [("content-type", JSON_LINES), ("x-accel-buffering", "no")];
     (headers, Body::from_stream(lines)).into_response()
 }
 

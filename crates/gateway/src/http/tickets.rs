@@ -20,6 +20,27 @@ pub(super) async fn create_ticket(
     Ok(Json(Ticket { ticket }))
 }
 
+/// Fails if a `PUT` or `DELETE` has waited for this gateway while a later one for `path` started. It
+/// would otherwise bring back a replaced secret or setting.
+pub(super) async fn check_order(
+    gateway: &Gateway,
+    path: &str,
+    receipt_time: ReceiptTime,
+) -> Result<(), ApiError> {
+    // No function has such a name.
+    let name = format!("/{}", blake3::hash(path.as_bytes()));
+    reserve_ticket(gateway, &name, receipt_time)
+        .await
+        .map(drop)
+        .map_err(|error| match error {
+            ApiError::Superseded(_) => ApiError::Superseded(
+                "the request was delayed, and a later one for the same resource takes precedence"
+                    .to_owned(),
+            ),
+            error => error,
+        })
+}
+
 /// Fails if the request has waited for this gateway while a later command started.
 pub(super) async fn reserve_ticket(
     gateway: &Gateway,

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use clonesafe_transport::RepeatFilter;
 use parking_lot::RwLock;
@@ -12,6 +12,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
+use x509_cert::der::Decode;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,6 +44,21 @@ impl TlsCertificate {
             paths,
             loaded: RwLock::new((contents, acceptor)),
         })
+    }
+
+    /// Returns when the certificate expires, once the last tenth of its validity has begun.
+    pub(crate) fn find_imminent_expiry(&self) -> Option<SystemTime> {
+        let certificate =
+            CertificateDer::from_pem_slice(strip_byte_order_mark(&self.loaded.read().0[0])).ok()?;
+        let validity = x509_cert::Certificate::from_der(&certificate)
+            .ok()?
+            .tbs_certificate
+            .validity;
+        let [start, end] =
+            [validity.not_before, validity.not_after].map(|time| time.to_unix_duration());
+        let is_imminent =
+            SystemTime::UNIX_EPOCH + (end - end.saturating_sub(start) / 10) < SystemTime::now();
+        is_imminent.then_some(SystemTime::UNIX_EPOCH + end)
     }
 
     pub(super) fn get_acceptor(&self) -> TlsAcceptor {
@@ -84,11 +100,13 @@ async fn read_files([chain_path, key_path]: &[PathBuf; 2]) -> Result<[Vec<u8>; 2
     Ok([read_file(chain_path).await?, read_file(key_path).await?])
 }
 
+fn strip_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
 /// A PEM error can quote the key, so it is dropped.
 fn create_acceptor(paths: &[PathBuf; 2], contents: &[Vec<u8>; 2]) -> Result<TlsAcceptor, TlsError> {
-    let [chain, key] = contents
-        .each_ref()
-        .map(|text| text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text));
+    let [chain, key] = contents.each_ref().map(|text| strip_byte_order_mark(text));
     let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<Vec<_>, _>>();
     let chain = chain.ok().filter(|chain| !chain.is_empty());
     let chain = chain.ok_or_else(|| TlsError::Certificate(paths[0].clone()))?;

@@ -79,6 +79,9 @@ impl Bucket {
             split_url(&location.url).ok_or(BucketError::InvalidUrl)?;
         let options = ClientOptions::new()
             .with_allow_http(endpoint.starts_with("http:"))
+            // Only a proxy that excludes every host turns off HTTP_PROXY and HTTPS_PROXY.
+            .with_proxy_url(&endpoint)
+            .with_proxy_excludes("*,0.0.0.0/0,::/0")
             .with_timeout(REQUEST_TIMEOUT);
         // With an explicit endpoint and keys, the builder consults no other address.
         let store = AmazonS3Builder::new()

@@ -27,7 +27,7 @@ pub(super) async fn get_inventory(gateway: &Gateway) -> Arc<Inventory> {
     cache.get_or_load(load_inventory(gateway)).await
 }
 
-async fn load_inventory(gateway: &Gateway) -> Inventory {
+pub(super) async fn load_inventory(gateway: &Gateway) -> Inventory {
     let mut inventory = Inventory::default();
     let mut hosts = BTreeMap::new();
     let query = tokio::time::timeout(DATABASE_TIMEOUT, query_database(gateway));

@@ -1,5 +1,7 @@
 //! What is wrong in a cluster's status, and what to do about it. It does no I/O.
 
+use std::time::SystemTime;
+
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, HostCondition, Problem};
 use clonesafe_telemetry::Label;
@@ -15,13 +17,24 @@ const MAX_TRANSACTION_ID_AGE: u64 = 1_000_000_000;
 #[derive(Default)]
 struct Problems(Vec<Problem>);
 
-pub(super) fn list_problems(status: &ClusterStatus, functions: &[FunctionTraffic]) -> Vec<Problem> {
+/// What ends soon, as the answering gateway sees it.
+pub(super) struct Expiries {
+    pub credential_names: Vec<String>,
+    pub certificate_time: Option<SystemTime>,
+}
+
+pub(super) fn list_problems(
+    status: &ClusterStatus,
+    functions: &[FunctionTraffic],
+    expiries: Expiries,
+) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_database(status);
     problems.check_nodes(status);
     problems.check_hosts(status);
     problems.check_functions(status, functions);
     problems.check_traffic(status);
+    problems.check_expiries(expiries);
     problems.0.sort_by_key(|problem| !problem.is_critical);
     problems.0
 }
@@ -37,7 +50,7 @@ impl Problems {
 
     fn check_database(&mut self, status: &ClusterStatus) {
         let Some(database) = &status.database else {
-            let remedy = "A failover takes seconds. After that, read the database's log and check the network to it.";
+            let remedy = "A failover takes seconds. After that, read this gateway's log: it names an unreachable member, or one that it refuses for lost commits or unsafe settings.";
             return self.add_problem(true, "The database does not answer".into(), remedy);
         };
         if database.is_synchronous && database.standby_count == 0 {
@@ -128,6 +141,23 @@ impl Problems {
                 let remedy = "A new host needs time to load them. Otherwise its log has the cause, such as too little memory.";
                 self.add_problem(is_critical, summary, remedy);
             }
+        }
+    }
+
+    fn check_expiries(&mut self, expiries: Expiries) {
+        if let Some(names) = format_names(expiries.credential_names.into_iter()) {
+            let summary = format!("Credentials that expire within 7 days: {names}");
+            let remedy = "Replace them with `clonesafe credentials create`, and then revoke them.";
+            self.add_problem(false, summary, remedy);
+        }
+        if let Some(time) = expiries.certificate_time {
+            let time = humantime::format_rfc3339_seconds(time);
+            let summary = format!("This gateway's TLS certificate is valid only until {time}");
+            self.add_problem(
+                false,
+                summary,
+                "Replace its files; the gateway reloads them.",
+            );
         }
     }
 

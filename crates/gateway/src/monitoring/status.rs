@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use clonesafe_protocol::status::{ClusterStatus, HostCondition};
 use clonesafe_protocol::time::get_unix_time_ms;
@@ -9,21 +10,23 @@ use clonesafe_transport::Role;
 use futures::future::join_all;
 
 use super::activity::summarize_traffic;
-use super::inventory::get_inventory;
-use super::problems::list_problems;
+use super::inventory::load_inventory;
+use super::problems::{Expiries, list_problems};
 use super::{Node, list_nodes};
-use crate::Gateway;
+use crate::{Gateway, TlsCertificate};
+
+const CREDENTIAL_WARNING_PERIOD: Duration = Duration::from_hours(7 * 24);
 
 pub async fn get_status(gateway: &Gateway) -> Arc<ClusterStatus> {
     let cache = &gateway.monitoring.status;
-    cache.get_or_load(load_status(gateway)).await
+    cache.load_after_call(load_status(gateway)).await
 }
 
 async fn load_status(gateway: &Gateway) -> ClusterStatus {
     let unix_time_ms = get_unix_time_ms();
     let nodes = [Role::Gateway, Role::Lease, Role::Ledger].map(|role| list_nodes(gateway, role));
     let (inventory, activities, healths) = tokio::join!(
-        get_inventory(gateway),
+        load_inventory(gateway),
         join_all(nodes[0].iter().map(Node::fetch_activity)),
         join_all(nodes.iter().flatten().map(Node::fetch_health)),
     );
@@ -52,6 +55,13 @@ async fn load_status(gateway: &Gateway) -> ClusterStatus {
         versions: inventory.versions.clone(),
         database: inventory.database.clone(),
     };
-    status.problems = list_problems(&status, &inventory.functions);
+    let expiries = Expiries {
+        credential_names: gateway
+            .credentials
+            .list_expiring_names(CREDENTIAL_WARNING_PERIOD),
+        certificate_time: (gateway.tls_certificate.as_ref())
+            .and_then(TlsCertificate::find_imminent_expiry),
+    };
+    status.problems = list_problems(&status, &inventory.functions, expiries);
     status
 }
