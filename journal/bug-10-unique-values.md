@@ -9,6 +9,7 @@ A rejected item stores nothing. The clock is read after those inserts, which can
 SQL invocations reach the same procedure. The hash's key derives from the first fingerprint key, so a rotation changes no hash.
 
 **Tests.** `ledger::unique_values`, `ledger::backfill` and `promises::unique_values`, with the controls `skip_unique_values` and `skip_backfill`.
+The retry hides a rare repeat from tests of distinctness, so a host logs it as an error, which fails any system test.
 
 ## Values of release 0.1.0
 

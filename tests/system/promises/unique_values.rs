@@ -27,6 +27,7 @@ def handler(event, context):
 "#;
 
 async fn deploy_refunds(cluster: &Cluster) {
+    cluster.allow_error("a commit repeated a unique value");
     let settings = "unique_fields = ['/id']\n[[probes]]\npayload = '{}'\n\
         [sql]\nmigrations = 'migrations'";
     let directory = cluster.write_python_function("refunds", SOURCE, settings);

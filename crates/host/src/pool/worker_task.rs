@@ -297,7 +297,7 @@ impl WorkerTask {
             }
             CommitOutcome::RepeatedValue(pointer) => {
                 let (function, generation) = (&self.version.function_name, response.generation);
-                tracing::warn!(%function, generation, pointer, "a commit repeated a unique value");
+                tracing::error!(%function, generation, pointer, "a commit repeated a unique value");
                 let text = format!("request {request_id} repeated a committed value at {pointer}");
                 self.version.log.report_failure(Some(generation), text);
                 // Its later values are likely to repeat too.
