@@ -16,7 +16,9 @@ replaces the other's data; the operator empties the wrong directory.
 
 - Data without the file has the plain system identifier, so the directories of 488863d are one history, and a rolling upgrade sees no change.
 - The value is sent in the existing field. With a new field, a returning machine that still runs 488863d would have streamed from the restored primary.
-- An empty member has no ID. It takes that of the leader or seed, because it would otherwise carry a foreign term to them.
+- An empty member has no ID. While its peers' IDs differ it heeds only a leader, and it copies a seed only while both peers are reachable. The first
+  version took the ID of any leader or seed. The model tester of this fix repeated `accept-data-loss` on a working member and replaced a disk: the
+  empty member copied that stale seed, and the manual's advice to empty the minority then lost 20 of 20 rows.
 - An agent whose data changes beneath it starts again as a new agent, so its term is always that of its data.
 
 Moving the term past the abandoned ones was rejected. Their number is unknown after a restore, and each skipped term needs a history file.
@@ -24,7 +26,7 @@ A term is therefore unique together with its history ID.
 
 ## Test
 
-`restore::member_from_before_a_restore_neither_leads_nor_is_erased`.
+`restore::member_from_before_a_restore_neither_leads_nor_is_erased` and `restore::empty_member_does_not_copy_a_seed_beside_a_primary`.
 
 ## Cost
 

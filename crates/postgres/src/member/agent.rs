@@ -453,15 +453,20 @@ impl<'a> Agent<'a> {
 
     fn run_step(&mut self, state: &ServerState) -> Option<Action> {
         let reports = self.heartbeat.get_reports(self.incarnation_start);
-        // A member without data must not pass the terms of one history to the leader of another.
-        let mut sources = reports.iter().flatten();
-        let source = sources.find(|report| report.status.is_leader() || report.status.is_seed());
-        let database_id = self.database_id.or_else(|| source?.database_id);
-        let is_foreign = |report: &Report| {
-            report
-                .database_id
-                .zip(database_id)
-                .is_some_and(|(a, b)| a != b)
+        let mut peer_ids = reports
+            .iter()
+            .flatten()
+            .filter_map(|report| report.database_id);
+        let do_peers_differ = peer_ids
+            .next()
+            .zip(peer_ids.next())
+            .is_some_and(|(a, b)| a != b);
+        let is_foreign = |report: &Report| match (self.database_id, report.database_id) {
+            (Some(own_id), Some(peer_id)) => own_id != peer_id,
+            // A member without data must neither choose between two histories, nor pass the terms of
+            // one to the leader of the other.
+            (None, Some(_)) => do_peers_differ && !report.status.is_leader(),
+            (_, None) => false,
         };
         self.foreign_index = reports
             .iter()
@@ -483,7 +488,7 @@ impl<'a> Agent<'a> {
         } else if let Some(index) = self.foreign_index {
             status.waiting_reason = Some(format!(
                 "ignoring member {index}, which has the data of another database, or of this one on \
-                 the other side of a restore; empty the directory that is wrong"
+                 the other side of a restore or accept-data-loss; move the wrong directory aside"
             ));
         } else if self.is_data_missing {
             status.waiting_reason = Some(format!(

@@ -8,7 +8,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use super::context::DATA_DIRECTORY;
+use super::context::{DATA_DIRECTORY, SEED_MARKER};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, write_private_file};
@@ -95,9 +95,19 @@ pub(super) fn read_identity(directory: &Path) -> Result<(Option<Contents>, Optio
     Ok((contents, database_id))
 }
 
-/// Gives the data a history ID that no other member has.
+/// Makes the data a seed, with a history ID that no other member has. The seed marker repeats that
+/// ID, so that a second call keeps it for the members that have already copied the seed.
 pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
-    write_private_file(&directory.join(HISTORY_FILE), generate_secret()?, account)
+    let paths = [HISTORY_FILE, SEED_MARKER].map(|name| directory.join(name));
+    if let [Ok(history_id), Ok(seed_id)] = paths.each_ref().map(fs::read)
+        && history_id == seed_id
+    {
+        return Ok(());
+    }
+    let history_id = generate_secret()?;
+    paths
+        .iter()
+        .try_for_each(|path| write_private_file(path, &history_id, account))
 }
 
 /// Returns the control file's first field, if the file has its full size and a valid checksum.

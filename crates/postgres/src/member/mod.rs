@@ -35,7 +35,7 @@ use self::identity::{Contents, inspect_contents, start_history};
 pub use self::postmaster::read_postmaster_pid;
 use crate::account::Account;
 use crate::error::{PostgresError, Result};
-use crate::files::{remove_path, write_private_file};
+use crate::files::remove_path;
 use crate::installation::find_postgres_directory;
 
 /// Runs the member `member_index` with its state in `directory`, until `shutdown` is cancelled.
@@ -90,8 +90,7 @@ pub fn accept_data_loss(directory: &Path) -> Result<()> {
     // The consent covers files and WAL that are shorter than they were.
     remove_path(&directory.join(file_sizes::RECORD_FILE))?;
     remove_path(&directory.join(flush_record::RECORD_FILE))?;
-    start_history(directory, &account)?;
-    write_private_file(&directory.join(SEED_MARKER), "", &account)
+    start_history(directory, &account)
 }
 
 /// Returns whether the member in `directory` has an accepted loss that no election has used yet.

@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use clonesafe_postgres::{MEMBER_COUNT, accept_data_loss};
+use clonesafe_postgres::{MEMBER_COUNT, Role, accept_data_loss};
 
 use crate::cluster::{Cluster, Statuses};
-use crate::writer::Writer;
+use crate::writer::{Writer, start_writing};
 
 #[tokio::test]
 async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
@@ -50,5 +50,35 @@ async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
     );
 
     cluster.replace_disk(standby);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn empty_member_does_not_copy_a_seed_beside_a_primary() {
+    let (mut cluster, writer, [primary, ..]) = start_writing("").await;
+    // Member 0 is the first that an empty member considers.
+    cluster.kill_member(primary);
+    writer.wait_for_writes().await;
+    cluster.start_member(primary);
+    let [primary, standbys @ ..] = cluster.wait_until_healthy().await;
+    let (seed, emptied) = (standbys[0].min(standbys[1]), standbys[0].max(standbys[1]));
+    accept_data_loss(&cluster.get_directory(seed)).unwrap();
+    cluster.wait_for_reason(primary, "accept-data-loss").await;
+    cluster
+        .wait_for_statuses("the seed", |statuses| {
+            matches!(
+                statuses[seed].as_ref()?.role,
+                Role::Detached { is_seed: true, .. }
+            )
+            .then_some(())
+        })
+        .await;
+    writer.wait_for_writes().await;
+
+    cluster.replace_disk(emptied);
+    cluster
+        .wait_for_reason(emptied, &format!("ignoring member {seed}"))
+        .await;
+    cluster.replace_disk(seed);
     writer.assert_recovery(&cluster).await;
 }

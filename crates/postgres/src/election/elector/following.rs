@@ -110,7 +110,8 @@ impl Elector {
 
     /// Gives an empty member data when there is no primary to copy.
     pub(super) fn find_first_data(&self, peers: &[&Status]) -> Option<Action> {
-        if self.status.role != Role::Empty {
+        // A peer that is not reachable may be the primary of a newer history than a seed's.
+        if self.status.role != Role::Empty || peers.len() < MEMBER_COUNT - 1 {
             return None;
         }
         if let Some(seed) = peers.iter().find(|peer| peer.is_seed()) {

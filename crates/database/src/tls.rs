@@ -1,0 +1,159 @@
+//! The URL parameters `sslmode` and `sslrootcert`, and the verification of the server's certificate.
+
+use std::sync::Arc;
+
+use percent_encoding::percent_decode_str;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::DatabaseError;
+
+#[derive(Default)]
+pub(crate) struct TlsOptions {
+    /// `None` selects the system's authorities.
+    authority_path: Option<String>,
+    skips_name_check: bool,
+}
+
+impl TlsOptions {
+    /// Also returns `url` without these options, which the driver's parser does not know.
+    pub(crate) fn extract_from_url(url: &str) -> (Self, String) {
+        let mut options = Self::default();
+        // As for the driver, a password may contain a question mark.
+        let host_index = url.find('@').unwrap_or(0);
+        let Some(offset) = url[host_index..].find('?') else {
+            return (options, url.to_owned());
+        };
+        let (base, query) = url.split_at(host_index + offset + 1);
+        let mut parameters = Vec::new();
+        for parameter in query.split('&') {
+            match parameter.split_once('=') {
+                Some(("sslrootcert", "system")) => options.authority_path = None,
+                Some(("sslrootcert", path)) => {
+                    options.authority_path =
+                        Some(percent_decode_str(path).decode_utf8_lossy().into());
+                }
+                Some(("sslmode", mode @ ("require" | "verify-ca" | "verify-full"))) => {
+                    options.skips_name_check = mode == "verify-ca";
+                    parameters.push("sslmode=require");
+                }
+                _ => parameters.push(parameter),
+            }
+        }
+        (options, format!("{base}{}", parameters.join("&")))
+    }
+
+    pub(crate) fn build_connector(
+        &self,
+        is_enabled: bool,
+    ) -> Result<MakeRustlsConnect, DatabaseError> {
+        let roots = Arc::new(
+            self.load_authorities(is_enabled)
+                .map_err(DatabaseError::InvalidTls)?,
+        );
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut config = rustls::ClientConfig::builder_with_provider(Arc::clone(&provider))
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default protocol versions")
+            .with_root_certificates(Arc::clone(&roots))
+            .with_no_client_auth();
+        if self.skips_name_check {
+            let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider).build();
+            let verifier =
+                verifier.map_err(|error| DatabaseError::InvalidTls(error.to_string()))?;
+            config
+                .dangerous()
+                .set_certificate_verifier(Arc::new(ChainVerifier(verifier)));
+        }
+        Ok(MakeRustlsConnect::new(config))
+    }
+
+    fn load_authorities(&self, is_enabled: bool) -> Result<RootCertStore, String> {
+        let mut roots = RootCertStore::empty();
+        match &self.authority_path {
+            Some(_) if !is_enabled => {
+                return Err("sslrootcert needs sslmode=verify-full or sslmode=verify-ca".into());
+            }
+            Some(path) => {
+                let certificates = CertificateDer::pem_file_iter(path)
+                    .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+                    .map_err(|error| format!("cannot read sslrootcert {path}: {error}"))?;
+                roots.add_parsable_certificates(certificates);
+                if roots.is_empty() {
+                    return Err(format!("sslrootcert {path} has no PEM certificate"));
+                }
+            }
+            // Anyone can get some certificate from one of the system's authorities.
+            None if self.skips_name_check => {
+                return Err("sslmode=verify-ca needs sslrootcert=FILE".into());
+            }
+            None if is_enabled => {
+                roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            }
+            None => {}
+        }
+        Ok(roots)
+    }
+}
+
+pub(crate) fn is_certificate_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    let cause = error.downcast_ref().and_then(std::io::Error::get_ref);
+    matches!(
+        cause.and_then(|cause| cause.downcast_ref()),
+        Some(rustls::Error::InvalidCertificate(_))
+    )
+}
+
+/// Accepts a valid certificate for any name.
+#[derive(Debug)]
+struct ChainVerifier(Arc<WebPkiServerVerifier>);
+
+impl ServerCertVerifier for ChainVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        // The name is checked only after the chain has passed.
+        match self
+            .0
+            .verify_server_cert(certificate, intermediates, name, ocsp_response, now)
+        {
+            Err(rustls::Error::InvalidCertificate(
+                CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. },
+            )) => Ok(ServerCertVerified::assertion()),
+            result => result,
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0
+            .verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0
+            .verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}
