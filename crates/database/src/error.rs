@@ -6,6 +6,14 @@ use std::error::Error as _;
 pub enum DatabaseError {
     #[error("invalid database URL: {0}; expected postgresql://USER:PASSWORD@HOST:PORT[,...]/NAME")]
     InvalidUrl(String),
+    #[error("invalid TLS options in the database URL: {0}")]
+    InvalidTls(String),
+    #[error("the database's certificate is refused: {0}; check sslrootcert and sslmode in its URL")]
+    UntrustedServer(String),
+    #[error(
+        "the database does not support TLS; enable it there, or add sslmode=disable to its URL"
+    )]
+    UnencryptedServer,
     #[error("the PostgreSQL setting {name} is '{value}'; set it to {requirement}")]
     UnsafeSetting {
         name: &'static str,
@@ -62,9 +70,10 @@ impl DatabaseError {
         self.has_code(&["0A000"])
     }
 
-    /// Returns whether the URL names a wrong login or database, or a role without privileges.
+    /// Returns whether the URL names a wrong login, database or TLS mode, or a role without privileges.
     pub(crate) fn is_access_denied(&self) -> bool {
         self.has_code(&["28", "3D", "42501"])
+            || matches!(self, Self::UntrustedServer(_) | Self::UnencryptedServer)
     }
 
     /// Returns whether the server lacks a function, or refuses it in its configuration.
@@ -87,6 +96,13 @@ impl From<tokio_postgres::Error> for DatabaseError {
                 code: error.code().code().to_owned(),
                 message: error.message().to_owned(),
             },
+            (None, Some(source)) if crate::tls::is_certificate_error(source) => {
+                Self::UntrustedServer(source.to_string())
+            }
+            // The driver has no error kind for it.
+            (None, Some(source)) if source.to_string() == "server does not support TLS" => {
+                Self::UnencryptedServer
+            }
             (None, Some(source)) => Self::Connection(format!("{error}: {source}")),
             (None, None) => Self::Connection(error.to_string()),
         }

@@ -32,6 +32,7 @@ mod role_credentials;
 mod role_sessions;
 mod secrets;
 mod timeouts;
+mod tls;
 
 pub use audit::OrphanEntries;
 pub use catalog::{StoredVersion, TrafficOutcome};

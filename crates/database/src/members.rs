@@ -1,6 +1,6 @@
 //! Splits a database URL into the members that it lists.
 
-use std::sync::Arc;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use tokio_postgres::Config;
@@ -8,6 +8,7 @@ use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::DatabaseError;
+use crate::tls::TlsOptions;
 
 const DEFAULT_PORT: u16 = 5432;
 
@@ -35,10 +36,11 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
             "it has more than one @; write each but the one before the host as %40".into(),
         ));
     }
+    let (tls_options, url) = TlsOptions::extract_from_url(url.trim());
     // The parser's detail can quote part of a password.
-    let parsed: Config = (url.trim().parse()).map_err(|_| {
+    let parsed: Config = url.parse().map_err(|_| {
         DatabaseError::InvalidUrl(
-            "bad syntax or an unsupported option (for TLS, use sslmode=require)".into(),
+            "bad syntax or an unsupported option (for TLS, use sslmode and sslrootcert)".into(),
         )
     })?;
     let (hosts, ports) = (parsed.get_hosts(), parsed.get_ports());
@@ -47,15 +49,21 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
         return Err(DatabaseError::InvalidUrl(cause));
     }
     let shared_config = copy_shared_options(&parsed);
-    let tls = build_tls_connector(shared_config.get_ssl_mode());
+    let tls = tls_options.build_connector(parsed.get_ssl_mode() == SslMode::Require)?;
     let build_member = |(index, host): (usize, &Host)| {
         let port = *ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT);
+        // `prefer`, the default, never falls back to plain text on a network.
+        let ssl_mode = match parsed.get_ssl_mode() {
+            SslMode::Prefer if is_local(host) => SslMode::Disable,
+            SslMode::Prefer => SslMode::Require,
+            mode => mode,
+        };
         let host = match host {
             Host::Tcp(name) => name.clone(),
             Host::Unix(path) => path.display().to_string(),
         };
         let mut config = shared_config.clone();
-        config.host(&host).port(port);
+        config.host(&host).port(port).ssl_mode(ssl_mode);
         Member {
             address: format!("{host}:{port}"),
             config,
@@ -73,12 +81,7 @@ fn copy_shared_options(parsed: &Config) -> Config {
         .channel_binding(parsed.get_channel_binding())
         .tcp_user_timeout(TCP_USER_TIMEOUT)
         .keepalives_idle(KEEPALIVE_INTERVAL)
-        .keepalives_interval(KEEPALIVE_INTERVAL)
-        // TLS always verifies the server, so `prefer` would fail on a self-signed certificate.
-        .ssl_mode(match parsed.get_ssl_mode() {
-            SslMode::Prefer => SslMode::Disable,
-            mode => mode,
-        });
+        .keepalives_interval(KEEPALIVE_INTERVAL);
     parsed.get_user().map(|user| config.user(user));
     parsed.get_password().map(|value| config.password(value));
     parsed.get_dbname().map(|name| config.dbname(name));
@@ -86,18 +89,16 @@ fn copy_shared_options(parsed: &Config) -> Config {
     config
 }
 
-fn build_tls_connector(ssl_mode: SslMode) -> MakeRustlsConnect {
-    let mut roots = rustls::RootCertStore::empty();
-    if ssl_mode != SslMode::Disable {
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+fn is_local(host: &Host) -> bool {
+    match host {
+        Host::Tcp(name) => {
+            name == "localhost"
+                || name
+                    .parse()
+                    .is_ok_and(|address: IpAddr| address.is_loopback())
+        }
+        Host::Unix(_) => true,
     }
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("the default provider supports the default protocol versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    MakeRustlsConnect::new(config)
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use percent_encoding::percent_decode_str;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, DigitallySignedStruct, RootCertStore, SignatureScheme};
@@ -47,12 +48,13 @@ impl TlsOptions {
         (options, format!("{base}{}", parameters.join("&")))
     }
 
+    /// Without `is_verified`, the connector accepts any certificate.
     pub(crate) fn build_connector(
         &self,
-        is_enabled: bool,
+        is_verified: bool,
     ) -> Result<MakeRustlsConnect, DatabaseError> {
         let roots = Arc::new(
-            self.load_authorities(is_enabled)
+            self.load_authorities(is_verified)
                 .map_err(DatabaseError::InvalidTls)?,
         );
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -61,21 +63,27 @@ impl TlsOptions {
             .expect("the default provider supports the default protocol versions")
             .with_root_certificates(Arc::clone(&roots))
             .with_no_client_auth();
-        if self.skips_name_check {
-            let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider).build();
-            let verifier =
-                verifier.map_err(|error| DatabaseError::InvalidTls(error.to_string()))?;
+        if self.skips_name_check || !is_verified {
+            let algorithms = provider.signature_verification_algorithms;
+            let builder = WebPkiServerVerifier::builder_with_provider(roots, provider);
+            let chain_verifier = is_verified.then(|| builder.build()).transpose();
+            let chain_verifier =
+                chain_verifier.map_err(|error| DatabaseError::InvalidTls(error.to_string()))?;
+            let verifier = NamelessVerifier {
+                chain_verifier,
+                algorithms,
+            };
             config
                 .dangerous()
-                .set_certificate_verifier(Arc::new(ChainVerifier(verifier)));
+                .set_certificate_verifier(Arc::new(verifier));
         }
         Ok(MakeRustlsConnect::new(config))
     }
 
-    fn load_authorities(&self, is_enabled: bool) -> Result<RootCertStore, String> {
+    fn load_authorities(&self, is_verified: bool) -> Result<RootCertStore, String> {
         let mut roots = RootCertStore::empty();
         match &self.authority_path {
-            Some(_) if !is_enabled => {
+            Some(_) if !is_verified => {
                 return Err("sslrootcert needs sslmode=verify-full or sslmode=verify-ca".into());
             }
             Some(path) => {
@@ -91,7 +99,7 @@ impl TlsOptions {
             None if self.skips_name_check => {
                 return Err("sslmode=verify-ca needs sslrootcert=FILE".into());
             }
-            None if is_enabled => {
+            None if is_verified => {
                 roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             }
             None => {}
@@ -108,11 +116,14 @@ pub(crate) fn is_certificate_error(error: &(dyn std::error::Error + 'static)) ->
     )
 }
 
-/// Accepts a valid certificate for any name.
+/// Accepts a certificate for any name, and without `chain_verifier` from any issuer.
 #[derive(Debug)]
-struct ChainVerifier(Arc<WebPkiServerVerifier>);
+struct NamelessVerifier {
+    chain_verifier: Option<Arc<WebPkiServerVerifier>>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
 
-impl ServerCertVerifier for ChainVerifier {
+impl ServerCertVerifier for NamelessVerifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -121,11 +132,17 @@ impl ServerCertVerifier for ChainVerifier {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
+        let Some(chain_verifier) = &self.chain_verifier else {
+            return Ok(ServerCertVerified::assertion());
+        };
         // The name is checked only after the chain has passed.
-        match self
-            .0
-            .verify_server_cert(certificate, intermediates, name, ocsp_response, now)
-        {
+        match chain_verifier.verify_server_cert(
+            certificate,
+            intermediates,
+            name,
+            ocsp_response,
+            now,
+        ) {
             Err(rustls::Error::InvalidCertificate(
                 CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. },
             )) => Ok(ServerCertVerified::assertion()),
@@ -139,8 +156,7 @@ impl ServerCertVerifier for ChainVerifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.0
-            .verify_tls12_signature(message, certificate, signature)
+        verify_tls12_signature(message, certificate, signature, &self.algorithms)
     }
 
     fn verify_tls13_signature(
@@ -149,11 +165,10 @@ impl ServerCertVerifier for ChainVerifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.0
-            .verify_tls13_signature(message, certificate, signature)
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
+        self.algorithms.supported_schemes()
     }
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clonesafe_database::{Database, Row, parameters};
+use clonesafe_database::{Database, DatabaseError, Row, parameters};
 use clonesafe_postgres::TemporaryServer;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
@@ -113,4 +113,25 @@ async fn server_is_verified_against_the_authority_in_the_url() {
             "{host} {mode} {file_name}: {message}"
         );
     }
+}
+
+#[tokio::test]
+async fn connection_to_another_machine_is_encrypted_by_default() {
+    let mut server = TemporaryServer::start().await.unwrap();
+    // Linux routes this address to the local server, but it is not a loopback address.
+    let url = server.get_url().replace("127.0.0.1", "0.0.0.0");
+    let sql = "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
+    let error = Database::connect_pool(&url, 1).await.err();
+    assert_eq!(
+        error,
+        Some(DatabaseError::UnencryptedServer),
+        "plain text was not refused"
+    );
+    query_row(&format!("{url}?sslmode=disable"), sql).await;
+
+    enable_tls(&mut server).await;
+    assert!(
+        query_row(&url, sql).await.get::<_, bool>(0),
+        "the connection has no TLS"
+    );
 }
