@@ -501,3 +501,33 @@ fn commits_are_lost_when_a_diverged_standby_reports_its_flush_position() {
     };
     assert!(count_runs_with_loss(safeguards, true) > 0);
 }
+
+/// The former primary is not trusted before it has caught up, so the third member has no quorum.
+#[test]
+#[should_panic(expected = "no primary was elected")]
+fn known_issue_commits_stop_if_the_successor_fails_before_the_former_primary_has_caught_up() {
+    let mut simulation = Simulation::new(0, SAFEGUARDS, true);
+    assert!(simulation.run_without_faults());
+    let find_primary = |members: &[Member], excluded_index| {
+        (0..MEMBER_COUNT).find(|index| members[*index].is_primary && *index != excluded_index)
+    };
+    let mut failed_index = MEMBER_COUNT;
+    for _ in 0..2 {
+        failed_index = find_primary(&simulation.members, failed_index).unwrap();
+        simulation.restart_agent(failed_index);
+        let running_indexes = (0..MEMBER_COUNT).filter(|index| *index != failed_index);
+        for index in running_indexes.clone().cycle().take(1000) {
+            simulation.members[index].peers[failed_index] = None;
+            running_indexes
+                .clone()
+                .for_each(|peer_index| simulation.deliver_status(index, peer_index));
+            simulation.run_step(index);
+            simulation.write_record(index);
+            simulation.replicate_wal(index);
+        }
+    }
+    assert!(
+        find_primary(&simulation.members, failed_index).is_some(),
+        "no primary was elected"
+    );
+}
