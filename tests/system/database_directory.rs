@@ -93,3 +93,30 @@ async fn postmaster_that_gets_sigterm_is_restarted() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn copy_of_a_running_cluster_does_not_use_its_database() {
+    let mut cluster = Cluster::start_default().await;
+    cluster.stop_nodes();
+    let (directory, copy_directory) = (
+        cluster.get_data_directory(),
+        cluster.create_directory("copy"),
+    );
+    let mut command = Command::new("cp");
+    command.arg("-a").arg(&directory).arg(&copy_directory);
+    run_command(command).await.assert_success();
+    let ports_json = fs::read(directory.join("ports.json")).unwrap();
+    let ports: serde_json::Value = serde_json::from_slice(&ports_json).unwrap();
+    let database_port = serde_json::json!({"database-0": ports["database-0"]});
+    fs::write(
+        copy_directory.join("data/ports.json"),
+        database_port.to_string(),
+    )
+    .unwrap();
+    cluster.restart_nodes().await;
+
+    let mut command = cluster.create_up_command();
+    command.current_dir(copy_directory).arg("--database-only");
+    // The copy's own server can fail first, and reports that the address is in use.
+    run_command(command).await.assert_failure("database-0");
+}

@@ -123,12 +123,27 @@ BEGIN
     RETURN generation;
 END $$;
 
+-- Hosts have renewed their certificates since the backup. Each that was valid then gets the time that it
+-- had left, and at least a week. TLS still checks the certificate's own expiry.
+CREATE FUNCTION clonesafe.extend_host_certificates() RETURNS void LANGUAGE sql AS $$
+    UPDATE clonesafe.host_keys
+    SET certificate_expires_at = greatest(certificate_expires_at,
+        now() + greatest(interval '7 days', certificate_expires_at - backup.time))
+    FROM (SELECT greatest(
+        (SELECT max(state_changed_at) FROM clonesafe.host_keys),
+        (SELECT max(expires_at) - interval '1 minute' FROM clonesafe.hosts WHERE isfinite(expires_at))
+    ) AS time) AS backup
+    WHERE state IN ('active', 'drained') AND certificate_expires_at > backup.time;
+$$;
+
 CREATE OR REPLACE PROCEDURE clonesafe.accept_restore(highest_known_generation bigint DEFAULT 0)
 LANGUAGE plpgsql AS $$
 DECLARE
     generation bigint := clonesafe.skip_lost_counters(highest_known_generation);
     target_host_id text;
 BEGIN
+    COMMIT;
+    PERFORM clonesafe.extend_host_certificates();
     COMMIT;
     FOR target_host_id IN SELECT host_id FROM clonesafe.hosts LOOP
         PERFORM clonesafe.lock_host(target_host_id);
@@ -149,6 +164,7 @@ BEGIN
         AND NOT EXISTS (SELECT FROM clonesafe.hosts WHERE isfinite(expires_at))
     THEN
         generation := clonesafe.skip_lost_counters(0);
+        PERFORM clonesafe.extend_host_certificates();
         UPDATE clonesafe.history
         SET first_generation = generation - (clonesafe.get_unix_time_us() - restored_at_us) / 100;
     END IF;

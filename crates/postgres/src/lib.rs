@@ -25,6 +25,7 @@ pub use member::{
     MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, has_accepted_data_loss,
     read_postmaster_pid, run_member,
 };
+pub use readiness::identify_server;
 pub use server::PrivateServer;
 pub use settings::ServerSize;
 pub use temporary::TemporaryServer;

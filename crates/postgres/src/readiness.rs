@@ -1,5 +1,6 @@
 //! Waits for a server that is starting.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
@@ -25,6 +26,17 @@ pub(crate) async fn wait_for_connection(url: &str, timeout: Duration) -> Result<
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns the data directory and the port of the server that `url` reaches.
+pub async fn identify_server(
+    url: &str,
+) -> std::result::Result<(PathBuf, String), tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(url, tokio_postgres::NoTls).await?;
+    tokio::spawn(connection);
+    let query = "SELECT current_setting('data_directory'), current_setting('port')";
+    let row = client.query_one(query, &[]).await?;
+    Ok((row.get::<_, &str>(0).into(), row.get(1)))
 }
 
 /// The client's errors keep the server's message in their source.

@@ -93,7 +93,7 @@ impl LocalCluster {
 
     async fn start_nodes(&self, supervisor: &mut Supervisor) -> Result<()> {
         supervisor.start_nodes(self.database.build_specs()?);
-        self.database.wait_until_ready().await?;
+        self.database.wait_until_ready(&self.directory).await?;
         let Some(services) = &self.services else {
             return Ok(());
         };

@@ -112,3 +112,29 @@ async fn version_that_the_backup_lacks_gets_no_grant() {
         .unwrap();
     assert_eq!(events[0].event.action, "restore");
 }
+
+#[tokio::test]
+async fn host_whose_certificate_was_valid_in_the_backup_is_known_after_the_restore() {
+    let (mut server, _) = start_backup().await;
+    let sql = server.start_server().await;
+    // The backup is 30 days old, and only the first certificate was valid then.
+    sql.execute_script(
+        "INSERT INTO clonesafe.hosts (host_id, expires_at) VALUES ('valid', now() - interval '30 days');
+        INSERT INTO clonesafe.host_keys
+            (public_key, host_id, token_id, authority_version, state_changed_at, certificate_expires_at)
+        SELECT name::bytea, name, '', 1, now() - interval '60 days', now() - age
+        FROM (VALUES ('valid', interval '25 days'), ('expired', interval '35 days')) AS keys (name, age)",
+    )
+    .await;
+    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    for (name, expected_count) in [("valid", 1), ("expired", 0)] {
+        let keys = format!(
+            "clonesafe.host_keys WHERE host_id = '{name}' AND certificate_expires_at > now()"
+        );
+        assert_eq!(
+            sql.count_rows(&keys).await,
+            expected_count,
+            "the expiry of {name} is wrong"
+        );
+    }
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clonesafe_database::Database;
-use clonesafe_postgres::{MEMBER_COUNT, ServerSize};
+use clonesafe_postgres::{MEMBER_COUNT, ServerSize, identify_server};
 use clonesafe_transport::write_private_file;
 
 use self::replicated::{ReplicatedDatabase, format_member_name};
@@ -22,6 +22,7 @@ use crate::cluster_file::NodeRecord;
 const POSTMASTER_ROLE: &str = "database";
 /// Covers crash recovery.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Exists from the first start on a restored database until `accept_restore` has run there.
 const RESTORE_MARKER: &str = "restore-pending";
 /// Nodes write to these only once they have used a database.
@@ -110,11 +111,29 @@ impl LocalDatabase {
         }
     }
 
-    pub async fn wait_until_ready(&self) -> Result<()> {
-        match self {
-            Self::Single(database) => database.wait_until_ready().await,
-            Self::Replicated(database) => database.wait_until_ready().await,
-        }
+    /// Refuses another cluster's server. A restored copy has the same ports and password.
+    pub async fn wait_until_ready(&self, directory: &DataDirectory) -> Result<()> {
+        let (server_directory, port) = loop {
+            match self {
+                Self::Single(database) => database.wait_until_ready().await?,
+                Self::Replicated(database) => database.wait_until_ready().await?,
+            }
+            match identify_server(&self.format_url()).await {
+                Ok(identity) => break identity,
+                Err(error) => tracing::warn!(%error, "cannot identify the database server"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        let (name, file_names) = match self {
+            Self::Single(_) => (single::NODE_NAME, "ports.json"),
+            Self::Replicated(_) => ("the database", "ports.json and replication.json"),
+        };
+        ensure!(
+            server_directory.starts_with(directory.get_path("")),
+            "cannot use port {port} for {name}; the server of {} has it. Stop that cluster, or change the port in {file_names}",
+            server_directory.display()
+        );
+        Ok(())
     }
 
     /// Returns the postmasters that the supervisor does not start itself.

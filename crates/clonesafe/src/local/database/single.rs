@@ -13,7 +13,7 @@ use super::{POSTMASTER_ROLE, START_TIMEOUT};
 use crate::local::ports::PortTable;
 use crate::local::supervisor::{NodeSpec, Tier};
 
-const NODE_NAME: &str = "database-0";
+pub const NODE_NAME: &str = "database-0";
 const RECOVERY_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct SingleDatabase {
