@@ -19,6 +19,8 @@ replaces the other's data; the operator empties the wrong directory.
 - An empty member has no ID. While its peers' IDs differ it heeds only a leader, and it copies a seed only while both peers are reachable. The first
   version took the ID of any leader or seed. The model tester of this fix repeated `accept-data-loss` on a working member and replaced a disk: the
   empty member copied that stale seed, and the manual's advice to empty the minority then lost 20 of 20 rows.
+- For a running member, the command only leaves its consent. The agent starts the history once both peers are empty, and drops the consent if there is a
+  primary. The same tester had run it on a surviving primary that the standbys were already copying, which split the members.
 - An agent whose data changes beneath it starts again as a new agent, so its term is always that of its data.
 
 Moving the term past the abandoned ones was rejected. Their number is unknown after a restore, and each skipped term needs a history file.

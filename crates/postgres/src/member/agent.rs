@@ -16,14 +16,19 @@ use super::file_sizes::{self, FileSizeMonitor};
 use super::flush_record::record_flushed_lsn;
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
-use super::identity::{CONTROL_FILE, Contents, inspect_contents, read_database_id, read_identity};
+use super::identity::{
+    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, read_database_id, read_identity,
+    start_history,
+};
 use super::leadership::publish_leadership;
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
 use super::wal_files::WalFiles;
 use super::{data, fence, timeline};
-use crate::election::{Action, Elector, Incarnation, Role, Safeguards, ServerState, Statuses};
+use crate::election::{
+    Action, Elector, Incarnation, MEMBER_COUNT, Role, Safeguards, ServerState, Status, Statuses,
+};
 use crate::error::{IoContext, Result};
 use crate::files::{remove_path, write_private_file};
 use crate::orphans::{escalate_shutdown, kill_server_processes};
@@ -233,10 +238,27 @@ impl<'a> Agent<'a> {
         }
     }
 
-    /// The operator can start a new history while the member runs.
-    fn update_database_id(&mut self) -> Result<()> {
-        if let Some(Contents::Database { system_id }) = self.contents {
-            self.database_id = Some(read_database_id(&self.context.get_path(""), system_id)?);
+    /// Starts a new history if the operator has asked for one and no other member has data. With a
+    /// primary nothing is lost, and a new history would separate this member from the others.
+    fn apply_consent(&mut self) -> Result<()> {
+        let directory = self.context.get_path("");
+        let Some(Contents::Database { system_id }) = self.contents else {
+            return Ok(());
+        };
+        if is_consent_pending(&directory) {
+            let peers = self.peers.iter().flatten();
+            if peers
+                .clone()
+                .chain([self.elector.get_status()])
+                .any(Status::is_leader)
+            {
+                tracing::warn!("ignoring accept-data-loss, because the database has a primary");
+                return remove_path(&self.context.get_path(SEED_MARKER));
+            }
+            if peers.filter(|peer| peer.role == Role::Empty).count() == MEMBER_COUNT - 1 {
+                start_history(&directory, &self.context.account)?;
+                self.database_id = Some(read_database_id(&directory, system_id)?);
+            }
         }
         Ok(())
     }
@@ -265,6 +287,11 @@ impl<'a> Agent<'a> {
             && !self.has_data_changed()
             && !self.context.is_outdated(false)
         {
+            let database_id = self.database_id;
+            self.apply_consent()?;
+            if self.database_id != database_id {
+                break;
+            }
             let action = self.run_step(&state);
             self.is_data_missing =
                 action == Some(Action::Initialize) && self.has_any_member_had_data();
@@ -326,7 +353,7 @@ impl<'a> Agent<'a> {
                     self.start_failure_count = 0;
                 }
             }
-            self.update_database_id()?;
+            self.apply_consent()?;
             let action = self.run_step(&state);
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());

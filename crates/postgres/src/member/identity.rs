@@ -9,9 +9,10 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use super::context::{DATA_DIRECTORY, SEED_MARKER};
+use super::{file_sizes, flush_record};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
-use crate::files::{generate_secret, write_private_file};
+use crate::files::{generate_secret, remove_path, write_private_file};
 
 pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
 /// `pg_basebackup` and `pg_rewind` copy it. Data that was never restored has none.
@@ -104,10 +105,27 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     {
         return Ok(());
     }
+    // The consent covers files and WAL that are shorter than they were.
+    remove_path(&directory.join(file_sizes::RECORD_FILE))?;
+    remove_path(&directory.join(flush_record::RECORD_FILE))?;
     let history_id = generate_secret()?;
     paths
         .iter()
         .try_for_each(|path| write_private_file(path, &history_id, account))
+}
+
+/// Returns whether the data has a history of its own that no election has used yet.
+pub(super) fn is_seed(directory: &Path) -> bool {
+    read_marker_length(directory).is_some_and(|length| length > 0)
+}
+
+/// Returns whether the operator has accepted a loss, and the history has not been started.
+pub(super) fn is_consent_pending(directory: &Path) -> bool {
+    read_marker_length(directory) == Some(0)
+}
+
+fn read_marker_length(directory: &Path) -> Option<u64> {
+    Some(directory.join(SEED_MARKER).metadata().ok()?.len())
 }
 
 /// Returns the control file's first field, if the file has its full size and a valid checksum.

@@ -31,11 +31,11 @@ pub use self::config::{MemberAddress, ReplicationConfig};
 use self::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use self::heartbeat::Heartbeat;
 pub use self::heartbeat::fetch_statuses;
-use self::identity::{Contents, inspect_contents, start_history};
+use self::identity::{Contents, inspect_contents, is_seed, start_history};
 pub use self::postmaster::read_postmaster_pid;
 use crate::account::Account;
 use crate::error::{PostgresError, Result};
-use crate::files::remove_path;
+use crate::files::{LockedDirectory, write_private_file};
 use crate::installation::find_postgres_directory;
 
 /// Runs the member `member_index` with its state in `directory`, until `shutdown` is cancelled.
@@ -77,7 +77,8 @@ async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()
 }
 
 /// Starts a new history from the member in `directory`, although it may lack acknowledged commits.
-/// Empty members copy it, and members with the earlier history are ignored.
+/// Empty members copy it, and members with the earlier history are ignored. A running member does so
+/// once both peers are empty, and not at all if there is a primary.
 pub fn accept_data_loss(directory: &Path) -> Result<()> {
     let data_directory = directory.join(DATA_DIRECTORY);
     if !matches!(inspect_contents(directory)?, Contents::Database { .. }) {
@@ -87,10 +88,15 @@ pub fn accept_data_loss(directory: &Path) -> Result<()> {
         });
     }
     let account = Account::select(&find_postgres_directory(&data_directory)?, [])?;
-    // The consent covers files and WAL that are shorter than they were.
-    remove_path(&directory.join(file_sizes::RECORD_FILE))?;
-    remove_path(&directory.join(flush_record::RECORD_FILE))?;
-    start_history(directory, &account)
+    match LockedDirectory::open(directory) {
+        Ok(_lock) => start_history(directory, &account),
+        // The agent knows whether the database works, and whether a peer is copying the data.
+        Err(PostgresError::DirectoryInUse { .. }) if !is_seed(directory) => {
+            write_private_file(&directory.join(SEED_MARKER), "", &account)
+        }
+        Err(PostgresError::DirectoryInUse { .. }) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// Returns whether the member in `directory` has an accepted loss that no election has used yet.

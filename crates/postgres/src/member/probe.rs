@@ -8,9 +8,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::types::PgLsn;
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
-use super::context::{Context, DATA_DIRECTORY, SEED_MARKER};
+use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::read_control_data;
 use super::flush_record::read_flushed_lsn;
+use super::identity::is_seed;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
@@ -172,7 +173,7 @@ impl Probe {
             upstream_index: find_upstream(context, row.get("connection_string")),
             streaming_timeline: streaming_timeline.map(i32::cast_unsigned),
             position: None,
-            is_seed: context.get_path(SEED_MARKER).exists(),
+            is_seed: is_seed(&context.get_path("")),
         };
         if self.detachment != Detachment::Complete {
             self.terminate_receiver(row.get("receiver_pid"));

@@ -4,7 +4,7 @@ use std::fs;
 
 use clonesafe_postgres::{MEMBER_COUNT, Role, accept_data_loss};
 
-use crate::cluster::{Cluster, Statuses};
+use crate::cluster::{Cluster, POLLER, Statuses};
 use crate::writer::{Writer, start_writing};
 
 #[tokio::test]
@@ -62,7 +62,9 @@ async fn empty_member_does_not_copy_a_seed_beside_a_primary() {
     cluster.start_member(primary);
     let [primary, standbys @ ..] = cluster.wait_until_healthy().await;
     let (seed, emptied) = (standbys[0].min(standbys[1]), standbys[0].max(standbys[1]));
+    cluster.kill_member(seed);
     accept_data_loss(&cluster.get_directory(seed)).unwrap();
+    cluster.start_member(seed);
     cluster.wait_for_reason(primary, "accept-data-loss").await;
     cluster
         .wait_for_statuses("the seed", |statuses| {
@@ -80,5 +82,22 @@ async fn empty_member_does_not_copy_a_seed_beside_a_primary() {
         .wait_for_reason(emptied, &format!("ignoring member {seed}"))
         .await;
     cluster.replace_disk(seed);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn running_member_ignores_the_consent_while_there_is_a_primary() {
+    let (cluster, writer, [primary, standby, _]) = start_writing("").await;
+    for index in [primary, standby] {
+        accept_data_loss(&cluster.get_directory(index)).unwrap();
+        let is_ignored = async || {
+            cluster
+                .read_log(index)
+                .contains("ignoring accept-data-loss")
+        };
+        POLLER
+            .wait_until("the consent is ignored", is_ignored)
+            .await;
+    }
     writer.assert_recovery(&cluster).await;
 }
