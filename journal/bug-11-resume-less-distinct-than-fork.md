@@ -51,8 +51,10 @@ executable allows no marker, and a musl node is too plain to recognize without o
 
 ## Handlers that assume that the threads are gone
 
-- Child handlers alone would unlock what was never locked, so the checkpoint runs the prepare handlers. Other threads run
-  meanwhile, because OpenBLAS's joins its pool.
+- Child handlers alone would unlock what was never locked, so the checkpoint runs the prepare handlers. At first the other threads ran
+  meanwhile, because OpenBLAS's joins its pool. A model tester showed that one then waits forever for a lock that the child handler replaces, in 10 of 10 workers.
+  They now run only once a handler sleeps, which leaves that case open (`worker_known_issues.rs`). Parent handlers would release such a lock, but also
+  one that the child handler has released.
 - A pool that resets its condition variable breaks if the old waiters continue. The restore compares each waiter count after the
   handlers, and leaves those threads stopped.
 - libuv resets its pool lazily, after that comparison, and gRPC closes its listeners. Skipping every library that has a thread would also

@@ -12,6 +12,7 @@ what a library lets them reach. The clone check sees nothing in a branch that no
 | `fastrand`'s thread-local word | Its symbol |
 | libc's `random` | `initstate` returns the address of the state. |
 | musl's `rand` | A marker seed, which is then searched. `srand` alone gives 32 of its 64 bits. |
+| Python's, under a client that runs no SnapStart hook | The checkpoint calls the SDK's scan, and its reseeding runs as an at-fork handler. A pinned root filesystem without the SDK gets neither. |
 | SQLite | `sqlite3_randomness(0)` runs with the at-fork handlers. |
 
 Reseeding every ChaCha generator was the first idea. It would silently change a function that derives reproducible tokens from a constant or secret seed.

@@ -289,3 +289,35 @@ async fn jemalloc_keeps_the_threads_of_the_image() {
     );
     assert_eq!(counts, (5.into(), 1.into()));
 }
+
+/// The prepare handler computes for long enough that a running thread would reach its lock.
+#[tokio::test]
+async fn thread_does_not_wait_for_a_lock_that_a_child_handler_replaces() {
+    const SOURCE: &str = "import os, threading, time
+lock, is_locked = threading.Lock(), False
+def prepare_fork():
+    global is_locked
+    lock.acquire()
+    is_locked, start_time = True, time.thread_time()
+    while time.thread_time() < start_time + 0.2:
+        pass
+def replace_lock():
+    global lock
+    lock = threading.Lock()
+def take_lock():
+    while not is_locked:
+        time.sleep(0.15)
+    lock.acquire()
+os.register_at_fork(before=prepare_fork, after_in_child=replace_lock)
+thread = threading.Thread(target=take_lock, daemon=True)
+thread.start()
+def handler(event, context):
+    thread.join(20)
+    return thread.is_alive()";
+    let cluster = Cluster::start_default().await;
+    let settings = "handler_timeout = '25s'\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("lock", SOURCE, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    let clones = Clones::invoke_function(&cluster, "lock", 1).await;
+    assert_eq!(clones.0, [false], "the thread still waits");
+}

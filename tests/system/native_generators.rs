@@ -95,3 +95,22 @@ async fn generators_of_each_c_library_are_distinct() {
         );
     }
 }
+
+/// Version 2 knows no SnapStart hooks.
+#[tokio::test]
+async fn python_generators_are_distinct_under_awslambdaric_2() {
+    const SOURCE: &str = "import random
+generator = random.Random()
+def handler(event, context): return {'value': str(generator.random())}";
+    let cluster = Cluster::start_default().await;
+    let directory = cluster.create_directory("python");
+    let manifest = format!(
+        "name = 'python'\nruntime = 'python'\n\
+         command = ['python3', '-m', 'awslambdaric', 'app.handler']\n{SETTINGS}"
+    );
+    fs::write(directory.join("function.toml"), manifest).unwrap();
+    fs::write(directory.join("app.py"), SOURCE).unwrap();
+    fs::write(directory.join("requirements.txt"), "awslambdaric==2.2.1").unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    assert_eq!(list_repeating_rows(&cluster, "python").await, [].into());
+}

@@ -108,3 +108,35 @@ def handler(event, context):
         "a worker held more than twice its memory_mib"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "a thread waits for a lock that was replaced")]
+async fn known_issue_thread_reaches_a_lock_while_a_prepare_handler_sleeps() {
+    const SOURCE: &str = "import os, threading, time
+lock, is_locked = threading.Lock(), False
+def prepare_fork():
+    global is_locked
+    lock.acquire()
+    is_locked = True
+    time.sleep(3)
+def replace_lock():
+    global lock
+    lock = threading.Lock()
+def take_lock():
+    while not is_locked:
+        time.sleep(0.05)
+    lock.acquire()
+os.register_at_fork(before=prepare_fork, after_in_child=replace_lock)
+thread = threading.Thread(target=take_lock, daemon=True)
+thread.start()
+def handler(event, context):
+    thread.join(2)
+    return thread.is_alive()";
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, SOURCE, "").await;
+    let response = invoke_function(&cluster, "request").await;
+    assert_ne!(
+        response.body, "true",
+        "a thread waits for a lock that was replaced"
+    );
+}

@@ -102,11 +102,6 @@ impl Tracer {
         }
     }
 
-    pub(super) fn release_other_threads(&mut self, tid: u32) -> Result<(), SystemError> {
-        let mut other_threads = self.threads.extract_if(.., |thread| thread.tid != tid);
-        other_threads.try_for_each(|thread| control_thread(libc::PTRACE_DETACH, thread.tid, 0))
-    }
-
     /// `/proc` shows a killed process as one without descriptors or mappings, not as an error.
     pub(super) fn check_still_stopped(&self) -> Result<(), CheckpointError> {
         let registers = read_registers(self.pid);
@@ -224,7 +219,7 @@ impl StoppedThread {
     ///
     /// Such a thread is in the middle of a handover. If an SDK keeps it stopped in a worker, glibc's
     /// next `pthread_cond_signal` waits for it forever, as the release of Python's GIL does.
-    fn has_missed_wakeup(&self, memory: &File) -> bool {
+    pub(super) fn has_missed_wakeup(&self, memory: &File) -> bool {
         let mut word = [0; 4];
         (self.find_awaited_futex())
             .is_some_and(|address| memory.read_exact_at(&mut word, address).is_ok())
@@ -323,7 +318,7 @@ pub(super) fn read_thread_state(tid: u32) -> Option<char> {
 }
 
 /// Returns the user and system time of all threads, or zero if the process is gone.
-fn read_cpu_time(pid: u32) -> Duration {
+pub(super) fn read_cpu_time(pid: u32) -> Duration {
     let stat = read_proc_file(pid, "stat").unwrap_or_default();
     let tick_counts = [14, 15].map(|number| read_stat_field(&stat, number).unwrap_or(0));
     CLOCK_TICK * u32::try_from(tick_counts.iter().sum::<u64>()).unwrap_or(u32::MAX)

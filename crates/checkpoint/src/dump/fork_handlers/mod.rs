@@ -28,7 +28,7 @@ const PYTHON_FUNCTION_NAMES: [&str; 7] = [
 ];
 const PY_FILE_INPUT: u64 = 257;
 
-/// Runs the prepare handlers on the thread with `tid` while the others run, and stops the process
+/// Runs the prepare handlers on the thread with `tid`, and stops the process
 /// again. Returns what that thread must call in each worker, and the memory to randomize before.
 pub(super) fn run_prepare_handlers(
     tracer: Tracer,

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import functools
 import gc
+import importlib
 import operator
 import os
 import sys
@@ -86,7 +87,23 @@ def run_handlers(handlers: list[Handler]) -> None:
             sys.__excepthook__(type(error), error, error.__traceback__)
 
 
+def prepare_reseeding() -> None:
+    """Reseed through the SDK if the runtime has run none of its hooks, like `awslambdaric` 2."""
+    try:
+        reseeding = importlib.import_module("clonesafe._reseeding")
+    except ModuleNotFoundError as error:
+        # A pinned root filesystem may lack the SDK.
+        if error.name != "clonesafe":
+            raise
+        return
+    # A scan always finds the generator of `random`.
+    if not reseeding._frozen_generators:
+        reseeding.prepare_reseeding()
+        child_handlers.append(reseeding.reseed_worker)
+
+
 def run_before_handlers() -> None:
+    prepare_reseeding()
     before_handlers, registered_child_handlers = (
         [handler for handler in handlers if not is_skipped(handler)]
         for handlers in list_registered_handlers()
