@@ -15,6 +15,8 @@ const DYNAMIC_BUILD: &str = "$CC -shared -fPIC -o plugin.so plugin.c && \
     $CC -O2 -pthread -DPLUGIN_PATH='\"./plugin.so\"' -o bootstrap main.c -ldl";
 const STATIC_BUILD: &str = "$CC -O2 -pthread -static -o bootstrap main.c plugin.c";
 const EXECUTOR_FIELDS: [&str; 2] = ["asyncio_executor", "uvloop_executor"];
+/// The restore is a second protection of `uuid_utils`.
+const KEEP_NATIVE_GENERATORS: &str = "keep_native_generators";
 const PYTHON_SDK: &str = "handler = 'app.handler'";
 const AWSLAMBDARIC: &str = "command = ['python3', '-m', 'awslambdaric', 'app.handler']";
 
@@ -213,13 +215,16 @@ async fn handlers_run_under_the_python_sdk_and_the_aws_runtimes() {
 
 #[tokio::test]
 async fn values_repeat_without_the_handlers_and_the_new_pid() {
-    let cluster = Cluster::start_with_faults(&["skip_fork_handlers", "keep_pid"]).await;
+    let cluster =
+        Cluster::start_with_faults(&["skip_fork_handlers", "keep_pid", KEEP_NATIVE_GENERATORS])
+            .await;
     deploy_c_with_lock(&cluster, "default").await;
     let common_fields = ["plugin", "pid", "main_thread_id"];
     let c_fields = [&common_fields[..], &["executable", "new_thread_id"]].concat();
     check_clones(&cluster, "default", &c_fields).await;
     deploy_python(&cluster, "aws", AWSLAMBDARIC).await;
-    let mut python_fields = [common_fields, ["uuid_utils", "own_handler", "random"]].concat();
+    // A SnapStart hook still reseeds `random`.
+    let mut python_fields = [&common_fields[..], &["uuid_utils", "own_handler"]].concat();
     python_fields.extend(EXECUTOR_FIELDS);
     check_clones(&cluster, "aws", &python_fields).await;
     assert_eq!(
@@ -230,7 +235,8 @@ async fn values_repeat_without_the_handlers_and_the_new_pid() {
 
 #[tokio::test]
 async fn thread_local_generator_repeats_on_the_images_default_executors() {
-    let cluster = Cluster::start_with_faults(&["keep_default_executors"]).await;
+    let cluster =
+        Cluster::start_with_faults(&["keep_default_executors", KEEP_NATIVE_GENERATORS]).await;
     deploy_python(&cluster, "sdk", PYTHON_SDK).await;
     check_clones(&cluster, "sdk", &EXECUTOR_FIELDS).await;
 }

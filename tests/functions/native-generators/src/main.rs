@@ -22,6 +22,8 @@ macro_rules! store_generator {
 }
 
 fn create_stored_generators() -> [(&'static str, Draw); 5] {
+    let mut stream_generator = ChaCha20Rng::from_os_rng();
+    stream_generator.set_stream(1);
     [
         (
             "0_8",
@@ -36,7 +38,7 @@ fn create_stored_generators() -> [(&'static str, Draw); 5] {
             store_generator!(rand_0_10::make_rng::<rand_0_10::rngs::StdRng>()),
         ),
         ("chacha8", store_generator!(ChaCha8Rng::from_os_rng())),
-        ("chacha20", store_generator!(ChaCha20Rng::from_os_rng())),
+        ("chacha20", store_generator!(stream_generator)),
     ]
 }
 

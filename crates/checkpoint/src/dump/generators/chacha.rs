@@ -24,6 +24,8 @@ const BUFFER_LENGTH: usize = 256;
 const BUFFER_BLOCK_COUNT: u64 = 4;
 /// The index of a buffer that has no output left.
 const EMPTY_INDEX: u8 = 64;
+/// A larger counter before a nonzero stream number would match any `f32` that precedes a zero.
+const MAX_STREAM_COUNTER: u64 = 1 << 23;
 /// Random keys have 30 on average, and fewer than this once in 10^11.
 const MIN_DISTINCT_KEY_BYTE_COUNT: usize = 18;
 
@@ -31,19 +33,33 @@ const MIN_DISTINCT_KEY_BYTE_COUNT: usize = 18;
 /// `ThreadRng` before 0.10 has further ones.
 const BUFFER_OFFSETS: [i64; 7] = [-272, -256, 48, 52, 56, 64, 80];
 /// The offsets of an unused generator's buffer and of its separate index, before `rand` 0.10.
-const UNUSED_LAYOUTS: [(i64, i64); 5] = [(-272, -16), (-256, 48), (48, 304), (56, 48), (64, 48)];
+const UNUSED_LAYOUTS: [(i64, i64); 4] = [(-272, -16), (-256, 48), (56, 48), (64, 48)];
 
 pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Generator>> {
     // The constants are aligned to only four bytes.
     let markers = [(*b"expand 3", 16), (*b"nd 32-by", 12)];
     let markers = markers.map(|(bytes, key_offset)| (u64::from_le_bytes(bytes), key_offset));
-    let (mut generators, mut last_key_address) = (Vec::new(), 0);
+    let (mut generators, mut last_key_address, mut last_index_address) = (Vec::new(), 0, 0);
+    let empty_index = u64::from(EMPTY_INDEX);
     scan_words(memory, mappings, |address, words: [u64; 6]| {
         let [key_words @ .., counter, stream] = words;
-        let key_address = match markers.iter().find(|marker| marker.0 == words[0]) {
-            Some((_, key_offset)) => address + key_offset,
-            None if stream == 0 && is_counter(counter) && is_key(key_words) => address,
-            None => return,
+        if words[0] == empty_index {
+            last_index_address = address;
+        }
+        // Each candidate costs several reads, so the words themselves must rule out most arrays.
+        let is_used =
+            counter != 0 && is_counter(counter) && (stream == 0 || counter < MAX_STREAM_COUNTER);
+        let follows_index = counter == 0 && address == last_index_address + 16;
+        let key_address = match (markers.iter().find(|marker| marker.0 == words[0]), words) {
+            (Some((_, key_offset)), _) => address + key_offset,
+            _ if (is_used || follows_index) && is_key(key_words) => address,
+            // The window is one word past the key of an unused generator whose index follows.
+            (_, [_, second, third, 0, _, index])
+                if index == empty_index && is_large_word(second | third) =>
+            {
+                address - 8
+            }
+            _ => return,
         };
         if key_address > last_key_address && generators.len() < MAX_GENERATOR_COUNT {
             let generator = Candidate {
