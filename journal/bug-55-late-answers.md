@@ -33,4 +33,8 @@ This build, a test build on 4 shared cores, ran with its lease node paused and i
 deadline helps. Closing the listener would leave refusing to the kernel, but gives clients no status. A higher priority needs a privilege, and does not help against steal.
 The 11.6 s of a starting gateway were not reproduced.
 
+With these fixes, the whole test suite ran beside other builds, at a load average of about 300 on 32 cores. Three history runs had 4 late responses of 120,675,
+1 of 36,643 and 1 of 36,975, the slowest after 9.3 s. Restores missed their 2 s in the same runs, and three of those responses, in two separate clusters, ended within 0.1 s.
+That suggests a stall of the machine, which was not confirmed.
+
 **Cost.** Three pauses within 20 s count as starvation, and refuse load that the gateway might have served, for up to 5 s after the last.
