@@ -10,6 +10,10 @@
 | A gateway that resumed from a pause used old routes. | See [the deposed primary](bug-03-deposed-primary-at-the-gateway.md). | |
 | A misspelled `traffic_percent` gave all traffic. | Unknown fields were ignored. | They get 400. |
 
+The model tester who checked these fixes found three gaps. `deploy` made another request before its ticket, and a TLS handshake hid a request's wait; the
+ticket now comes first, and the handshake counts toward the age. A moved build's new version ID was above a later deletion's ticket and brought the function back; the publication
+now compares the deployment's own ticket.
+
 **Options that failed.** Ordering all commands by their start times would make a rollback depend on the database's clock across a failover. Comparing image IDs on the
 host leaves a window until the host learns of the publication.
 

@@ -102,3 +102,77 @@ async fn commands_that_waited_at_a_paused_gateway_yield_to_later_ones() {
     }
     assert_eq!(list_current_versions(&cluster).await, [(Some(1), true)]);
 }
+
+#[tokio::test]
+async fn deploy_that_waited_for_a_tls_handshake_yields_to_a_later_rollback() {
+    let cluster = start_cluster_with_two_versions().await;
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let [chain_path, key_path] = ["chain.pem", "key.pem"].map(|name| cluster.get_path().join(name));
+    fs::write(&chain_path, certified.cert.pem()).unwrap();
+    fs::write(&key_path, certified.signing_key.serialize_pem()).unwrap();
+    let gateway = cluster.start_extra_node("gateway", "paused", |command| {
+        command
+            .arg("--tls-certificate-file")
+            .arg(&chain_path)
+            .arg("--tls-key-file")
+            .arg(&key_path);
+    });
+    let gateway = gateway.await;
+    let run_client = |arguments: &[&str]| {
+        let mut command = cluster.create_client_command(arguments);
+        command.arg(format!("--gateway-url=https://{}", gateway.get_address()));
+        command.arg("--ca-file").arg(&chain_path);
+        command.env("CLONESAFE_API_TOKEN", &cluster.get_client().api_token);
+        crate::harness::run_command(command)
+    };
+    wait_until("the gateway is ready", async || {
+        run_client(&["functions"]).await.exit_code == Some(0)
+    })
+    .await;
+
+    let pause = Pause::stop_process(gateway.get_pid());
+    let port = gateway
+        .get_address()
+        .parse::<std::net::SocketAddr>()
+        .unwrap()
+        .port();
+    let overtake_deploy = async {
+        // State 01 is an established connection, and the last field has its unread bytes.
+        let is_waiting = |line: &str| {
+            let fields = Vec::from_iter(line.split_whitespace());
+            fields[1].ends_with(&format!(":{port:04X}"))
+                && fields[3] == "01"
+                && !fields[4].ends_with(":00000000")
+        };
+        wait_until("the handshake waits", async || {
+            fs::read_to_string("/proc/net/tcp")
+                .unwrap()
+                .lines()
+                .any(is_waiting)
+        })
+        .await;
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        let request = cluster
+            .get_client()
+            .build_request(reqwest::Method::POST, "/v1/functions/app/traffic");
+        // The response begins once the rollback has its ticket.
+        let response = request
+            .json(&serde_json::json!({"action": "rollback"}))
+            .send()
+            .await
+            .unwrap();
+        drop(pause);
+        response.text().await.unwrap();
+    };
+    let directory = cluster.get_path().join("app");
+    let (output, ()) = tokio::join!(
+        run_client(&["deploy", directory.to_str().unwrap()]),
+        overtake_deploy
+    );
+    assert_eq!(
+        output.exit_code,
+        Some(1),
+        "the deploy did not yield: {output:?}"
+    );
+    assert_eq!(list_current_versions(&cluster).await, [(Some(1), false)]);
+}

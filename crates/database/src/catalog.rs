@@ -121,13 +121,28 @@ impl Database {
         &self,
         version: &FunctionVersion,
     ) -> Result<Option<u32>, DatabaseError> {
+        self.publish_version_with_ticket(version.version_id, version)
+            .await
+    }
+
+    /// [`Self::publish_version`] for a deployment that started with `ticket`.
+    pub async fn publish_version_with_ticket(
+        &self,
+        ticket: u64,
+        version: &FunctionVersion,
+    ) -> Result<Option<u32>, DatabaseError> {
         let parameters = parameters![
+            ticket.cast_signed(),
             version.version_id.cast_signed(),
             version.function_name.clone(),
             version.image_id.clone(),
             version.encode_to_vec(),
         ];
-        let call = self.call_procedure("clonesafe.publish_version", parameters, FAILOVER_TIMEOUT);
+        let call = self.call_procedure(
+            "clonesafe.publish_version_with_ticket",
+            parameters,
+            FAILOVER_TIMEOUT,
+        );
         Ok(get_number(&call.await?, "number"))
     }
 

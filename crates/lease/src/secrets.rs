@@ -20,7 +20,8 @@ pub(crate) struct Secrets {
 impl Secrets {
     pub(crate) fn new(database: Database, keys: Keys) -> Self {
         Self {
-            database,
+            // A host counts each answer as current.
+            database: database.with_barrier(),
             keys,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
         }

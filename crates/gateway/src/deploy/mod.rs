@@ -162,7 +162,9 @@ async fn deploy_version(
         config: build_request.config,
         number: 0,
     };
-    let number = database.publish_version(&version).await?;
+    let number = database
+        .publish_version_with_ticket(ticket, &version)
+        .await?;
     version.number = number.ok_or_else(|| DeployError::Deleted(version.function_name.clone()))?;
     tracing::info!(
         version.function_name,

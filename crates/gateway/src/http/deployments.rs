@@ -13,7 +13,7 @@ use super::authorization::Caller;
 use super::database::get_database;
 use super::document::read_document;
 use super::error::ApiError;
-use super::server::ReceiptTime;
+use super::server::CommandStart;
 use super::stream::stream_events;
 use super::tickets::reserve_ticket;
 use super::{FunctionName, GatewayState, objects};
@@ -29,7 +29,7 @@ pub(super) struct DeploySummary {
 pub(super) async fn deploy_function(
     State(gateway): GatewayState,
     Extension(caller): Extension<Caller>,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     FunctionName(function_name): FunctionName,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -41,7 +41,7 @@ pub(super) async fn deploy_function(
         .try_acquire_owned()
         .map_err(|_| ApiError::Refused("too many deployments are running".to_owned()))?;
     let ticket = match request.ticket {
-        None => reserve_ticket(&gateway, &function_name, receipt_time).await?,
+        None => reserve_ticket(&gateway, &function_name, start_time).await?,
         Some(ticket) => ticket,
     };
     if !database.claim_ticket(ticket, &function_name).await? {

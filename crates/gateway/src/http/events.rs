@@ -27,7 +27,7 @@ use super::database::get_database;
 use super::document::MAX_DOCUMENT_BYTES;
 use super::error::ApiError;
 use super::route::Logging;
-use super::server::ReceiptTime;
+use super::server::CommandStart;
 use super::stream::is_stream;
 use super::tickets::check_order;
 use crate::Gateway;
@@ -58,7 +58,7 @@ pub(super) async fn list_events(
 pub(super) async fn log_change(
     State((gateway, action, logging)): State<(Arc<Gateway>, &'static str, Logging)>,
     Extension(caller): Extension<Caller>,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     path: Result<RawPathParams, RawPathParamsRejection>,
     request: Request,
     next: Next,
@@ -104,7 +104,7 @@ pub(super) async fn log_change(
         }
     }
     let order = match parts.method {
-        Method::PUT | Method::DELETE => check_order(&gateway, parts.uri.path(), receipt_time).await,
+        Method::PUT | Method::DELETE => check_order(&gateway, parts.uri.path(), start_time).await,
         _ => Ok(()),
     };
     let response = match order {

@@ -21,6 +21,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
@@ -54,6 +55,10 @@ pub(super) struct PeerAddress(pub IpAddr);
 /// reads it much later.
 #[derive(Clone, Copy)]
 pub(super) struct ReceiptTime(pub Instant);
+
+/// The extension of every request: its receipt time, less any TLS handshake that it has waited for.
+#[derive(Clone, Copy)]
+pub(super) struct CommandStart(pub Instant);
 
 impl ReceiptTime {
     fn read_from_socket(socket_fd: RawFd) -> Self {
@@ -102,7 +107,7 @@ pub async fn serve_connections(
                     match &certificate {
                         Some(certificate) => connections
                             .spawn(connection.serve_tls(stream, certificate.get_acceptor())),
-                        None => connections.spawn(connection.serve_http(stream)),
+                        None => connections.spawn(connection.serve_http(stream, Duration::ZERO)),
                     };
                 }
                 Err(error) => {
@@ -152,12 +157,17 @@ struct Connection {
 
 impl Connection {
     async fn serve_tls(self, stream: TcpStream, acceptor: TlsAcceptor) {
+        let ReceiptTime(hello_time) = ReceiptTime::read_from_socket(self.socket_fd);
         if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-            self.serve_http(stream).await;
+            self.serve_http(stream, hello_time.elapsed()).await;
         }
     }
 
-    async fn serve_http(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn serve_http(
+        self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        handshake_duration: Duration,
+    ) {
         let Self {
             address,
             socket_fd,
@@ -165,10 +175,15 @@ impl Connection {
             shutdown,
         } = self;
         let router = TowerToHyperService::new(router);
+        let handshake_duration = Mutex::new(handshake_duration);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(address);
             let receipt_time = ReceiptTime::read_from_socket(socket_fd);
             request.extensions_mut().insert(receipt_time);
+            let delay = std::mem::take(&mut *handshake_duration.lock());
+            request
+                .extensions_mut()
+                .insert(CommandStart(receipt_time.0 - delay));
             router.call(request)
         });
         {

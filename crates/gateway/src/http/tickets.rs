@@ -6,17 +6,17 @@ use clonesafe_protocol::api::Ticket;
 
 use super::database::get_database;
 use super::error::ApiError;
-use super::server::ReceiptTime;
+use super::server::CommandStart;
 use super::{FunctionName, GatewayState};
 use crate::Gateway;
 use crate::versions::VersionError;
 
 pub(super) async fn create_ticket(
     State(gateway): GatewayState,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<Ticket>, ApiError> {
-    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    let ticket = reserve_ticket(&gateway, &name, start_time).await?;
     Ok(Json(Ticket { ticket }))
 }
 
@@ -25,11 +25,11 @@ pub(super) async fn create_ticket(
 pub(super) async fn check_order(
     gateway: &Gateway,
     path: &str,
-    receipt_time: ReceiptTime,
+    start_time: CommandStart,
 ) -> Result<(), ApiError> {
     // No function has such a name.
     let name = format!("/{}", blake3::hash(path.as_bytes()));
-    reserve_ticket(gateway, &name, receipt_time)
+    reserve_ticket(gateway, &name, start_time)
         .await
         .map(drop)
         .map_err(|error| match error {
@@ -45,10 +45,10 @@ pub(super) async fn check_order(
 pub(super) async fn reserve_ticket(
     gateway: &Gateway,
     function_name: &str,
-    ReceiptTime(receipt_time): ReceiptTime,
+    CommandStart(start_time): CommandStart,
 ) -> Result<u64, ApiError> {
     let database = get_database(gateway)?;
-    let ticket = database.reserve_ticket(function_name, receipt_time.elapsed());
+    let ticket = database.reserve_ticket(function_name, start_time.elapsed());
     let ticket = ticket.await.map_err(VersionError::from)?;
     Ok(ticket.ok_or_else(|| VersionError::Superseded(function_name.to_owned()))?)
 }

@@ -13,7 +13,7 @@ use super::authorization::Caller;
 use super::database::get_database;
 use super::document::read_document;
 use super::error::ApiError;
-use super::server::ReceiptTime;
+use super::server::CommandStart;
 use super::stream::stream_events;
 use super::tickets::reserve_ticket;
 use super::{FunctionName, GatewayState};
@@ -42,7 +42,7 @@ pub(super) async fn list_versions(
 
 pub(super) async fn change_traffic(
     State(gateway): GatewayState,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     FunctionName(name): FunctionName,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -54,7 +54,7 @@ pub(super) async fn change_traffic(
         return Err(ApiError::InvalidRequest(message));
     }
     let database = get_database(&gateway)?;
-    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    let ticket = reserve_ticket(&gateway, &name, start_time).await?;
     let routing = Arc::clone(&gateway.routing);
     // It needs no deployment permit: running deployments must not block a rollback.
     Ok(stream_events(|events| async move {
@@ -64,11 +64,11 @@ pub(super) async fn change_traffic(
 
 pub(super) async fn pause_function(
     State(gateway): GatewayState,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<FunctionTraffic>, ApiError> {
     let database = get_database(&gateway)?;
-    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    let ticket = reserve_ticket(&gateway, &name, start_time).await?;
     Ok(Json(
         versions::set_paused(&database, ticket, &name, true).await?,
     ))
@@ -76,11 +76,11 @@ pub(super) async fn pause_function(
 
 pub(super) async fn unpause_function(
     State(gateway): GatewayState,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<FunctionTraffic>, ApiError> {
     let database = get_database(&gateway)?;
-    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    let ticket = reserve_ticket(&gateway, &name, start_time).await?;
     Ok(Json(
         versions::set_paused(&database, ticket, &name, false).await?,
     ))
@@ -88,11 +88,11 @@ pub(super) async fn unpause_function(
 
 pub(super) async fn delete_function(
     State(gateway): GatewayState,
-    Extension(receipt_time): Extension<ReceiptTime>,
+    Extension(start_time): Extension<CommandStart>,
     FunctionName(name): FunctionName,
 ) -> Result<Json<FunctionTraffic>, ApiError> {
     let database = get_database(&gateway)?;
-    let ticket = reserve_ticket(&gateway, &name, receipt_time).await?;
+    let ticket = reserve_ticket(&gateway, &name, start_time).await?;
     Ok(Json(
         versions::delete_function(&database, ticket, &name).await?,
     ))

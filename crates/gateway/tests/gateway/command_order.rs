@@ -1,13 +1,20 @@
 //! A deployment publishes only what its caller has asked for.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use clonesafe_database::parameters;
-use clonesafe_protocol::api::Ticket;
+use clonesafe_protocol::api::{DeployEvent, Ticket};
 
 use crate::cluster::{Cluster, TIMEOUT, TestResult, assert_error, create_deploy_request};
 
 #[tokio::test]
 async fn image_of_an_abandoned_build_does_not_count_for_the_published_version() -> TestResult {
     let cluster = Cluster::start_nodes(1).await?;
+    cluster.hosts[0]
+        .0
+        .state
+        .abandons_next_build
+        .store(true, SeqCst);
     assert_eq!(cluster.gateway.publish_version("abandoned").await?, 1);
     let sql = "SELECT cardinality(array_positions(ready_version_ids, version_id)), cardinality(ready_version_ids)
         FROM clonesafe.hosts, clonesafe.function_versions WHERE function_name = 'abandoned'";
@@ -59,5 +66,31 @@ async fn misspelled_field_and_used_or_foreign_ticket_are_refused() -> TestResult
         "is used",
     )
     .await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn moved_build_does_not_undo_a_deletion() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    let gateway = &cluster.gateway;
+    gateway.publish_version("moved").await?;
+    let response = gateway
+        .create_post_request("/v1/functions/moved/tickets")
+        .send()
+        .await?;
+    let mut request = create_deploy_request();
+    request.ticket = Some(response.json::<Ticket>().await?.ticket);
+    let deletion = gateway.create_request(reqwest::Method::DELETE, "/v1/functions/moved");
+    deletion.send().await?.error_for_status()?;
+    cluster.hosts[0]
+        .0
+        .state
+        .abandons_next_build
+        .store(true, SeqCst);
+    let event = gateway.deploy_function("moved", &request).await?.pop();
+    assert!(
+        matches!(&event, Some(DeployEvent::Failed { message, .. }) if message.contains("deleted during the build")),
+        "the deployment did not yield to the deletion: {event:?}"
+    );
     Ok(())
 }

@@ -20,9 +20,6 @@ use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
-/// The first build of the function `abandoned` leaves its image on the host, and reports a failure.
-static HAS_ABANDONED_BUILD: AtomicBool = AtomicBool::new(false);
-
 pub type RpcResult<T> = Result<Response<T>, Status>;
 
 /// A gRPC server on a thread of its own, which can be paused and killed as a process can.
@@ -170,6 +167,8 @@ pub struct HostState {
     pub are_loads_blocked: watch::Sender<bool>,
     pub is_ledger_unreachable: AtomicBool,
     pub refuses_images: AtomicBool,
+    /// The build leaves its image on the host, and reports a failure.
+    pub abandons_next_build: AtomicBool,
 }
 
 impl TestHost {
@@ -255,7 +254,7 @@ impl host_server::Host for TestHost {
     ) -> RpcResult<Self::BuildImageStream> {
         let request = request.into_inner();
         let last_event = match request.function_name.as_str() {
-            "abandoned" if !HAS_ABANDONED_BUILD.swap(true, SeqCst) => {
+            _ if self.state.abandons_next_build.swap(false, SeqCst) => {
                 let version = FunctionVersion {
                     version_id: request.version_id,
                     ..FunctionVersion::default()
