@@ -39,6 +39,9 @@ def list_tree(root_pids: list[int]) -> list[int]:
 def read_private_mib(pid: int) -> float:
     """Returns anonymous memory plus page tables. Pages shared with a parent count in full."""
     with suppress(*EXIT_ERRORS):
+        # Only a worker's init process has no descriptor. Its memory is the worker's.
+        if not os.listdir(f"/proc/{pid}/fd"):
+            return 0
         rows = map(bytes.split, Path(f"/proc/{pid}/status").read_bytes().splitlines())
         return sum(int(row[1]) for row in rows if row[0] in (b"RssAnon:", b"VmPTE:")) / 1024
     return 0

@@ -63,7 +63,7 @@ import os
 
 import clonesafe
 
-keys = {"plain": "image", "nested": "image", "nested_before": "image"}
+keys = {"plain": "image", "nested": "image", "nested_before": "image", "late": "image"}
 
 
 def register_key(name):
@@ -78,6 +78,7 @@ clonesafe.register_before_checkpoint(
 
 
 def handler(event, context):
+    register_key("late")
     return keys if event else {}
 "#;
 
@@ -88,7 +89,7 @@ async fn hooks_that_hooks_register_run_under_both_runtimes() {
     let aws_directory = write_aws_function(&cluster, "aws", NESTED_HOOKS);
     for (name, directory) in [("sdk", sdk_directory), ("aws", aws_directory)] {
         cluster.deploy_directory(directory, &[]).await;
-        assert_fields_are_distinct(&cluster, name, 3).await;
+        assert_fields_are_distinct(&cluster, name, 4).await;
     }
 }
 
@@ -160,6 +161,11 @@ async fn generators_are_reseeded_under_awslambdaric() {
     let directory = write_aws_function(&cluster, "aws", STORED_GENERATORS);
     cluster.deploy_directory(directory, &[]).await;
     assert_fields_are_distinct(&cluster, "aws", 3).await;
+
+    let directory = write_aws_function(&cluster, "without-hooks", STORED_GENERATORS);
+    fs::write(directory.join("requirements.txt"), "awslambdaric==2.2.1").unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    assert_fields_are_distinct(&cluster, "without-hooks", 3).await;
 }
 
 const SECRET_READER: &str = r#"

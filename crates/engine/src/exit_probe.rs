@@ -13,16 +13,15 @@ pub struct ExitProbe {
 }
 
 impl ExitProbe {
-    /// The kernel sets the flag before it closes a process's sockets, and the launcher's child
-    /// shares the worker's descriptors. So this is true once the worker's death has closed one.
+    /// The kernel sets the flag before it closes a process's sockets, so this is true once the
+    /// worker's death has closed one. The worker is the first child of its namespace's init.
     pub fn is_exiting(self) -> bool {
-        let read_flags = |pid: &u32| {
+        let find_first_child = |pid: u32| list_children(pid).first().copied();
+        let read_flags = |pid: u32| {
             let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
             read_stat_field(&stat, FLAGS_FIELD)
         };
-        let flags = list_children(self.launcher_pid)
-            .first()
-            .and_then(read_flags);
-        flags.is_none_or(|flags| flags & EXITING_FLAG != 0)
+        let worker_pid = find_first_child(self.launcher_pid).and_then(find_first_child);
+        (worker_pid.and_then(read_flags)).is_none_or(|flags| flags & EXITING_FLAG != 0)
     }
 }

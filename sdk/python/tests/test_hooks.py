@@ -73,3 +73,9 @@ def test_hook_is_refused_under_a_runtime_that_runs_none(register):
         register(print)
     _hooks.declare_sdk_runtime()
     assert register(print) is print
+
+
+def test_decorated_generator_function_fails():
+    register_after_restore(functools.wraps(generator_hook)(lambda: generator_hook()))
+    with pytest.raises(TypeError, match="a call would not run it"):
+        _hooks.run_after_restore_hooks(reports_hooks=False)

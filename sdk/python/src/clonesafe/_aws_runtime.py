@@ -27,6 +27,16 @@ def _prepare_checkpoint(after_restore_registrations: list[object]) -> None:
     _reseeding.prepare_reseeding()
     after_restore_registrations.insert(0, (_reseeding.reseed_worker, (), {}))
 
+    def finish_restore() -> None:
+        # A hook can append further ones, which `awslambdaric` still runs.
+        if after_restore_registrations[-1] is last_registration:
+            _hooks.finish_restore()
+        else:
+            after_restore_registrations.append(last_registration)
+
+    last_registration: object = (finish_restore, (), {})
+    after_restore_registrations.append(last_registration)
+
 
 def _check_registrations(register: Callable[..., object]) -> Callable[..., object]:
     # The parameter has its name from `snapshot_restore_py`.

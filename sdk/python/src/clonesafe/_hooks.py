@@ -67,10 +67,12 @@ def check_hook(hook: Hook) -> None:
 
 
 def call_hook(hook: Hook) -> None:
-    """Call `hook`, which may be a plain wrapper of a coroutine function."""
+    """Call `hook`, which may be a plain wrapper of a coroutine or generator function."""
     if inspect.iscoroutine(result := hook()):
         result.close()
         raise _create_deferred_error(hook)
+    if inspect.isgenerator(result) or inspect.isasyncgen(result):
+        check_hook(inspect.unwrap(_remove_arguments(hook)))
 
 
 def declare_sdk_runtime() -> None:
@@ -103,7 +105,6 @@ def begin_restore() -> None:
 
 
 def run_after_restore_hooks(reports_hooks: bool) -> None:
-    global _phase
     while _after_restore_hooks or _get_aws_registrations("get_after_restore"):
         if _after_restore_hooks:
             hook = _after_restore_hooks.pop(0)
@@ -115,6 +116,11 @@ def run_after_restore_hooks(reports_hooks: bool) -> None:
             connection.send_message(encode_request("/clonesafe/v1/hook", report))
             release_connection(connection)
         call_hook(hook)
+    finish_restore()
+
+
+def finish_restore() -> None:
+    global _phase
     _phase = _Phase.SERVING
     _drain_hooks(_after_restore_hooks, 0)
 
@@ -122,6 +128,8 @@ def run_after_restore_hooks(reports_hooks: bool) -> None:
 def _forward_hook(hook: Hook, aws_function_name: str) -> bool:
     """Check `hook`, and return whether `awslambdaric` has taken it."""
     check_hook(hook)
+    if _phase is _Phase.SERVING:
+        return False
     aws_runtime = sys.modules.get("awslambdaric.bootstrap")
     if hasattr(aws_runtime, "on_init_complete") and not is_sdk_runtime():
         os.environ[_RUNNER_VARIABLE] = "awslambdaric"
