@@ -218,7 +218,11 @@ async fn stop_node(spec: &NodeSpec, mut child: Child) {
             "killing {}, which did not stop in {stop_timeout:?}",
             spec.name
         );
-        if timeout(stop_timeout, child.kill()).await.is_err() {
+        // On a busy machine, a killed host needs seconds to release its images and namespaces.
+        if timeout(Duration::from_secs(20), child.kill())
+            .await
+            .is_err()
+        {
             tracing::error!("{} is in uninterruptible sleep; check the disk", spec.name);
         }
     }
