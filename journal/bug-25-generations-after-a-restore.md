@@ -12,6 +12,9 @@ A restore continues at twice the clock, and generations then follow the clock at
 clock after 1998, and a later one with any clock that is past the first two hundredth of the time since the previous restore. If the counter is above that
 value, or the clock is before the last restore, it moves by 2^40 and a random amount of up to 2^47. That case is safe with high probability, not by construction.
 
+A host that kept running can have seen a higher, lost generation. The first fix continued just above it, and the model tester of that fix got 8 repeated nonces.
+Such a report now causes the random step too.
+
 | Option | Verdict |
 |---|---|
 | A fixed step | Two restores of one backup repeat each other. |

@@ -28,7 +28,13 @@ DECLARE
     first_generation bigint;
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtext('clonesafe.generations'), 0);
-    first_generation := greatest(nextval('clonesafe.generations'), highest_seen + 1, clock_generation);
+    first_generation := greatest(nextval('clonesafe.generations'), clock_generation);
+    -- After a restore, such a value is lost, and other hosts have seen the values that follow it.
+    IF highest_seen >= first_generation THEN
+        first_generation := CASE WHEN (SELECT restored_at_us = 0 FROM clonesafe.history)
+            THEN highest_seen + 1
+            ELSE clonesafe.skip_lost_values(highest_seen, 0, true, 1::bigint << 40) END;
+    END IF;
     PERFORM setval('clonesafe.generations', first_generation + count - 1);
     -- Rolling back this block releases the lock now instead of after replication. It does not
     -- undo setval.
@@ -101,10 +107,9 @@ DECLARE
     now_us bigint := clonesafe.get_unix_time_us();
     is_clock_behind boolean := now_us < (SELECT restored_at_us FROM clonesafe.history);
     generation bigint := clonesafe.skip_lost_values(
-        clonesafe.allocate_generations(1, highest_known_generation), 2 * now_us, is_clock_behind,
-        1::bigint << 40);
+        greatest(clonesafe.allocate_generations(1, 0), highest_known_generation), 2 * now_us,
+        is_clock_behind, 1::bigint << 40);
 BEGIN
-    PERFORM clonesafe.allocate_generations(1, generation);
     PERFORM clonesafe.lock_catalog();
     UPDATE clonesafe.history SET
         -- Hosts cache images by version ID.
@@ -120,6 +125,8 @@ BEGIN
         generation, json_build_object('action', 'restore', 'outcome', 'succeeded',
             'details', json_build_object('last_restored_event_id', max(event_id)))
     FROM clonesafe.events;
+    PERFORM pg_advisory_xact_lock(hashtext('clonesafe.generations'), 0);
+    PERFORM setval('clonesafe.generations', greatest(nextval('clonesafe.generations'), generation));
     RETURN generation;
 END $$;
 

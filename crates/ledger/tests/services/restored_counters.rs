@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use clonesafe_database::Database;
 use clonesafe_protocol::rpc::FunctionConfig;
 
-use crate::harness::{LONG_TTL, Member, Services, publish_version};
+use crate::harness::{LONG_TTL, Member, Services, Sql, publish_version};
 
 const WEEK_US: i64 = 7 * 24 * 3600 * 1_000_000;
 
@@ -137,4 +137,28 @@ async fn host_whose_certificate_was_valid_in_the_backup_is_known_after_the_resto
             "the expiry of {name} is wrong"
         );
     }
+}
+
+#[tokio::test]
+async fn generations_do_not_continue_from_a_lost_one_that_a_host_has_seen() {
+    let (mut server, backup) = start_backup().await;
+    let start_us = 1_800_000_000_000_000;
+    let values = restore_and_count(&mut server, &backup, start_us, 4_000_000_000_000_000).await;
+    let lost_generations = Vec::from_iter(
+        values
+            .iter()
+            .filter(|entry| entry.0 == 0)
+            .map(|entry| entry.1),
+    );
+    restore_and_count(&mut server, &backup, start_us + WEEK_US, 0).await;
+    let sql = Sql::open_connection(server.get_url()).await;
+    let query = format!(
+        "SELECT clonesafe.allocate_generations(1, {})",
+        lost_generations[0]
+    );
+    let generation = sql.query_number(&query).await;
+    assert!(
+        lost_generations.iter().all(|lost| *lost < generation),
+        "{generation} repeats"
+    );
 }
