@@ -6,7 +6,9 @@ use clonesafe_database::Database;
 use clonesafe_protocol::rpc::{CommitItem, CommitStatus, FunctionConfig};
 use tonic::Code;
 
-use crate::harness::{Host, LONG_TTL, Member, Members, Services, Sql, publish_version, wait_until};
+use crate::harness::{
+    Host, LONG_TTL, Member, Members, Services, Sql, TIMEOUT, publish_version, wait_until,
+};
 
 /// Resends `item`, which `sql`'s server lacks, and checks that it does not commit a second time.
 async fn assert_refused(host: &Host, item: &CommitItem, sql: &Sql) {
@@ -89,4 +91,19 @@ async fn primary_with_an_old_disk_is_refused_until_the_restore_is_accepted() {
         CommitStatus::Committed
     );
     assert!(catalog.reserve_version_id().await.unwrap() > lost_version_id);
+}
+
+/// These pools have no `CLONESAFE_STATE_DIRECTORY`.
+#[tokio::test]
+#[should_panic(expected = "the loss was not detected")]
+async fn known_issue_node_without_a_state_directory_forgets_its_commits_at_a_restart() {
+    let mut server = Member::prepare_directory(None);
+    let old_disk = Member::prepare_directory(Some(&server));
+    server.start_server().await;
+    drop(Database::connect(server.get_url()).await.unwrap());
+    server.kill_server();
+    server.replace_disk(&old_disk);
+    server.start_server().await;
+    let connection = tokio::time::timeout(TIMEOUT, Database::connect(server.get_url()));
+    assert!(connection.await.is_err(), "the loss was not detected");
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
@@ -227,4 +228,59 @@ async fn former_primary_that_lost_the_end_of_its_wal_is_rebuilt() {
         directory.join("data.damaged-1").exists(),
         "the member kept its data"
     );
+}
+
+/// PostgreSQL takes a page of zeros for an unused one, and the agent reads no page.
+#[tokio::test]
+#[should_panic(expected = "a trusted standby lacks a row")]
+async fn known_issue_zeroed_table_page_is_not_detected() {
+    let (mut cluster, _writer, [primary, standby, _]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    // No later record may restore the page.
+    let statement = "CREATE TABLE old WITH (autovacuum_enabled = off) AS SELECT 1";
+    client.batch_execute(statement).await.unwrap();
+    let table_path = query_text(&client, "SELECT pg_relation_filepath('old')").await;
+    let lsn = query_text(&client, "SELECT pg_current_wal_insert_lsn()::text").await;
+    let standby_client = cluster.connect_member(standby).await;
+    let has_restartpoint = async || {
+        client.batch_execute("CHECKPOINT").await.unwrap();
+        standby_client.batch_execute("CHECKPOINT").await.unwrap();
+        let query = format!("SELECT (redo_lsn >= '{lsn}')::text FROM pg_control_checkpoint()");
+        query_text(&standby_client, &query).await == "true"
+    };
+    POLLER.wait_until("a restartpoint", has_restartpoint).await;
+    cluster.kill_member(standby);
+    fs::write(
+        cluster.get_directory(standby).join("data").join(table_path),
+        [0; 8192],
+    )
+    .unwrap();
+    cluster.start_member(standby);
+    cluster.wait_until_healthy().await;
+    let row_count = query_text(
+        &cluster.connect_member(standby).await,
+        "SELECT count(*)::text FROM old",
+    )
+    .await;
+    assert_eq!(row_count, "1", "a trusted standby lacks a row");
+}
+
+/// Its disk may be intact and have the only current copy, so it cannot vote as an empty member.
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_member_that_fails_without_damage_blocks_an_election_of_all_three() {
+    let mut cluster = Cluster::start("").await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    fs::write(
+        cluster.get_directory(2).join("data/postgresql.auto.conf"),
+        "unknown = 1",
+    )
+    .unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    cluster.wait_for_reason(2, "exits at each start").await;
+    let result = cluster
+        .config
+        .wait_until_ready(Duration::from_secs(15))
+        .await;
+    assert!(result.is_ok(), "no primary was elected");
 }
