@@ -23,6 +23,8 @@ a namespace on Linux 6.14 allows 4,194,304: Sonyflake ORs the PID into 16 bits, 
 would repeat IDs that `fork` keeps distinct. `set_tid` does not move a namespace's counter, so PID 1 also writes `ns_last_pid`.
 Setting it to the PID would give a worker's first child the PID of the next worker; hence the separate range.
 
+PID 1 has none of the worker's descriptors. The outbound relay still asked it whether the worker was exiting, so under load a crash looked like an orderly end.
+
 The host kills the worker and PID 1, through two pidfds. With PID 1's alone, the worker would run until PID 1 is scheduled.
 
 ## The main thread's ID

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Response, run_command};
+use crate::harness::{Cluster, Response, lock_descriptor_passing, run_command};
 
 const NAME: &str = "python-state";
 /// More than the host keeps spare slots, so slots are reused.
@@ -87,6 +87,8 @@ async fn check_workers(cluster: Cluster, runtime_module: &str) {
 
 #[tokio::test]
 async fn library_state_works_under_the_sdk() {
+    // The fork server receives descriptors.
+    let _lock = lock_descriptor_passing();
     let cluster = Cluster::create_builder().drop_privileges().start_cluster();
     check_workers(cluster.await, "clonesafe.bootstrap").await;
 }

@@ -1,6 +1,6 @@
 //! Tells whether a worker is exiting, before its exit is reported.
 
-use clonesafe_sandbox::{list_children, read_stat_field};
+use clonesafe_sandbox::{list_children, list_threads, read_stat_field};
 
 /// The field of `/proc/PID/stat` with the kernel's flags, and its flag `PF_EXITING`.
 const FLAGS_FIELD: usize = 9;
@@ -13,15 +13,16 @@ pub struct ExitProbe {
 }
 
 impl ExitProbe {
-    /// The kernel sets the flag before it closes a process's sockets, so this is true once the
-    /// worker's death has closed one. The worker is the first child of its namespace's init.
+    /// The kernel closes a process's sockets after it has set the flag of every thread. So this is
+    /// true once the worker's death has closed one.
     pub fn is_exiting(self) -> bool {
-        let find_first_child = |pid: u32| list_children(pid).first().copied();
-        let read_flags = |pid: u32| {
-            let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-            read_stat_field(&stat, FLAGS_FIELD)
+        let is_thread_exiting = |tid: u32| {
+            let stat = std::fs::read_to_string(format!("/proc/{tid}/stat")).unwrap_or_default();
+            read_stat_field(&stat, FLAGS_FIELD).is_none_or(|flags| flags & EXITING_FLAG != 0)
         };
+        // The launcher's child is the init process, whose first child is the worker.
+        let find_first_child = |pid| list_children(pid).first().copied();
         let worker_pid = find_first_child(self.launcher_pid).and_then(find_first_child);
-        (worker_pid.and_then(read_flags)).is_none_or(|flags| flags & EXITING_FLAG != 0)
+        worker_pid.is_none_or(|pid| list_threads(pid).into_iter().all(is_thread_exiting))
     }
 }
