@@ -13,6 +13,8 @@
 **Options that failed.** A hold during backups would keep prompt deletion, but a gateway cannot see a snapshot or a copy of the store, so every
 existing backup script would have stayed unsafe. A gateway that exits on a wrong store would also stop serving invocations, which need none.
 
+With a lost store, `up` at first waited 300 s for each image, because hosts retry a refused store like an outage. It now names the cause and starts without them.
+
 **Cost.** The ciphertext of a revoked or deleted version stays for 24 to 26 hours instead of seconds; hosts still purge it at once. A key rotation doubles the store for a
 day. Each written object costs two more `HEAD` requests. A cluster that has lost its store needs `accept_empty_image_store()`. A scoped credential could
 tell from an upload's duration whether the store already had that exact content.

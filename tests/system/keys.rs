@@ -147,7 +147,12 @@ async fn running_node_adds_its_rotations_to_a_restored_ring_under_the_backups_ro
     rotate_key(&cluster, "root").await;
 
     restore_ring(&cluster, &backup).await;
-    // The gateway compares its ring with the stored one before it answers.
+    wait_until("a node's poll has repaired the ring", async || {
+        read_stored_ring(&cluster).await != backup
+    })
+    .await;
+    // That node may have lacked the last activation. The gateway compares its ring with the
+    // stored one before it answers.
     cluster.run_client(&["keys", "list"]).await.assert_success();
     fs::write(&path, old_key).unwrap();
     cluster.restart_nodes().await;

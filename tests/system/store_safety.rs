@@ -102,6 +102,11 @@ async fn gateway_refuses_an_unmounted_store_until_it_returns_or_its_loss_is_acce
 
     mount_empty_store();
     wait_for_refusal(&cluster).await;
+    cluster.restart_nodes().await;
+    assert!(
+        cluster.read_log("up").contains(WRONG_STORE),
+        "`up` did not name the cause"
+    );
     let consent = "CALL clonesafe.accept_empty_image_store()";
     cluster
         .connect_database()

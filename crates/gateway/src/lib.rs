@@ -35,7 +35,7 @@ use crate::health::Health;
 use crate::http::Admission;
 pub use crate::http::{TlsCertificate, TlsError};
 use crate::image_store::ImageStore;
-pub use crate::image_store::{BucketError, S3Location, StoreLocation};
+pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
 use crate::invoke::Invoker;
 use crate::monitoring::{GatewayProbe, Monitoring};
 use crate::request_events::RequestEvents;

@@ -288,4 +288,18 @@ async fn database_outage_refuses_no_valid_credential() {
         get_status(&new_url).await == 404
     })
     .await;
+
+    let pause = Pause::stop_process_tree(cluster.get_node("database-0").pid);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let start_time = std::time::Instant::now();
+    let (status, ()) = tokio::join!(get_status(&new_url), async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        drop(pause);
+    });
+    // Only a machine on which the database needs over 5 s to continue may give 503.
+    let has_waited_in_vain = status == 503 && start_time.elapsed().as_millis() >= 4900;
+    assert!(
+        status == 404 || has_waited_in_vain,
+        "the request did not wait through a short outage: {status}"
+    );
 }

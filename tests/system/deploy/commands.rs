@@ -11,12 +11,13 @@ use super::{create_python_root, evaluate_expression, write_function};
 use crate::harness::{Cluster, create_command, run_command, use_template_build_directory};
 
 fn list_objects(cluster: &Cluster) -> Vec<PathBuf> {
-    let entries = fs::read_dir(cluster.get_data_directory().join("store/objects"));
-    entries
-        .into_iter()
-        .flatten()
-        .map(|entry| entry.unwrap().path())
-        .collect()
+    match fs::read_dir(cluster.get_data_directory().join("store/objects")) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+        entries => entries
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+            .collect(),
+    }
 }
 
 async fn check_template(language: &str) {
@@ -158,6 +159,10 @@ async fn an_address_and_a_token_are_enough_to_deploy() {
     deploy_with_token(&cluster.get_client().api_token)
         .await
         .assert_success();
+    assert!(
+        !list_objects(&cluster).is_empty(),
+        "the listing finds no object of a deploy"
+    );
     assert_eq!(evaluate_expression(&cluster, "1", "6 * 7").await, 42);
 }
 

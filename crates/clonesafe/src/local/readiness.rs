@@ -1,14 +1,16 @@
 //! Decides when a local cluster can serve every stored function.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clonesafe_database::{Database, HostRoute};
-use clonesafe_gateway::MAX_SNAPSHOT_AGE;
+use clonesafe_gateway::{MAX_SNAPSHOT_AGE, WRONG_STORE_MESSAGE};
 use clonesafe_protocol::rpc::host_client::HostClient;
 use clonesafe_protocol::rpc::ledger_client::LedgerClient;
 use clonesafe_protocol::rpc::{FunctionVersion, LookupRequest};
+use clonesafe_protocol::status::ClusterStatus;
 use clonesafe_transport::{NodeIdentity, Role, connect_lazily};
 use futures::future::try_join_all;
 use reqwest::Method;
@@ -21,6 +23,7 @@ use super::services::{ServiceNode, Services};
 use crate::client::GatewayClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STORE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const NODE_TIMEOUT: Duration = Duration::from_secs(60);
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -62,7 +65,11 @@ impl ReadinessCheck {
     ) -> Result<()> {
         let hosts = services.list_nodes(Role::Host);
         let host_checks = try_join_all(hosts.map(|host| self.wait_for_host(identity, host)));
-        let host_count = host_checks.await?.len();
+        let client = GatewayClient::new(&services.list_gateway_urls(), api_token.to_owned(), None)?;
+        let host_count = tokio::select! {
+            result = host_checks => result?.len(),
+            never = self.skip_images_of_wrong_store(&client) => match never {},
+        };
         for ledger in services.list_nodes(Role::Ledger) {
             wait_for_ledger(identity, ledger).await?;
         }
@@ -74,6 +81,23 @@ impl ReadinessCheck {
             sleep(MAX_SNAPSHOT_AGE).await;
         }
         Ok(())
+    }
+
+    /// Hosts take a refused store for an outage, and would retry for the whole `IMAGE_TIMEOUT`.
+    async fn skip_images_of_wrong_store(&self, client: &GatewayClient) -> Infallible {
+        loop {
+            sleep(STORE_POLL_INTERVAL).await;
+            let request = client.build_request(Method::GET, "/v1/status");
+            let status = client.fetch_document::<ClusterStatus>(request).await;
+            let mut nodes = status.iter().flat_map(|status| &status.nodes);
+            if nodes.any(|node| node.problem.as_deref() == Some(WRONG_STORE_MESSAGE)) {
+                tracing::warn!("no image can be loaded: {WRONG_STORE_MESSAGE}");
+                self.versions
+                    .iter()
+                    .for_each(|(_, failure)| failure.cancel());
+                return std::future::pending().await;
+            }
+        }
     }
 
     /// An image that does not load is reported, and does not keep other functions from serving.

@@ -25,6 +25,8 @@ use crate::node::{REFUSED_EXIT_CODE, SUPERVISOR_PID_VARIABLE};
 const MIN_START_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that exits this often before the cluster is ready is not going to start.
 const MAX_STARTUP_EXIT_COUNT: usize = 3;
+/// A killed host with thousands of workers needs many seconds to exit.
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_EXCERPT_LINE_COUNT: usize = 5;
 
 /// Nodes stop in this order, so each one's dependencies outlive it.
@@ -218,11 +220,7 @@ async fn stop_node(spec: &NodeSpec, mut child: Child) {
             "killing {}, which did not stop in {stop_timeout:?}",
             spec.name
         );
-        // On a busy machine, a killed host needs seconds to release its images and namespaces.
-        if timeout(Duration::from_secs(20), child.kill())
-            .await
-            .is_err()
-        {
+        if timeout(KILL_TIMEOUT, child.kill()).await.is_err() {
             tracing::error!("{} is in uninterruptible sleep; check the disk", spec.name);
         }
     }

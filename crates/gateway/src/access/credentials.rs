@@ -231,6 +231,16 @@ mod tests {
             !directory.has_ended(&credential),
             "a failover ended a stream"
         );
+        let end_outage = async {
+            sleep(Duration::from_secs(4)).await;
+            (directory.snapshot).send_modify(|snapshot| snapshot.polled_at = Some(Instant::now()));
+        };
+        let deadline = Instant::now() + Duration::from_secs(5);
+        let (found, ()) = tokio::join!(directory.find_credential(&known_id, deadline), end_outage);
+        assert!(
+            matches!(found, Ok(Some(_))),
+            "a request did not wait through a short outage"
+        );
         sleep(MAX_COPY_AGE).await;
         assert!(
             directory.has_ended(&credential),

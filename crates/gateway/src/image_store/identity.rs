@@ -23,7 +23,7 @@ const OWNER_RENEWAL_MS: u64 = 10 * 60 * 1000;
 const OWNER_EXPIRY_MS: u64 = 24 * 3600 * 1000;
 const MAX_OWNER_BYTES: usize = 1024;
 
-const WRONG_STORE_MESSAGE: &str = "this gateway's image store is not the cluster's; mount it, or \
+pub const WRONG_STORE_MESSAGE: &str = "this gateway's image store is not the cluster's; mount it, or \
     correct --store-dir or --store-s3-url. If the store is lost, run CALL \
     clonesafe.accept_empty_image_store() in the database, and deploy every function again";
 

@@ -22,6 +22,7 @@ use self::bucket::Bucket;
 pub use self::bucket::{BucketError, S3Location, StoreLocation};
 use self::cipher::{MAX_STORED_BYTES, decrypt_object, encrypt_object};
 use self::identity::IdentityCheck;
+pub use self::identity::WRONG_STORE_MESSAGE;
 use self::index::{Index, convert_database_error};
 
 /// Bounds the memory of the objects that are being read or written.
