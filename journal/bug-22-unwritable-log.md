@@ -20,6 +20,9 @@ still stop the node.
 
 **Cost.** A killed node loses its queued lines. The test harness therefore waits for each writer thread to be idle before it reads a log.
 
+A node that exits first waited 2 s for its queue. Once, with 16 tests and a compiler on four cores, a node's last line was missing. The exit status was not
+recorded, so that timeout is only the likely cause. It is now 15 s.
+
 **Tests.** `system::log_failures`.
 
 ## The test that restarts killed nodes

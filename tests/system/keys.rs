@@ -207,9 +207,11 @@ async fn node_that_missed_a_restore_and_a_rotation_exits_and_leaves_the_ring_alo
         "the stale node replaced the ring"
     );
     let log = cluster.read_log("extra-stale");
+    // Its last field is the wait status.
+    let stat = fs::read_to_string(format!("/proc/{}/stat", stale_node.get_pid()));
     assert!(
         log.contains(message),
-        "the stale node did not name the cause: {log}"
+        "the stale node did not name the cause: {log}\n{stat:?}"
     );
 }
 

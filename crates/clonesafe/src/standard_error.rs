@@ -9,8 +9,9 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 const MAX_QUEUED_BYTES: usize = 8 * 1024 * 1024;
-/// How long a process that exits waits for its last lines.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a process that exits waits for its last lines. On a saturated machine, the writer
+/// thread can wait seconds for a CPU or the disk.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(15);
 
 static HAS_WRITER_THREAD: AtomicBool = AtomicBool::new(false);
 static QUEUE: Mutex<Queue> = Mutex::new(Queue {
