@@ -96,8 +96,8 @@ def prepare_reseeding() -> None:
         if error.name != "clonesafe":
             raise
         return
-    # A scan always finds the generator of `random`.
-    if not reseeding._frozen_generators:
+    # A scan always finds the generator of `random`. The SDK of version 0.1.0 has no such list.
+    if not getattr(reseeding, "_frozen_generators", True):
         reseeding.prepare_reseeding()
         child_handlers.append(reseeding.reseed_worker)
 
