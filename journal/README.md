@@ -13,7 +13,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 2 | [A member from before a restore erased every later commit](bug-02-member-from-before-a-restore.md) | Fixed |
 | 3 | [A gateway believes a deposed primary](bug-03-deposed-primary-at-the-gateway.md) | Fixed |
 | 3 | [A deposed primary's "not committed" was believed](bug-03-deposed-primary-lookups.md) | Fixed |
-| 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed |
+| 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed, except on nodes of 0.1.0 |
 | 5 | [A failed request's statements committed with the next request](bug-05-statements-of-a-failed-request.md) | Fixed, except for a task that outlives a successful handler |
 | 6 | [An acknowledged `INSERT ... RETURNING` was rolled back](bug-06-insert-without-its-sync.md) | Fixed |
 | 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Partly fixed |
@@ -29,7 +29,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 17 | [AWS clients without an invocation ID paid twice](bug-17-signed-request-without-id.md) | Fixed |
 | 18 | [A second payment got the first one's response](bug-18-repeated-invocation-id.md) | Partly fixed |
 | 19 | [Answers that invited a second payment](bug-19-answers-that-invite-a-second-payment.md) | Fixed |
-| 20 | [Client commands take a proxy's answer for the gateway's](bug-20-client-believes-a-proxy.md) | Fixed |
+| 20 | [Client commands take a proxy's answer for the gateway's](bug-20-client-believes-a-proxy.md) | Partly fixed |
 | 21 | [A revoked credential finishes the requests that it had begun](bug-21-revoked-credential-finishes-request.md) | Fixed |
 | 22 | [A node aborts or hangs when its log cannot be written](bug-22-unwritable-log.md) | Fixed |
 | 23 | [A member with a truncated table file overwrote the good copies](bug-23-truncated-table-file.md) | Partly fixed |
@@ -43,20 +43,20 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 31 | [Duplicates were told the wrong origin](bug-31-duplicate-marked-as-original.md) | Fixed |
 | 32 | [Commits and clocks](bug-32-commit-after-deadline.md) | Fixed |
 | 33 | [Functions with secrets give function errors after a database outage](bug-33-stale-secrets.md) | Fixed |
-| 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed |
+| 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed, except within 1 s |
 | 35 | [The audit missed repeats](bug-35-audit-misses-repeats.md) | Fixed |
 | 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Partly fixed |
 | 37 | [Migrations ran twice or out of order, and prepared statements were misread](bug-37-migrations-and-prepared-statements.md) | Fixed |
 | 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Partly fixed |
-| 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Fixed |
+| 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Partly fixed |
 | 40 | [The clone check missed repeats, and refused ObjectIds](bug-40-clone-check-errors.md) | Fixed |
 | 41 | [Random output repeated where no probe reached](bug-41-unreached-generators.md) | Partly fixed |
 | 42 | [A restore changed directory listings, local connections and resource limits](bug-42-restored-descriptors.md) | Fixed |
 | 42 | [A redeploy ran an old source archive, and `TZ` was ignored](bug-42-stale-archives-and-time-zones.md) | Fixed |
 | 43 | [An image could run wrongly on another CPU or kernel](bug-43-other-cpu-or-kernel.md) | Fixed |
 | 44 | [A wildcard in `include` bundled secrets](bug-44-wildcards-bundled-secrets.md) | Fixed |
-| 45 | [Secrets and card data reached logs](bug-45-secrets-in-logs.md) | Fixed |
-| 46 | [Unverified uploads block a rollback, and streams and keys outlive their end](bug-46-unverified-uploads-and-old-keys.md) | Fixed |
+| 45 | [Secrets and card data reached logs](bug-45-secrets-in-logs.md) | Partly fixed |
+| 46 | [Unverified uploads block a rollback, and streams and keys outlive their end](bug-46-unverified-uploads-and-old-keys.md) | Partly fixed |
 | 47 | [Nodes reached PostgreSQL in plain text by default](bug-47-database-tls.md) | Fixed |
 | 48 | [A pasted secret is truncated, and a root key rotation skips a node](bug-48-prompt-and-root-rotation.md) | Fixed |
 | 49 | [Commits stopped until an operator acted](bug-49-database-outages.md) | Fixed |

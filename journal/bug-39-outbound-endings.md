@@ -16,3 +16,6 @@ after the kill (`last_small_write_arrives`).
 **Tests.** `tests/system/outbound/endings.rs` has one for each row.
 
 **Cost.** Two reads of `/proc` when a worker closes a connection, and up to 8 MiB of the host's memory for 2 s after a worker's last request.
+
+**Still open.** A write under `TCP_CORK` or `MSG_MORE` stays in the worker's socket. If that socket also has unread input, the kill discards the write, and
+the relay cannot tell this reset from one that lost nothing, so it sends FIN. Reading the socket's send queue through `sock_diag` before the kill is the next thing to try.

@@ -31,3 +31,7 @@ refuses it unless the manifest has `reseeds_itself = true`. An allowlist is impo
 - The SDKs call `srand` for a stripped static musl program, which reduces musl's `rand` to 32 bits again.
 
 `tests/system/native_generators.rs` and `foreign_runtimes.rs` show the fixes. The first has a control in which all 22 generators repeat. `worker_known_issues.rs` shows one that still does.
+
+**Also open.** The model tester for the fix showed that `set_word_pos`, or `set_stream` on a used generator, leaves a block counter that is no multiple of four, so
+the search misses that generator. It also showed that a stored generator that serves as a shared key now differs between workers. No search can tell that use
+from the other, so the changelog has an upgrade step.

@@ -69,3 +69,6 @@ Keeping a hexadecimal word because a label such as `sha256` precedes it was buil
 The figures above are from before two further exceptions were removed, after the model tester for the fix logged cards through them.
 14% of the EMV records `5A08<PAN>5F2403YYMMDD` look like a UUID without hyphens, and `1.<PAN>` looks like a float. So such a UUID, or the
 fraction of a number above 1, is now redacted if it holds a valid card number.
+
+**Still open.** A valid card number is kept if further digits make it a longer fraction, or if its word has the shape of an SDK's ID
+(`known_issue_card_number_inside_a_longer_fraction_is_kept`).

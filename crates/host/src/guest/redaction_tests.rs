@@ -199,3 +199,13 @@ fn redacted_json_number_becomes_a_string() {
         assert_eq!(redact_text(text), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the card number is in the log")]
+fn known_issue_card_number_inside_a_longer_fraction_is_kept() {
+    let text = redact_text("10.004111111111111111");
+    assert!(
+        !text.contains("4111111111111111"),
+        "the card number is in the log"
+    );
+}
