@@ -15,3 +15,6 @@ refused certificate or a server without TLS ends a node's start with the cause.
 
 Each login to another machine has a handshake. A remote server without TLS needs `sslmode=disable`. The default stops eavesdropping, but not
 an active attacker on the path; that needs `require`.
+
+The model tester for the fix found that a node exited on a certificate of X.509 version 1, which the commands in PostgreSQL's manual create.
+Under TLS 1.3 the handshake is now verified with the certificate's raw key (`unverified_connection_accepts_a_certificate_of_version_1`).

@@ -9,6 +9,8 @@ use std::time::Duration;
 use clonesafe_database::{Database, DatabaseError, Row, parameters};
 use clonesafe_postgres::TemporaryServer;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use x509_cert::der::pem::LineEnding;
+use x509_cert::der::{DecodePem, EncodePem};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -134,4 +136,19 @@ async fn connection_to_another_machine_is_encrypted_by_default() {
         query_row(&url, sql).await.get::<_, bool>(0),
         "the connection has no TLS"
     );
+}
+
+#[tokio::test]
+async fn unverified_connection_accepts_a_certificate_of_version_1() {
+    let mut server = TemporaryServer::start().await.unwrap();
+    let path = enable_tls(&mut server).await.join("server.crt");
+    let mut certificate = x509_cert::Certificate::from_pem(fs::read(&path).unwrap()).unwrap();
+    certificate.tbs_certificate.version = x509_cert::Version::V1;
+    certificate.tbs_certificate.extensions = None;
+    fs::write(path, certificate.to_pem(LineEnding::LF).unwrap()).unwrap();
+    server.restart_server().await.unwrap();
+    let url = server.get_url().replace("127.0.0.1", "0.0.0.0");
+    let sql = "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
+    let is_encrypted: bool = query_row(&url, sql).await.get(0);
+    assert!(is_encrypted, "the connection is not encrypted");
 }
