@@ -27,6 +27,8 @@ with a block or a temporary table process their pending input. `DISCARD SEQUENCE
 
 A model tester then found five gaps in the first version: a function with two advisory locks, a cursor with `FOR UPDATE`, a trigger or a cascade within the table, and `lastval()` beside an open block.
 
+The fix for cursors then repeated a fetch after its rollback, which skipped rows. Such a fetch now fails the invocation.
+
 **Limits.** Queries still see uncommitted writes, also of a block that is then rolled back. Making them wait would hang a handler that reads through its pool inside a block, and the manual and the tests
 of the last release promise that such a read prevents no rollback. A locking clause in a view is not noticed: the query's text shows a read, and locking a row again leaves no trace. `sql::known_issues` shows both. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
 waits for every block on its tables, so a single thread that overlaps those now gets an error.

@@ -14,6 +14,8 @@ PostgreSQL cannot run a part of a trigger's queue, so the invocation fails if bl
 At first any open block held the triggers back, so an audit connection let the three withdrawals pass again. Now only a block with triggers of its own does,
 and the invocation fails if that delays a trigger that writes.
 
+The triggers also ran inside other connections' savepoints, whose rollback undid them. A block that holds nothing now gives up its savepoints first, and for any other they count as a write.
+
 Dropping `RESET ALL` was rejected. It gives all triggers the last connection's settings, and the runner's statements too.
 
 **Tests.** `sql::session_state::deferred_trigger_refuses_a_commit_by_the_settings_of_its_block`, and two programs of `sql::comparison`.

@@ -16,7 +16,7 @@ another reported value has the server normalize it first.
 **Limit.** A computed name, or one that a trigger sets, is still shared until the invocation ends. See `sql::known_issues`.
 
 **Mistake.** The first version stored every name in a called function's source. A model tester showed that a `set_config(..., false)` that had not run then made a `SET LOCAL` tenant the session's.
-Such a name is now stored only if its value has changed.
+Such a name is now stored only if its value has changed. The sources also included functions of the same name in other functions' schemas.
 
 **Tests.** `sql::session_state::settings_last_as_on_a_server_and_are_reported`, and `sql::comparison`.
 

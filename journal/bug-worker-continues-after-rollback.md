@@ -12,6 +12,9 @@ The same tester found a second case. In `gather(debit, credit)`, the debit raise
 request, and 10 of 10 credits committed. The host sees only idle connections then, so a worker also terminates after any handler error, even before its first statement. An invocation that got
 no backend does not count, or an overloaded pool would cause a resume for each refusal.
 
+That caused an outage, which another model tester found: with a reset connection in the image, each new worker failed its first request and was terminated, so 0 of 30 succeeded.
+A worker now survives one error for each such connection. The two bugs above remain for those errors.
+
 **Test.** `sql::session_state::worker_terminates_if_its_handler_fails_or_its_writes_are_rolled_back`.
 
 **Cost.** A resume after each function error of a function with `[sql]`, and after each lost hedge. A call of any function beyond a short list of built-in ones counts as a write.

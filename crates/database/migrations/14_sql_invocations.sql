@@ -89,9 +89,11 @@ BEGIN
     RETURN QUERY
     WITH RECURSIVE called (source) AS (
         SELECT prosrc FROM pg_proc WHERE proname = ANY (function_names::name[]) AND oid::bigint >= 16384
+            AND has_schema_privilege(pronamespace, 'USAGE')
         UNION
         SELECT callee.prosrc FROM called, LATERAL (
-            SELECT prosrc FROM pg_proc WHERE oid::bigint >= 16384 AND proname = ANY (ARRAY(
+            SELECT prosrc FROM pg_proc WHERE oid::bigint >= 16384
+                AND has_schema_privilege(pronamespace, 'USAGE') AND proname = ANY (ARRAY(
                 SELECT lower(parts[1])::name FROM regexp_matches(source, E'(\\w+)"?\\s*\\(', 'g') AS parts))
             OFFSET 0
         ) AS callee
@@ -112,7 +114,7 @@ BEGIN
     ) AS setting (scope, name, origin) WHERE pg_catalog.current_setting(name, true) IS NOT NULL;
 END $$;
 
--- A name that the source sets in both scopes counts as local, so that no later block inherits it.
+-- A name that the source sets in both scopes is left out, since its scope is unknown.
 CREATE FUNCTION clonesafe_api.list_function_settings(function_names text[])
 RETURNS TABLE (scope text, setting_name text) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp AS $$
@@ -125,7 +127,7 @@ BEGIN
             E'set_config\\s*\\(\\s*''([\\w.]+)''(?:(?!set_config)[^;])*,\\s*(true|false)\\s*\\)'
             '|(?:^|[;'']|\\m(?:begin|then|else|loop)\\M)\\s*set\\s+(?:(local|session)\\s+)?([\\w.]+)\\s*(?:=|to\\M)',
             'gi') AS parts
-    GROUP BY 2;
+    GROUP BY 2 HAVING count(DISTINCT coalesce(lower(coalesce(parts[2], parts[3])) IN ('true', 'local'), false)) = 1;
 END $$;
 
 -- PostgreSQL lets only a volatile function write or lock rows. That is the default, so one whose source

@@ -43,6 +43,11 @@ impl LoadedImage {
         self.0.image.holds_threads()
     }
 
+    /// Returns how many of the image's connections each worker finds reset.
+    pub fn count_reset_connections(&self) -> usize {
+        self.0.image.count_reset_connections()
+    }
+
     /// Adds the pages that all of `samples` have to the image's files. Later restores fault them in
     /// while the worker is still stopped.
     pub fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,6 +54,11 @@ pub(crate) struct WorkerState {
     invocation: Mutex<Option<Invocation>>,
     /// See [`SqlEndpoint::is_worker_inconsistent`].
     pub(crate) is_inconsistent: AtomicBool,
+    /// Each reset connection of the image can cause one error, in a new worker too. So that many
+    /// errors must not terminate the worker, or the function would fail every request.
+    reset_connection_count: AtomicUsize,
+    /// The handler's last result is one of those errors.
+    pub(crate) is_error_expected: AtomicBool,
     /// The backend closes these portals before its next statement.
     pub(crate) closed_portal_names: Mutex<Vec<Bytes>>,
     /// Set in a clone under test.
@@ -128,6 +133,8 @@ impl SqlEndpoint {
             session_requests: SessionRequests::default(),
             invocation: Mutex::new(None),
             is_inconsistent: AtomicBool::new(false),
+            reset_connection_count: AtomicUsize::new(0),
+            is_error_expected: AtomicBool::new(false),
             closed_portal_names: Mutex::default(),
             recording: Mutex::new(None),
         });
@@ -143,6 +150,13 @@ impl SqlEndpoint {
     /// Returns the collector for the checkpoint of this endpoint's guest.
     pub fn create_session_collector(&self) -> Arc<SessionCollector> {
         Arc::new(SessionCollector::new(self.state.clone()))
+    }
+
+    /// Counts connections of the image, to any destination, that the guest finds reset.
+    pub fn add_reset_connections(&self, count: usize) {
+        self.state
+            .reset_connection_count
+            .fetch_add(count, Ordering::Relaxed);
     }
 
     /// Keeps the start of what each invocation executes, for the clone check.
@@ -171,9 +185,16 @@ impl SqlEndpoint {
 
     /// Call it before the guest learns that its result has arrived. Later statements are read-only.
     pub fn record_handler_return(&self, is_error: bool) {
+        let count = &self.state.reset_connection_count;
+        let is_expected = is_error && count.load(Ordering::Relaxed) > 0;
+        count.fetch_sub(is_expected.into(), Ordering::Relaxed);
+        self.state
+            .is_error_expected
+            .store(is_expected, Ordering::Relaxed);
         // A task of the handler may not have reached its first statement. A transaction decides later.
         let has_transaction = |invocation: &Invocation| invocation.transaction.is_some();
         if is_error
+            && !is_expected
             && !self
                 .state
                 .invocation
@@ -212,6 +233,7 @@ fn start_replaced_connections(
         .zip(state.image_sessions.0.iter())
     {
         if saved.is_outdated.load(Ordering::Relaxed) {
+            state.reset_connection_count.fetch_add(1, Ordering::Relaxed);
             let _ = set_socket_linger(&stream, Some(Duration::ZERO));
         } else if let Ok(stream) = stream
             .set_nodelay(true)

@@ -45,14 +45,17 @@ impl<State> Frames<State> {
         self.find_frames(owner).next()
     }
 
+    pub(crate) fn list_owners(&self) -> impl Iterator<Item = ConnectionId> {
+        self.stack.iter().filter_map(|frame| frame.owner)
+    }
+
     pub(crate) fn get_top_owner(&self) -> Option<ConnectionId> {
         self.stack.last()?.owner
     }
 
     /// Returns whether a write of `owner` must be recorded.
     pub(crate) fn is_shared(&self, owner: ConnectionId) -> bool {
-        let mut owners = self.stack.iter().filter_map(|frame| frame.owner);
-        owners.any(|other| other != owner)
+        self.list_owners().any(|other| other != owner)
     }
 
     /// Returns whether `roll_back_frames` would succeed.

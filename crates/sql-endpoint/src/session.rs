@@ -192,6 +192,7 @@ impl Session {
                 let locking_fetch = Effects {
                     kind: Kind::Lock,
                     has_locking_clause: true,
+                    cursor_use: Some(CursorUse::Fetch),
                     ..Effects::default()
                 };
                 let effects = match effects.cursor_use {
@@ -373,7 +374,7 @@ impl Session {
             _ => Ok(()),
         };
         self.levels.truncate(1);
-        self.has_written = false;
+        (self.has_written, self.has_locking_cursor) = (false, false);
         if is_commit && result.is_ok() {
             self.settings.remove_settings(Scope::Block, None);
             self.levels[0].settings.clone_from(&self.settings);

@@ -8,6 +8,9 @@ use super::programs::*;
 use super::*;
 
 const SCHEMA_SQL: &str = include_str!("../../functions/sql-programs/migrations/1_tables.sql");
+/// Another schema's function, whose source must not affect the one of the same name.
+const HOMONYM_SQL: &str = "CREATE SCHEMA other; CREATE FUNCTION other.set_tenant() RETURNS text
+    LANGUAGE sql AS $$ SELECT set_config('app.tenant', '', true) $$";
 const RESET_SQL: &str = "TRUNCATE items, postings, audits; UPDATE accounts SET balance = 100";
 const CONTENT_SQL: &str = "SELECT concat_ws(' ', ARRAY(SELECT name FROM items ORDER BY 1),
     ARRAY(SELECT balance FROM accounts ORDER BY id), ARRAY(SELECT (amount, tenant) FROM postings ORDER BY 1),
@@ -37,7 +40,8 @@ async fn run_query(client: &tokio_postgres::Client, text: &str) -> String {
 
 async fn start_comparison_cluster() -> Cluster {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let script = format!("CREATE SCHEMA plain; SET search_path = plain; {SCHEMA_SQL}");
+    let script =
+        format!("CREATE SCHEMA plain; SET search_path = plain; {SCHEMA_SQL}; {HOMONYM_SQL}");
     execute_script(&cluster, &script).await;
     cluster
 }
@@ -87,7 +91,13 @@ async fn compare_program(cluster: &Cluster, program: &str) -> bool {
     true
 }
 
-const PROGRAMS: [&str; 17] = [
+const PROGRAMS: [&str; 18] = [
+    // A reader's rollback does not undo the triggers of a block that has committed meanwhile.
+    "a BEGIN; INSERT INTO postings (amount) VALUES (0)
+     b BEGIN; SELECT 1
+     a COMMIT
+     b SELECT 1; ROLLBACK
+     a SELECT count(*) FROM audits",
     // A connection's end or COMMIT leaves the temporary tables of others alone.
     "a BEGIN; SELECT stage_amount(1)
      b INSERT INTO items VALUES (lower('B'))

@@ -113,3 +113,22 @@ async fn connection_is_reset_once_a_migration_has_outdated_its_statement() {
         "the negative control has no effect"
     );
 }
+
+#[tokio::test]
+async fn worker_survives_the_error_that_a_reset_connection_causes() {
+    let cluster = Cluster::start_default().await;
+    let source = "import socket\n\
+        connections = [socket.create_connection(('127.0.0.1', 5432))]\n\
+        def handler(event, context):\n    return connections and connections.pop().send(b'S')\n";
+    let settings = "hedge = false\nclone_check.enabled = false\n[sql]";
+    let directory = cluster.write_python_function("pool", source, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    for is_error_expected in [true, false] {
+        let response = invoke_until_answered(&cluster, "pool", json!({})).await;
+        assert_eq!(
+            response.is_function_error(),
+            is_error_expected,
+            "wrong answer: {response:?}"
+        );
+    }
+}

@@ -105,6 +105,11 @@ async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
     );
     for (first, second, expected_message) in [
         (
+            ROW_LOCK,
+            "BEGIN; DECLARE rows CURSOR FOR TABLE accounts FOR UPDATE; FETCH 2 FROM rows",
+            "a cursor that locks",
+        ),
+        (
             format!("{temporary_table}; COMMIT").as_str(),
             temporary_table,
             "temporary table with one name",

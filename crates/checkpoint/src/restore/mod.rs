@@ -81,6 +81,12 @@ impl Image {
         self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
     }
 
+    pub fn count_reset_connections(&self) -> usize {
+        let is_reset = |kind| matches!(kind, &crate::format::OpenFileKind::ResetConnection);
+        let files = self.process.files.open_files.iter();
+        files.filter(|file| is_reset(&file.kind)).count()
+    }
+
     pub fn has_thread_id(&self, id: u32) -> bool {
         self.process.threads.iter().any(|thread| thread.id == id)
     }

@@ -129,6 +129,9 @@ impl Worker {
             are_threads_held: version.image.holds_threads(),
         };
         worker.outbound.exit_probe = Some(worker.process.create_exit_probe());
+        if let Some(sql) = &worker.sql {
+            sql.add_reset_connections(version.image.count_reset_connections());
+        }
         let started_at = Instant::now();
         let pending_call = worker
             .session

@@ -8,8 +8,8 @@ use std::collections::HashSet;
 use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::SqlStatement;
 
-use super::Transaction;
 use super::usage::TableId;
+use super::{ISOLATED_ID, Transaction};
 use crate::effects::{Effects, Kind};
 use crate::error::GuestError;
 use crate::literals::{format_ids, list_values};
@@ -61,9 +61,13 @@ impl Transaction {
                 let restores_modes = std::mem::take(&mut ends.has_set_constraints);
                 let settings = ends.trigger_settings.clone().unwrap_or_default();
                 let call = format!("SELECT clonesafe_api.try_deferred_triggers({restores_modes})");
+                self.release_readers();
                 let result = self
                     .run_block_end(&settings, vec![create_command(call)])
                     .await?;
+                if result == "done" {
+                    self.frames.record_write(ISOLATED_ID);
+                }
                 let ends = &mut self.block_ends;
                 (ends.has_failed_trigger, ends.is_schema_plain) =
                     (result == "failed", result == "plain");
@@ -71,10 +75,21 @@ impl Transaction {
             }
         }
         if let Some(statement) = self.temporary_tables.take_statement() {
+            self.release_readers();
+            self.frames.record_write(ISOLATED_ID);
             self.run_block_end(&self.applied_settings.clone(), vec![statement])
                 .await?;
         }
         Ok(())
+    }
+
+    /// Ends the savepoints of the blocks that hold nothing. Their rollback would undo what runs next.
+    fn release_readers(&mut self) {
+        for id in Vec::from_iter(self.frames.list_owners()) {
+            if !self.locks.blocks.contains_key(&id) {
+                self.frames.release_frames(id, 0);
+            }
+        }
     }
 
     /// Returns false if the triggers of an open block would run too, before that block is complete.
@@ -86,7 +101,7 @@ impl Transaction {
             self.locks
                 .blocks
                 .values()
-                .filter(|block| block.may_have_written),
+                .filter(|block| block.may_have_written || block.has_row_locks),
         );
         if writers.is_empty() {
             return Ok(true);
@@ -94,10 +109,11 @@ impl Transaction {
         let Some(committed_ids) = committed_ids else {
             return Ok(false);
         };
-        let (committed_ids, open_ids) = (
-            format_ids(&committed_ids),
-            format_ids(writers.iter().flat_map(|block| &block.table_ids)),
-        );
+        // No trigger can wait for a row lock, so each of them counts as overlapping such a block.
+        let has_row_locks = writers.iter().any(|block| block.has_row_locks);
+        let open_ids = writers.iter().flat_map(|block| &block.table_ids);
+        let open_ids = format_ids(open_ids.chain(committed_ids.iter().filter(|_| has_row_locks)));
+        let committed_ids = format_ids(&committed_ids);
         let query = create_command(format!(
             "SELECT clonesafe_api.classify_triggers({committed_ids}, {open_ids})"
         ));
@@ -108,7 +124,7 @@ impl Transaction {
         {
             "writing" => {
                 let message = "a block has committed with a deferred trigger that writes, which cannot run \
-                    while another connection's open block has deferred triggers; do not overlap such blocks";
+                    while another connection's open block has deferred triggers or row locks; do not overlap such blocks";
                 Err(self.fail_invocation(message, true))
             }
             result => Ok(result == "separate"),

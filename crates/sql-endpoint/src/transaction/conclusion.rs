@@ -76,7 +76,9 @@ impl UsedTransaction {
         let may_have_task = matches!(end, End::Rollback(_)) && transaction.has_run_statement;
         let conclusion = transaction.send_end(end).await;
         let is_committed = matches!(&conclusion, Conclusion::Decided(result) if result.status() == CommitStatus::Committed);
-        if may_have_task || transaction.has_committed_writes && !is_committed {
+        if (may_have_task || transaction.has_committed_writes && !is_committed)
+            && !self.worker.is_error_expected.load(Ordering::Relaxed)
+        {
             self.worker.is_inconsistent.store(true, Ordering::Relaxed);
         }
         conclusion

@@ -22,7 +22,7 @@ use self::overlap::{Admission, Locks};
 use self::temporary_tables::TemporaryTables;
 use self::usage::{USAGE_SQL, Usage};
 use crate::binding::Binding;
-use crate::effects::Effects;
+use crate::effects::{CursorUse, Effects};
 use crate::endpoint::WorkerState;
 use crate::error::{GuestError, QUERY_CANCELED, find_error_code};
 use crate::frames::{ConnectionId, Frames};
@@ -235,6 +235,12 @@ impl Transaction {
                 &output.messages,
                 get_usage(usage_index),
             ) {
+                if statement.is_continued || caller.effects.cursor_use == Some(CursorUse::Fetch) {
+                    // A rollback does not move a cursor back, so a second run would skip rows.
+                    let message = "a cursor that locks or writes has read a table that the open transaction \
+                        block of another of the handler's connections holds; end that block first";
+                    return Err(self.fail_invocation(message, true));
+                }
                 self.undo_frames(id, frame_count)?;
                 return self.block_statement(caller).map(Attempt::Blocked);
             }

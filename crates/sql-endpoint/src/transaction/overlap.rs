@@ -43,7 +43,7 @@ pub(super) struct Block {
     /// While this is false, it has only queried with calls of `called_names`.
     has_locks: bool,
     pub(super) called_names: BTreeSet<String>,
-    has_row_locks: bool,
+    pub(super) has_row_locks: bool,
     pub(super) may_have_written: bool,
     pub(super) is_implicit: bool,
     pub(super) table_ids: HashSet<TableId>,
