@@ -78,3 +78,77 @@ async fn known_issue_blocks_share_a_transaction_id() {
     ]);
     assert_last_result("", steps, "2", "two blocks have one transaction ID").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "a function's session value was lost at COMMIT")]
+async fn known_issue_session_value_that_equals_the_local_one_is_lost() {
+    let script = "CREATE FUNCTION keep_tenant() RETURNS text LANGUAGE sql \
+        AS $$SELECT set_config('app.tenant', 'x', false)$$";
+    let steps = json!([
+        ["a", "query", "BEGIN; SET LOCAL app.tenant = 'x'"],
+        ["a", "query", "SELECT keep_tenant()"],
+        ["a", "query", "COMMIT"],
+        [
+            "a",
+            "query",
+            "SELECT coalesce(current_setting('app.tenant', true), '')"
+        ],
+    ]);
+    assert_last_result(
+        script,
+        steps,
+        "x",
+        "a function's session value was lost at COMMIT",
+    )
+    .await;
+}
+
+/// The first request leaves a thread behind, which the second one wakes.
+const LEFTOVER_THREAD: &str = r#"
+import threading
+
+is_awake = threading.Event()
+
+
+def write_table():
+    is_awake.wait()
+    run_step(["a", "query", "CREATE TABLE leftover ()"])
+
+
+thread = threading.Thread(target=write_table)
+
+
+def handler(event, context):
+    if event["starts_thread"]:
+        return thread.start()
+    is_awake.set()
+    if thread.ident:
+        thread.join()
+"#;
+
+#[tokio::test]
+#[should_panic(expected = "an earlier request's thread has written in a later request")]
+async fn known_issue_thread_of_a_successful_handler_writes_in_the_next_request() {
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
+    let path = crate::harness::find_repository_path("tests/functions/sql-programs/app.py");
+    let source = std::fs::read_to_string(path).unwrap() + LEFTOVER_THREAD;
+    let settings = "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n[sql]";
+    let directory = cluster.write_python_function("leftover", &source, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    for starts_thread in [true, false] {
+        let (client, payload) = (
+            cluster.get_client(),
+            json!({"starts_thread": starts_thread}),
+        );
+        let request_id = starts_thread.to_string();
+        client
+            .invoke_until_acknowledged("leftover", &request_id, payload)
+            .await;
+    }
+    let query = "SELECT count(*) FROM pg_class WHERE relname = 'leftover'";
+    let table_count = cluster.query_count(query).await;
+    assert_eq!(
+        table_count, 0,
+        "an earlier request's thread has written in a later request"
+    );
+}
