@@ -5,7 +5,8 @@ record design decisions and runs, and describe the system as it was then.
 
 ## Bugs
 
-The README's [known issues](../README.md#known-issues) say what remains of each bug that is not fully fixed.
+The README's [known issues](../README.md#known-issues) say what remains of each bug that is not fully fixed, and
+[one file](cost-of-the-fixes.md) has what the fixes cost together.
 
 | Number | Bug | State |
 |---|---|---|

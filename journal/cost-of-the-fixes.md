@@ -1,0 +1,23 @@
+# What the fixes since 0.1.0 cost together
+
+Version 0.1.0 and a build with the fixes ran alternately on one otherwise idle virtual machine with 32 AMD EPYC cores and 126 GiB, three times
+each: `python3 -m bench SCENARIO --runs 1 --trial-seconds 4`. The last row comes from a second such machine, and only it has the last
+corrections to the SQL endpoint and to restores.
+
+| Measure | 0.1.0 | With the fixes | Medians |
+|---|---|---|---|
+| `warm-ha`: commits/s with p99 under 25 ms | 14,130; 13,223; 17,813 | 5,530; 8,001; 7,825 | -45% |
+| `warm-ha`: closed-loop commits/s | 21,212; 19,850; 20,956 | 12,463; 15,328; 14,990 | -28% |
+| `sql`: warm requests/s | 4,853; 4,397; 4,734 | 3,106; 3,949; 3,845 | -19% |
+| `sql`: warm p50, ms | 5.9; 7.4; 7.0 | 9.9; 9.9; 8.4 | +42% |
+| `burst`: client p50, ms | 17.2; 15.4; 14.6 | 21.7; 19.9; 18.7 | +29% |
+| `burst`: client p99, ms | 34.8; 25.8; 25.1 | 38.1; 35.9; 33.9 | +39%; the ranges overlap |
+| `burst`: `resume` p99, ms | 13.3; 10.9; 11.3 | 16.2; 15.6; 11.1 | +38%; the ranges overlap |
+| `idle`: `resume` p50, ms | 2.07; 2.01; 2.53 | 2.24; 1.72; 1.83 | The ranges overlap |
+| `sustained-all`: resumes/s | 3,144; 5,739; 7,081 | 6,482; 6,633; 7,370 | Not comparable: 21 to 95 s of steal against 4 to 15 s |
+
+Steal does not explain the loss of commits: two of those three runs had under 1 s of it. The requirement of 10,000 commits/s is now missed.
+
+The fixes were not timed one by one, and nothing was profiled. Those that add work to every commit are the [index of unique
+values](bug-10-unique-values.md), the [barrier behind each lookup](bug-03-deposed-primary-lookups.md), and the settings check behind each statement. The
+scenarios' durations suggest that a deploy of the 2 GiB example takes about 10 s longer, but deploys were not timed.
