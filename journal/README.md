@@ -90,7 +90,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [Damaged WAL on one member lost commits or blocked elections](bug-damaged-wal.md) | Partly fixed |
 | New | [A committed request got 404 after `delete`](bug-replay-after-delete.md) | Fixed |
 | New | [A function's SQL on a standby, on a deposed primary, or without triggers](bug-sql-on-the-wrong-server-state.md) | Fixed |
-| New | [A worker served on after its committed blocks were rolled back](bug-worker-continues-after-rollback.md) | Fixed |
+| New | [A worker served on after its committed blocks were rolled back](bug-worker-continues-after-rollback.md) | Partly fixed |
 
 ## Bugs without a file of their own
 

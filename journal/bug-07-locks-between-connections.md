@@ -37,3 +37,7 @@ waits for every block on its tables, so a single thread that overlaps those now 
 
 **Cost.** A handler that overlaps blocks in one thread waits up to three times 100 ms. Each overlapping write takes two to five round trips. An explicit block that follows
 a committed one reads `pg_locks` once.
+
+**Also open**, from the model tester of the final history check. A deferred trigger waits for another connection's block only if that has a literal `FOR UPDATE`, and not for an
+`UPDATE`, an advisory lock or a lock inside a function (`can_run_triggers` in `block_end.rs`). A `FETCH` from a declared cursor that calls a writing function waits for no lock.
+Neither has a test yet.

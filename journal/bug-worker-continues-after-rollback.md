@@ -18,3 +18,6 @@ A worker now survives one error for each such connection. The two bugs above rem
 **Test.** `sql::session_state::worker_terminates_if_its_handler_fails_or_its_writes_are_rolled_back`.
 
 **Cost.** A resume after each function error of a function with `[sql]`, and after each lost hedge. A call of any function beyond a short list of built-in ones counts as a write.
+
+**Still open.** A reset connection excuses an error even if a restore hook has replaced it: the model tester of the final history check saw 5 of 10
+declined transfers store the credit of a task that they had left running. Counting only the connections that are still open after the hooks is the next step.
