@@ -1,0 +1,1 @@
+-- Routines of the SQL endpoint.
