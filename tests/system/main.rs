@@ -5,6 +5,7 @@
 mod access;
 mod audit;
 mod aws_runtimes;
+mod busy_threads;
 mod checkpoint;
 mod client_commands;
 mod client_failures;
