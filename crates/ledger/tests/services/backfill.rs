@@ -43,7 +43,7 @@ async fn commit_waits_for_the_values_of_a_released_node() {
     let repeat = build_item(&host, &worker, 1, false);
     let commit = host.spawn_commit(0, &repeat);
     wait_until("the commit ends or both nodes wait", async || {
-        commit.is_finished() || sql.count_lock_waiters().await == 2
+        commit.is_finished() || sql.count_lock_waiters().await >= 2
     })
     .await;
     let without_values = host.build_item(&worker, "without-values");

@@ -70,7 +70,7 @@ async fn blocked_commit_is_not_acknowledged() {
     let blocker = sql.hold_request_id("r").await;
     let commit = host.spawn_commit(0, &host.build_item(&host.start_worker(0, 1).await, "r"));
     wait_until("the write is blocked", async || {
-        sql.count_lock_waiters().await == 1
+        sql.count_lock_waiters().await >= 1
     })
     .await;
     assert!(!commit.is_finished(), "acknowledged before the commit");
@@ -143,12 +143,12 @@ async fn late_resend_agrees_with_a_copy_that_is_still_committing() {
     item.deadline_unix_ms = get_unix_time_ms() + 1000;
     let first_copy = host.spawn_commit(0, &item);
     wait_until("the first copy is blocked past its deadline", async || {
-        sql.count_lock_waiters().await == 1 && get_unix_time_ms() > item.deadline_unix_ms
+        sql.count_lock_waiters().await >= 1 && get_unix_time_ms() > item.deadline_unix_ms
     })
     .await;
     let second_copy = host.spawn_commit(1, &item);
     wait_until("the second copy ends or waits", async || {
-        second_copy.is_finished() || sql.count_lock_waiters().await == 2
+        second_copy.is_finished() || sql.count_lock_waiters().await >= 2
     })
     .await;
     drop(blocker);

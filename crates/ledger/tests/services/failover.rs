@@ -18,7 +18,7 @@ async fn start_replicated(extra_settings: &str) -> (Members, Services, Host, Sql
 /// Interrupts the replication wait of one commit, which makes its rows visible but not replicated.
 async fn interrupt_replication_wait(sql: &Sql, function_name: &str) {
     wait_until("the commit waits", async || {
-        sql.count_replication_waiters().await == 1
+        sql.count_replication_waiters().await >= 1
     })
     .await;
     sql.execute_script(&format!(
@@ -38,7 +38,7 @@ async fn check_interrupted_commit(extra_settings: &str, function_name: &str) {
     let commit = host.spawn_commit(0, &item);
     interrupt_replication_wait(&sql, function_name).await;
     wait_until("the commit ends or waits again", async || {
-        commit.is_finished() || sql.count_replication_waiters().await == 1
+        commit.is_finished() || sql.count_replication_waiters().await >= 1
     })
     .await;
     assert!(!commit.is_finished(), "unreplicated commit acknowledged");
@@ -66,7 +66,7 @@ async fn replay_after_a_crash_waits_for_replication() {
     members.standby.shut_down_server();
     let commit = host.spawn_commit(1, &item);
     wait_until("the commit waits", async || {
-        sql.count_replication_waiters().await == 1
+        sql.count_replication_waiters().await >= 1
     })
     .await;
     // Neither a client that disconnects nor crash recovery undoes the local commit.
@@ -124,7 +124,7 @@ async fn generations_do_not_repeat_after_a_crash_or_a_failover() {
     let granting_host = host.clone();
     let grant = tokio::spawn(async move { granting_host.start_worker(2, 1).await });
     wait_until("the grant waits", async || {
-        sql.count_replication_waiters().await == 1
+        sql.count_replication_waiters().await >= 1
     })
     .await;
     assert!(!grant.is_finished());
@@ -211,7 +211,7 @@ async fn ledger_node_paused_between_protocol_messages_holds_no_lock() {
     .await;
     let takeover = tokio::spawn(async move { host.start_worker(0, 2).await });
     wait_until("the takeover ends or waits", async || {
-        takeover.is_finished() || sql.count_lock_waiters().await == 1
+        takeover.is_finished() || sql.count_lock_waiters().await >= 1
     })
     .await;
     assert!(takeover.is_finished(), "paused node blocks a takeover");

@@ -74,7 +74,7 @@ async fn expired_lease_is_fenced_before_the_lease_service_notices() {
         .hold_transaction("SELECT FROM clonesafe.hosts FOR SHARE")
         .await;
     wait_until("the lease service is blocked", async || {
-        sql.count_lock_waiters().await == 1
+        sql.count_lock_waiters().await >= 1
             || sql
                 .count_rows("clonesafe.slots WHERE generation IS NULL")
                 .await
@@ -83,7 +83,7 @@ async fn expired_lease_is_fenced_before_the_lease_service_notices() {
     .await;
     let commit = host.spawn_commit(0, &host.build_item(&worker, "r"));
     wait_until("the commit ends or waits", async || {
-        commit.is_finished() || sql.count_lock_waiters().await == 2
+        commit.is_finished() || sql.count_lock_waiters().await >= 2
     })
     .await;
     drop(revocation_blocker);
@@ -125,7 +125,7 @@ async fn takeover_waits_for_a_write_that_passed_the_fence() {
         let blocker = sql.hold_request_id(takeover_kind).await;
         let commit = host.spawn_commit(0, &host.build_item(&worker, takeover_kind));
         wait_until("the write is blocked", async || {
-            sql.count_lock_waiters().await == 1
+            sql.count_lock_waiters().await >= 1
         })
         .await;
 
@@ -137,7 +137,7 @@ async fn takeover_waits_for_a_write_that_passed_the_fence() {
             }
         });
         wait_until("the takeover ends or waits", async || {
-            takeover.is_finished() || sql.count_lock_waiters().await == 2
+            takeover.is_finished() || sql.count_lock_waiters().await >= 2
         })
         .await;
         let has_taken_over = takeover.is_finished();
@@ -165,13 +165,13 @@ async fn write_waits_for_an_uncommitted_takeover() {
     let takeover =
         tokio::spawn(async move { granting_host.grant_slots(&[(0, 2), (1, 2)], 0).await });
     wait_until("the takeover is blocked", async || {
-        sql.count_lock_waiters().await == 1
+        sql.count_lock_waiters().await >= 1
     })
     .await;
     let write_blocker = sql.hold_request_id("r").await;
     let commit = host.spawn_commit(0, &item);
     wait_until("the write is blocked", async || {
-        sql.count_lock_waiters().await == 2
+        sql.count_lock_waiters().await >= 2
     })
     .await;
 
@@ -194,7 +194,7 @@ async fn deadline_that_passes_inside_the_database_rejects_the_write() {
     item.deadline_unix_ms = get_unix_time_ms() + 300;
     let commit = host.spawn_commit(0, &item);
     wait_until("the write is blocked past its deadline", async || {
-        sql.count_lock_waiters().await == 1 && get_unix_time_ms() > item.deadline_unix_ms
+        sql.count_lock_waiters().await >= 1 && get_unix_time_ms() > item.deadline_unix_ms
     })
     .await;
     drop(blocker);

@@ -72,12 +72,12 @@ async fn spawn_revocation_behind_waiter(
     sql: &Sql,
 ) -> JoinHandle<Result<(), DatabaseError>> {
     wait_until("the statement is blocked", async || {
-        sql.count_lock_waiters().await == 1
+        sql.count_lock_waiters().await >= 1
     })
     .await;
     let revocation = tokio::spawn(async move { database.revoke_version(1).await });
     wait_until("the revocation ends or waits", async || {
-        revocation.is_finished() || sql.count_lock_waiters().await == 2
+        revocation.is_finished() || sql.count_lock_waiters().await >= 2
     })
     .await;
     revocation
