@@ -38,6 +38,10 @@ With `max_invocations_per_worker = 1`, each round has a new worker and the nonce
 like a header. Lifting the limit for all clones would refuse a function that makes one ID for each worker.
 So 16 more clones run in pairs without the limit, and only this analysis reads their outputs.
 
+A model tester showed that `INV-<counter>-<32 hexadecimal digits>` was refused. A word, decimal fields and at most 16 random bytes now pass, because those
+leave no room for ciphertext next to a tag (`numbered_id_passes_unless_it_has_room_for_ciphertext`). A longer random part cannot be told from ciphertext and still needs
+`intended_repeats`. The price is a miss for such a token that holds only a MAC, or 16 bytes without one.
+
 ## ObjectIds
 
 The counter of an ObjectId starts at a value from initialization, so its last six digits are frozen. A word

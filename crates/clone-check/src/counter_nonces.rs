@@ -19,13 +19,41 @@ const MIN_RANDOM_SYMBOL_COUNT: usize = 4;
 pub fn find_locations(reader: &ColumnReader, clones: &[CloneOutputs<'_>]) -> BTreeSet<Location> {
     collect_series(reader, clones, split_tokens)
         .into_iter()
-        .filter(|(_, series)| has_ciphertext(series))
+        .filter(|(_, series)| has_ciphertext(series) && !is_numbered_id(series))
         .filter(|(_, series)| {
             let fragments = Fragments::new(series);
             fragments.has_advancing_part() && !fragments.has_worker_part()
         })
         .map(|(location, _)| location)
         .collect()
+}
+
+/// Returns whether the tokens are like `INV-000001-<32 hexadecimal digits>`: a word, a decimal
+/// counter and one last field, which has no room for ciphertext next to a tag.
+fn is_numbered_id(series: &Series) -> bool {
+    let is_separator = |byte: &u8| b"-_".contains(byte);
+    series.clones.iter().flatten().all(|token| {
+        let fields = Vec::from_iter(token.split_inclusive(is_separator));
+        let is_number = |field: &&[u8]| {
+            matches!(field, [digits @ .., last] if is_separator(last)
+            && !digits.is_empty() && digits.iter().all(u8::is_ascii_digit))
+        };
+        let Some(number_index @ 1..) = fields.iter().position(is_number) else {
+            return false;
+        };
+        // A year or a date can precede the counter.
+        let numbers = fields[number_index..]
+            .iter()
+            .take_while(|field| is_number(field));
+        let last_field = fields[number_index + numbers.count()..].concat();
+        let max_length = match last_field.iter().all(u8::is_ascii_hexdigit) {
+            true => 2 * TAG_BYTES,
+            false => TAG_CHARACTER_COUNT + 1,
+        };
+        let mut prefix = fields[..number_index].iter().copied().flatten();
+        prefix.all(|byte| byte.is_ascii_alphabetic() || is_separator(byte))
+            && last_field.len() <= max_length
+    })
 }
 
 /// A binary body is one token. Binary data on a connection is not, because protocols number their

@@ -92,6 +92,25 @@ fn decimal_counter_is_found() {
 }
 
 #[test]
+fn numbered_id_passes_unless_it_has_room_for_ciphertext() {
+    assert_counter_nonces(&["/ciphertext", "/two_fields"], |request| {
+        let count = request.request_count;
+        let random_bytes = generate_bytes(&mut request.fresh, 16);
+        let (tag, ciphertext) = (
+            hex::encode(&random_bytes),
+            generate_hex(&mut request.fresh, 8),
+        );
+        json!({
+            "hex": format!("INV-{count:06}-{tag}"),
+            "dated": format!("INV-2027-{count}-{tag}"),
+            "base64url": format!("order_{count}_{}", BASE64_URL_SAFE_NO_PAD.encode(&random_bytes)),
+            "ciphertext": format!("token_{count}_{ciphertext}{tag}"),
+            "two_fields": format!("token-{count}-{tag}-{ciphertext}"),
+        })
+    });
+}
+
+#[test]
 fn counter_nonce_is_found_in_a_long_binary_body() {
     assert_counter_nonces(&[""], |request| {
         let nonce = request.request_count.to_be_bytes().to_vec();
