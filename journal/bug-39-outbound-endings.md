@@ -17,5 +17,7 @@ after the kill (`last_small_write_arrives`).
 
 **Cost.** Two reads of `/proc` when a worker closes a connection, and up to 8 MiB of the host's memory for 2 s after a worker's last request.
 
-**Still open.** A write under `TCP_CORK` or `MSG_MORE` stays in the worker's socket. If that socket also has unread input, the kill discards the write, and
-the relay cannot tell this reset from one that lost nothing, so it sends FIN. Reading the socket's send queue through `sock_diag` before the kill is the next thing to try.
+**Corked writes.** The model tester for that change showed that a write under `TCP_CORK` or `MSG_MORE` was dropped with a FIN if the socket had unread input:
+the relay took the kill's reset for one that lost nothing. The send queue from `sock_diag` would only have said when to pass the reset on. The host now copies
+the worker's socket with `pidfd_getfd` and shuts down its sending direction, which sends everything and then FIN. The copy keeps the kill from resetting it. Any
+reset that still arrives is passed on (`corked_write_arrives_although_the_worker_left_input_unread`). A worker that ends with open connections costs one pass over its descriptors.

@@ -1,6 +1,8 @@
 //! Tells whether a worker is exiting, before its exit is reported.
 
-use clonesafe_sandbox::{list_children, list_threads, read_stat_field};
+use std::net::TcpStream;
+
+use clonesafe_sandbox::{copy_guest_fds, list_children, list_threads, read_stat_field};
 
 /// The field of `/proc/PID/stat` with the kernel's flags, and its flag `PF_EXITING`.
 const FLAGS_FIELD: usize = 9;
@@ -13,6 +15,11 @@ pub struct ExitProbe {
 }
 
 impl ExitProbe {
+    /// Returns copies of the worker's sockets, which its exit does not close. Some may not be TCP.
+    pub fn copy_sockets(self) -> impl Iterator<Item = TcpStream> {
+        copy_guest_fds(self.launcher_pid, &["socket:"]).map(TcpStream::from)
+    }
+
     /// The kernel closes a process's sockets after it has set the flag of every thread. So this is
     /// true once the worker's death has closed one.
     pub fn is_exiting(self) -> bool {

@@ -32,6 +32,11 @@ def handler(event, context):
         connection.recv(1)
         os.kill(os.getpid(), signal.SIGSEGV)
         os._exit(1)
+    if event["action"] == "cork":
+        connection.sendall(b"amount_minor=12")
+        if event["uses_option"]:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        return connection.sendall(b"50", 0 if event["uses_option"] else socket.MSG_MORE)
     if event["action"] == "record":
         # An exchange makes the host delay its acknowledgements, so Nagle holds the last write.
         for _ in range(40):
@@ -109,6 +114,19 @@ async fn last_small_write_arrives() {
         let invoke = invoke_function(&cluster, "client", payload);
         let (_, record) = tokio::join!(invoke, receive_record);
         assert_eq!(record, "amount_minor=1250", "the last write was dropped");
+    }
+}
+
+#[tokio::test]
+async fn corked_write_arrives_although_the_worker_left_input_unread() {
+    let (cluster, listener) = start_function(super::SINGLE_USE).await;
+    for uses_option in [true, false] {
+        let payload = json!({"action": "cork", "uses_option": uses_option});
+        let invoke = invoke_function(&cluster, "client", payload);
+        let (_, mut stream) = tokio::join!(invoke, accept_and_greet(&listener));
+        let mut record = String::new();
+        stream.read_to_string(&mut record).await.unwrap();
+        assert_eq!(record, "amount_minor=1250", "the corked write was dropped");
     }
 }
 

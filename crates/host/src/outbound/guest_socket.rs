@@ -1,6 +1,7 @@
 //! The host's end of a connection that the guest has opened.
 
 use std::io;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Bytes, BytesMut};
@@ -14,7 +15,7 @@ pub struct GuestSocket {
     /// Its `SO_LINGER` is zero.
     pub stream: TcpStream,
     exit_probe: Option<ExitProbe>,
-    /// Set before a worker's planned end, which discards what its own sockets have not sent.
+    /// Set before a worker's planned end, which could discard what its own sockets have not sent.
     final_bytes: Mutex<Option<FinalBytes>>,
     /// The guest has closed its direction, and the destination knows that.
     is_half_closed: AtomicBool,
@@ -24,6 +25,9 @@ struct FinalBytes {
     bytes: BytesMut,
     /// False if the guest had written more.
     is_complete: bool,
+    /// Keeps the guest's socket open until its FIN has arrived. If it has unread input, closing it
+    /// resets the connection.
+    guest_end: Option<std::net::TcpStream>,
 }
 
 impl GuestSocket {
@@ -56,28 +60,52 @@ impl GuestSocket {
             let has_died = || !is_finished && self.exit_probe.is_some_and(ExitProbe::is_exiting);
             match read_bytes(&self.stream) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                // A finished worker's socket is reset if it has unread input.
-                Err(_) if is_finished => return Ok(Bytes::new()),
                 // The kernel closes a dying process's sockets in an orderly way.
                 Ok(bytes) if bytes.is_empty() && has_died() => {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
-                result => return result,
+                result => {
+                    if let Some(final_bytes) = &mut *final_bytes
+                        && !result.as_ref().is_ok_and(|bytes| !bytes.is_empty())
+                    {
+                        final_bytes.guest_end = None;
+                    }
+                    return result;
+                }
             }
         }
     }
 
+    /// Returns what [`read_addresses`] returns for the guest's socket.
+    pub fn read_guest_addresses(&self) -> Option<Addresses> {
+        normalize_addresses([self.stream.peer_addr(), self.stream.local_addr()])
+    }
+
     /// Reads everything that the guest has written, and subtracts that from `byte_budget`. Each
     /// read opens the window, and the loopback interface delivers the guest's next bytes at once.
-    pub fn take_final_bytes(&self, byte_budget: &mut usize) {
+    ///
+    /// `guest_end` is a copy of the guest's socket, unless the guest has closed it.
+    pub fn take_final_bytes(
+        &self,
+        mut guest_end: Option<std::net::TcpStream>,
+        byte_budget: &mut usize,
+    ) {
         let mut final_bytes = self.final_bytes.lock();
+        if let Some(socket) = &guest_end {
+            // This also sends what `TCP_CORK`, `MSG_MORE` or Nagle's algorithm has held back.
+            let _ = socket.shutdown(Shutdown::Write);
+        }
         let (mut bytes, mut buffer) = (BytesMut::new(), [0; BUFFER_BYTES]);
         let is_complete = loop {
-            // Nagle's algorithm holds the guest's last bytes until the earlier ones are acknowledged.
+            // The guest's congestion window opens with each acknowledgement.
             let _ = rustix::net::sockopt::set_tcp_quickack(&self.stream, true);
             // The runtime may not have seen these bytes arrive.
             match rustix::io::read(&self.stream, &mut buffer) {
-                Ok(0) | Err(rustix::io::Errno::AGAIN) => break true,
+                Ok(0) => {
+                    guest_end = None;
+                    break true;
+                }
+                Err(rustix::io::Errno::AGAIN) => break true,
                 Ok(length) if length <= *byte_budget => {
                     *byte_budget -= length;
                     bytes.extend_from_slice(&buffer[..length]);
@@ -85,7 +113,11 @@ impl GuestSocket {
                 _ => break false,
             }
         };
-        *final_bytes = Some(FinalBytes { bytes, is_complete });
+        *final_bytes = Some(FinalBytes {
+            bytes,
+            is_complete,
+            guest_end,
+        });
     }
 
     pub fn has_final_bytes(&self) -> bool {
@@ -99,4 +131,17 @@ impl GuestSocket {
     pub fn is_half_closed(&self) -> bool {
         self.is_half_closed.load(Ordering::Relaxed)
     }
+}
+
+/// The local and the peer address of a socket.
+pub type Addresses = [SocketAddr; 2];
+
+pub fn read_addresses(socket: &std::net::TcpStream) -> Option<Addresses> {
+    normalize_addresses([socket.local_addr(), socket.peer_addr()])
+}
+
+/// The guest's socket can be IPv6, with mapped addresses.
+fn normalize_addresses([local, peer]: [io::Result<SocketAddr>; 2]) -> Option<Addresses> {
+    let normalize = |address: SocketAddr| (address.ip().to_canonical(), address.port()).into();
+    Some([local.ok()?, peer.ok()?].map(normalize))
 }

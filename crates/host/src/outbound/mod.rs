@@ -7,6 +7,7 @@ mod guest_socket;
 mod relay;
 mod target;
 
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::SocketAddrV4;
 use std::sync::{Arc, Weak};
@@ -21,7 +22,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::guest_socket::GuestSocket;
+use self::guest_socket::{GuestSocket, read_addresses};
 use self::relay::{Recording, Relay};
 use self::target::{Target, WorkerQueue};
 use crate::guest::RateLimit;
@@ -158,9 +159,18 @@ impl Outbound {
     /// Delivers in the background what a worker wrote before its planned end.
     pub fn flush_connections(&mut self) {
         self.drain_backlogs();
+        let guests = (self.connections.drain(..)).filter_map(|(guest, _)| guest.upgrade());
+        let guests = Vec::from_iter(guests.map(|guest| (guest.read_guest_addresses(), guest)));
+        let exit_probe = self.exit_probe.filter(|_| !guests.is_empty());
+        let mut guest_ends: HashMap<_, _> = (exit_probe.into_iter())
+            .flat_map(ExitProbe::copy_sockets)
+            .filter_map(|socket| Some((read_addresses(&socket)?, socket)))
+            .filter(|(addresses, _)| guests.iter().any(|guest| guest.0 == Some(*addresses)))
+            .collect();
         let mut byte_budget = MAX_FLUSHED_BYTES;
-        for guest in (self.connections.drain(..)).filter_map(|(guest, _)| guest.upgrade()) {
-            guest.take_final_bytes(&mut byte_budget);
+        for (addresses, guest) in guests {
+            let guest_end = addresses.and_then(|addresses| guest_ends.remove(&addresses));
+            guest.take_final_bytes(guest_end, &mut byte_budget);
         }
         let mut relays = std::mem::take(&mut self.relays);
         if !relays.is_empty() {

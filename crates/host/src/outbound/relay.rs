@@ -93,9 +93,7 @@ impl Relay {
             let bytes = self.guest.read_bytes().await?;
             self.check_lease()?;
             if bytes.is_empty() {
-                if !self.guest.has_final_bytes() {
-                    guest.check_no_reset()?;
-                }
+                guest.check_no_reset()?;
                 upstream.close_direction();
                 self.guest.mark_half_closed();
                 return Ok(());
