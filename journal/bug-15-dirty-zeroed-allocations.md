@@ -27,8 +27,7 @@ Only the last was built. The others were rejected on paper.
   too. No injected call is one that the filter selects.
 - **`maps`, not `smaps`.** The latter walks the page tables. The price is that replaced pages lose their advice and locks.
 - **Signals wait once the host has the call** (Linux 5.19). Otherwise a fast timer could cancel it again and again.
-- **Format 1 keeps the denial.** It stores a private mapping of a file in `/tmp` as anonymous memory, so a
-  discard would silently zero the file's contents. Format 2 lists those mappings.
+- **Format 2 lists the private mappings of files in `/tmp`.** They are stored like anonymous memory, so a discard would silently zero the file's contents.
 
 ## Cost
 
@@ -62,9 +61,29 @@ A model tester who checked it found both.
   The checkpoint now trims the heap, and the host lets the kernel discard pages that are zero in the image. Other calls use `PROCMAP_QUERY`.
   Writing zeros through `/proc/PID/mem` would split nothing, but would allocate the pages that the call should free.
 - The kernel cancels a selected call with `EINTR` if a handler without `SA_RESTART` runs before the host has taken it, and snmalloc ignores that too.
-  No flag prevents it. The checkpoint rewrites 16 bytes of glibc's `madvise` into a loop.
+  No flag prevents it. The first remedy rewrote glibc's `madvise` into a loop, and missed musl and stripped programs.
+
+## Interrupted calls
+
+Only `KILL`, `TRAP`, `ERRNO` and `TRACE` are seccomp actions that no signal interrupts, and the host never learns of a cancelled call, so it cannot kill the caller afterwards.
+
+| Option | Verdict |
+|---|---|
+| `SA_RESTART` on every handler | Python needs `EINTR` to run its handlers. |
+| Kill a worker that discards from unknown code | Ends every such program, although most have no handler. |
+| A tracer for each worker's life | Every signal and new thread would wait for the host. |
+| **A trampoline for each `mov eax, 28` before a `syscall`, and for glibc's `syscall` function** | Chosen. It needs no symbol, and covers inline assembly. |
+
+Only `.text` is searched, because an executable segment can hold an embedded program as data. The trampoline keeps the flags, as `syscall` does.
+It costs an image one more page and mapping, and a deploy one read of all code. `tests/system/interrupted_discards.rs` has four linkages, each with a control.
+
+## Format 1
+
+Its images denied both calls on all memory. A copy of a file is always one extent from the mapping's start, so every other mapping is anonymous, and now gets the
+emulation. A mapping that is stored whole cannot be told from a deleted file: zeros would corrupt the one, and killing the worker would end images that serve today, so it keeps `ENOSYS`. So do
+glibc's heaps, which need no zeros, and whose untrimmed chunks would make `malloc_trim` slow. `tests/system/released_workers.rs` builds such an image with 0.1.0.
 
 ## What remains
 
-A call that bypasses that function can still be interrupted: a raw system call, musl, or a stripped static program (`worker_known_issues.rs`).
-Images of format 1 keep the denial. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.
+A call whose number is computed can still be interrupted, as in musl's `syscall` function (`interrupted_discards.rs`), and so can any call in an image of format 1.
+Those images keep the denial for the mappings above. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.

@@ -12,7 +12,9 @@ what a library lets them reach. The clone check sees nothing in a branch that no
 | `fastrand`'s thread-local word | Its symbol |
 | libc's `random` | `initstate` returns the address of the state. |
 | musl's `rand` | A marker seed, which is then searched. `srand` alone gives 32 of its 64 bits. |
-| Python's, under a client that runs no SnapStart hook | The checkpoint calls the SDK's scan, and its reseeding runs as an at-fork handler. A pinned root filesystem without the SDK gets neither. |
+| Python's, under a client that runs no SnapStart hook | The checkpoint calls the SDK's scan, and its reseeding runs as an at-fork handler. |
+| Python's, without the SDK | The checkpoint executes the SDK's `_generators.py`, which it embeds. Each generator gets a flag, which a restore sets only if a second initialization had another state. |
+| The statics of `bson`, `xid`, Polars and Arrow | Their symbols. Each gets back its value from the ELF file, so the library seeds it again. |
 | SQLite | `sqlite3_randomness(0)` runs with the at-fork handlers. |
 
 Reseeding every ChaCha generator was the first idea. It would silently change a function that derives reproducible tokens from a constant or secret seed.
@@ -24,14 +26,44 @@ That costs one more search of the image's memory for each build, a second initia
 Java, Go, Node and the others have no at-fork handler, and keep their generators where no search is safe. `deploy` recognizes each by a section or an exported function, and
 refuses it unless the manifest has `reseeds_itself = true`. An allowlist is impossible, because a C or Rust program has no mark.
 
+## ChaCha generators that the first search missed
+
+Model testers found two groups. `set_word_pos` and a late `set_stream` leave a counter that is no multiple of four. And `rand_chacha` 0.10, an unused `ThreadRng` 0.9 and a `ThreadRng` after
+`reseed` had unknown layouts. The search now accepts any counter and stream next to an index. That makes more candidates, so each costs one read, and the last bytes of the
+buffer's words rule out arrays of numbers before any ChaCha block is computed.
+
+An emptied buffer holds output that the key no longer proves. Accepting any random bytes before the number 64 could overwrite a secret key, so a further mark is
+required: ChaCha's constants, a `ReseedingRng`'s two equal lengths, or a counter or stream below 2^48.
+
+## Statics
+
+| Option | Verdict |
+|---|---|
+| Overwrite the state | Needs the layout of `Lazy`, `LazyLock` and `Mutex` in each version, and padding looks like state. |
+| Call `polars.set_random_seed` from the SDK | Covers one library, and replaces a constant seed. |
+| Refuse a program that links one | Most never use the generator before the checkpoint, and work. |
+| **Reset the variable to its initial value** | Chosen. It needs no layout, and an unused variable is left alone. |
+
+The SDKs called `srand` after the restore had replaced all 64 bits of musl's `rand`, which left 32. They now skip it if the at-fork handlers have run.
+No test runs an SDK under musl.
+
+## What cannot be fixed
+
+**A stored generator with a plain state**, such as `SmallRng` or a PCG. Take two programs that each fill 32 bytes of the heap from `getrandom`. One uses them as a
+`SmallRng`, and the other as the HMAC key of tokens that any worker must verify. Their system calls and their memory at the checkpoint are the same, and after inlining neither has a symbol for the type.
+They differ only in a branch that nothing has run. A restore must change the bytes for the first and keep them for the second, so any rule that reads the process is wrong for one.
+Refusing both would refuse every program with a `HashMap` or a key from initialization. Refusing by the crate's name would refuse every program that links `rand`.
+Such a generator repeats after `fork` too. `unique_fields` and a probe are the protections that remain.
+
+**`drand48`** has one cycle of 2^48 states, and its output is its state. A restore picks the state uniformly, which is the best that independent hosts can do: two workers
+that each draw N values overlap with a probability of N / 2^47. Another multiplier would change `erand48`'s results.
+
 ## What remains
 
-- A generator whose state is a few plain words, such as `SmallRng` or the static bytes of `bson`, cannot be told from data. It repeats after `fork` too.
-- `drand48` cannot be fixed: its output is its 48-bit state, so any two sequences are shifts of each other. Another multiplier would change `erand48`'s results.
-- The SDKs call `srand` for a stripped static musl program, which reduces musl's `rand` to 32 bits again.
+- A stripped file has no symbol for these statics, and a stripped static program none for libc's generators.
+- A used generator of `rand_chacha` 0.10 whose buffer is empty, and whose counter and stream are both above 2^48.
+- An instance of `_random.Random` itself, which the garbage collector does not track. Subclasses are reseeded.
+- A stored ChaCha generator that serves as a shared key differs between workers. No search can tell that use from the other, so the changelog has an upgrade step.
 
-`tests/system/native_generators.rs` and `foreign_runtimes.rs` show the fixes. The first has a control in which all 22 generators repeat. `worker_known_issues.rs` shows one that still does.
-
-**Also open.** The model tester for the fix showed that `set_word_pos`, or `set_stream` on a used generator, leaves a block counter that is no multiple of four, so
-the search misses that generator. It also showed that a stored generator that serves as a shared key now differs between workers. No search can tell that use
-from the other, so the changelog has an upgrade step.
+`tests/system/native_generators.rs`, `deploy/pinned_generators.rs` and `foreign_runtimes.rs` show the fixes, with controls in which every generator repeats.
+`worker_known_issues.rs` shows a plain state that still does.

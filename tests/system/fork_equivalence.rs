@@ -233,6 +233,14 @@ async fn values_repeat_without_the_handlers_and_the_new_pid() {
     );
 }
 
+/// Only the new executors protect `uuid_utils` here, and the next test removes only those.
+#[tokio::test]
+async fn thread_local_generator_is_distinct_on_the_replaced_default_executors() {
+    let cluster = Cluster::start_with_faults(&[KEEP_NATIVE_GENERATORS]).await;
+    deploy_python(&cluster, "sdk", PYTHON_SDK).await;
+    check_clones(&cluster, "sdk", &[]).await;
+}
+
 #[tokio::test]
 async fn thread_local_generator_repeats_on_the_images_default_executors() {
     let cluster =
@@ -296,17 +304,17 @@ async fn jemalloc_keeps_the_threads_of_the_image() {
     assert_eq!(counts, (5.into(), 1.into()));
 }
 
-/// The prepare handler computes for long enough that a running thread would reach its lock.
-#[tokio::test]
-async fn thread_does_not_wait_for_a_lock_that_a_child_handler_replaces() {
-    const SOURCE: &str = "import os, threading, time
+/// Returns whether a thread waits forever for a lock that the prepare handler takes before it runs
+/// `statement`, and that the child handler replaces.
+pub async fn is_thread_left_waiting(statement: &str) -> bool {
+    let source = format!(
+        "import os, threading, time
 lock, is_locked = threading.Lock(), False
 def prepare_fork():
     global is_locked
     lock.acquire()
     is_locked, start_time = True, time.thread_time()
-    while time.thread_time() < start_time + 0.2:
-        pass
+    {statement}
 def replace_lock():
     global lock
     lock = threading.Lock()
@@ -319,11 +327,32 @@ thread = threading.Thread(target=take_lock, daemon=True)
 thread.start()
 def handler(event, context):
     thread.join(20)
-    return thread.is_alive()";
+    return thread.is_alive()"
+    );
     let cluster = Cluster::start_default().await;
     let settings = "handler_timeout = '25s'\nclone_check.enabled = false";
-    let directory = cluster.write_python_function("lock", SOURCE, settings);
+    let directory = cluster.write_python_function("lock", &source, settings);
     cluster.deploy_directory(directory, &[]).await;
-    let clones = Clones::invoke_function(&cluster, "lock", 1).await;
-    assert_eq!(clones.0, [false], "the thread still waits");
+    Clones::invoke_function(&cluster, "lock", 1).await.0 != [false]
+}
+
+/// The prepare handler computes for long enough that a running thread would reach its lock.
+#[tokio::test]
+async fn thread_does_not_wait_for_a_lock_that_a_child_handler_replaces() {
+    let statement = "while time.thread_time() < start_time + 0.2: pass";
+    let is_waiting = is_thread_left_waiting(statement).await;
+    assert!(!is_waiting, "the thread still waits");
+}
+
+#[tokio::test]
+async fn thread_does_not_reach_a_lock_while_a_prepare_handler_sleeps() {
+    let is_waiting = is_thread_left_waiting("time.sleep(1)").await;
+    assert!(!is_waiting, "the thread still waits");
+}
+
+#[tokio::test]
+async fn prepare_handler_can_poll_for_another_thread() {
+    let is_waiting =
+        is_thread_left_waiting("lock.release()\n    while thread.is_alive(): time.sleep(0.01)");
+    assert!(!is_waiting.await, "the thread has not run");
 }

@@ -6,7 +6,7 @@ use std::fs;
 use crate::harness::Cluster;
 
 const CLONE_COUNT: usize = 8;
-const GENERATOR_COUNT: usize = 22;
+const GENERATOR_COUNT: usize = 52;
 const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
 
 async fn list_repeating_rows(cluster: &Cluster, name: &str) -> BTreeSet<String> {
@@ -41,7 +41,7 @@ async fn only_rust_generators_with_a_constant_seed_repeat() {
 #[tokio::test]
 async fn every_rust_generator_repeats_without_the_search() {
     let repeats = list_rust_repeats(&["keep_native_generators"], SETTINGS).await;
-    // An at-fork handler of `rand` 0.8 replaces the key once the buffer is empty.
+    // An at-fork handler of `rand` 0.8 replaces the key once the buffer is empty, as in `idle_0_8`.
     let first_values = repeats.iter().filter(|row| row.ends_with("/first"));
     assert_eq!(first_values.count(), GENERATOR_COUNT, "{repeats:?}");
 }
@@ -113,4 +113,37 @@ def handler(event, context): return {'value': str(generator.random())}";
     fs::write(directory.join("requirements.txt"), "awslambdaric==2.2.1").unwrap();
     cluster.deploy_directory(directory, &[]).await;
     assert_eq!(list_repeating_rows(&cluster, "python").await, [].into());
+}
+
+async fn list_data_library_repeats(faults: &[&str], seeding_statement: &str) -> BTreeSet<String> {
+    let source = format!(
+        "import polars, pyarrow.compute
+def handler(event, context):
+    sample = polars.Series(range(1000)).sample(8).to_list()
+    return {{'polars': str(sample), 'arrow': str(pyarrow.compute.random(2).to_pylist())}}
+{seeding_statement}
+handler(None, None)"
+    );
+    let builder = Cluster::create_builder().set_host_count(1);
+    let cluster = builder.inject_faults(faults).start_cluster().await;
+    let settings = format!("handler_timeout = '25s'\nhook_timeout = '25s'\n{SETTINGS}");
+    let directory = cluster.write_python_function("tables", &source, &settings);
+    let requirements = "polars==2.2.0\npyarrow==27.0.0";
+    fs::write(directory.join("requirements.txt"), requirements).unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    list_repeating_rows(&cluster, "tables").await
+}
+
+#[tokio::test]
+async fn polars_and_arrow_repeat_only_with_a_constant_seed() {
+    let repeats = list_data_library_repeats(&[], "").await;
+    assert_eq!(repeats, [].into(), "values repeat");
+    let repeats = list_data_library_repeats(&[], "polars.set_random_seed(7)").await;
+    assert_eq!(repeats, ["polars".to_owned()].into(), "the seed was lost");
+}
+
+#[tokio::test]
+async fn polars_and_arrow_repeat_without_the_search() {
+    let repeats = list_data_library_repeats(&["keep_native_generators"], "").await;
+    assert_eq!(repeats.len(), 2, "a value is distinct: {repeats:?}");
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use crate::fork_equivalence::is_thread_left_waiting;
 use crate::harness::{Cluster, Response};
 
 async fn deploy_function(cluster: &Cluster, source: &str, settings: &str) {
@@ -34,30 +35,6 @@ def handler(event, context): return ctypes.CDLL(None).rand_r(state)";
     );
     let values = HashSet::from([responses.0.body, responses.1.body]);
     assert_eq!(values.len(), 2, "two workers drew the same value");
-}
-
-/// The handler repeats the call until a signal has arrived before the host took it.
-#[tokio::test]
-#[should_panic(expected = "a signal made MADV_DONTNEED fail")]
-async fn known_issue_signal_interrupts_a_discard_that_bypasses_glibc() {
-    const SOURCE: &str = "import ctypes, errno, mmap, signal, time
-libc = ctypes.CDLL(None, use_errno=True)
-memory = mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE)
-memory.write(b'x' * len(memory))
-address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
-arguments = list(map(ctypes.c_long, (28, address, len(memory), mmap.MADV_DONTNEED)))
-def handler(event, context):
-    signal.signal(signal.SIGALRM, lambda *_: None)
-    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline and libc.syscall(*arguments) == 0:
-        pass
-    signal.setitimer(signal.ITIMER_REAL, 0)
-    return ctypes.get_errno() == errno.EINTR";
-    let cluster = Cluster::start_default().await;
-    deploy_function(&cluster, SOURCE, "").await;
-    let response = invoke_function(&cluster, "request").await;
-    assert_ne!(response.body, "true", "a signal made MADV_DONTNEED fail");
 }
 
 #[tokio::test]
@@ -111,32 +88,7 @@ def handler(event, context):
 
 #[tokio::test]
 #[should_panic(expected = "a thread waits for a lock that was replaced")]
-async fn known_issue_thread_reaches_a_lock_while_a_prepare_handler_sleeps() {
-    const SOURCE: &str = "import os, threading, time
-lock, is_locked = threading.Lock(), False
-def prepare_fork():
-    global is_locked
-    lock.acquire()
-    is_locked = True
-    time.sleep(3)
-def replace_lock():
-    global lock
-    lock = threading.Lock()
-def take_lock():
-    while not is_locked:
-        time.sleep(0.05)
-    lock.acquire()
-os.register_at_fork(before=prepare_fork, after_in_child=replace_lock)
-thread = threading.Thread(target=take_lock, daemon=True)
-thread.start()
-def handler(event, context):
-    thread.join(2)
-    return thread.is_alive()";
-    let cluster = Cluster::start_default().await;
-    deploy_function(&cluster, SOURCE, "").await;
-    let response = invoke_function(&cluster, "request").await;
-    assert_ne!(
-        response.body, "true",
-        "a thread waits for a lock that was replaced"
-    );
+async fn known_issue_thread_reaches_a_lock_while_a_prepare_handler_waits_for_an_event() {
+    let is_waiting = is_thread_left_waiting("threading.Event().wait(3)").await;
+    assert!(!is_waiting, "a thread waits for a lock that was replaced");
 }

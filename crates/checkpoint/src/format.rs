@@ -74,7 +74,7 @@ pub(crate) struct ProcessImage {
     #[serde(default)]
     pub random_ranges: Vec<std::ops::Range<u64>>,
     /// The sorted addresses of the `Zeros` mappings that were private mappings of writable files.
-    /// Without it they cannot be told from anonymous memory, so a worker may not discard pages.
+    /// Without it they cannot be told from anonymous memory, so a worker may not discard such pages.
     #[serde(default)]
     pub file_copy_addresses: Option<Vec<u64>>,
     pub data_length: u64,

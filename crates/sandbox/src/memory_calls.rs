@@ -13,7 +13,6 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use seccompiler::sock_filter;
 
 use crate::call_selector::{ARGUMENT_OFFSETS, BlockRanges, CallSelector};
-use crate::layout::USER_ADDRESS_END;
 
 /// The flags of `seccomp` that create a listener, or 0. The kernel allows one listener in a chain of
 /// filters, and a container's runtime may have it.
@@ -46,15 +45,6 @@ pub struct MemoryCallFilter {
 }
 
 impl MemoryCallFilter {
-    pub fn deny_all_calls() -> Self {
-        Self {
-            emulated_ranges: BlockRanges::cover_ranges(std::slice::from_ref(
-                &(0..USER_ADDRESS_END),
-            )),
-            ..Self::default()
-        }
-    }
-
     /// Selects the calls that overlap the ranges, which are in ascending order, and some near them.
     pub fn intercept_ranges(ranges: &[Range<u64>]) -> Self {
         Self {

@@ -1,3 +1,4 @@
+import _random
 import gc
 import random
 
@@ -19,6 +20,15 @@ def test_frozen_generators_and_cached_values_are_reseeded(write_page):
     gc.freeze()
     reseed_generators()
     assert generators[0].gauss(0, 1) != generators[1].gauss(0, 1)
+
+
+def test_subclass_of_the_native_base_class_is_reseeded(write_page):
+    class Generator(_random.Random):
+        pass
+
+    generators = [Generator(1), Generator(1)]
+    reseed_generators()
+    assert generators[0].random() != generators[1].random(), "the generators keep their seed"
 
 
 def test_discovery_runs_no_code_of_the_function(write_page):

@@ -1,7 +1,7 @@
 //! The C library's process-wide generators and thread ID.
 
 use std::ffi::{c_char, c_uint};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use crate::random::generate_bytes;
 
@@ -11,6 +11,18 @@ unsafe extern "C" {
 
 /// The state of `random`: one word that describes the generator, then its 31 words.
 static RANDOM_STATE: [AtomicU32; 32] = [const { AtomicU32::new(0) }; 32];
+
+static HAS_RUN_CHILD_HANDLER: AtomicBool = AtomicBool::new(false);
+
+/// A restore that runs the at-fork handlers has found the C library's symbols, and so has replaced
+/// the whole state of `rand`.
+pub(crate) fn register_child_handler() {
+    extern "C" fn record_call() {
+        HAS_RUN_CHILD_HANDLER.store(true, Ordering::Relaxed);
+    }
+    // SAFETY: the handler only stores to an atomic, which is async-signal-safe.
+    unsafe { libc::pthread_atfork(None, None, Some(record_call)) };
+}
 
 /// Reseeds `random`, `rand` and the `drand48` family.
 ///
@@ -27,8 +39,10 @@ pub(crate) unsafe fn reseed_generators() {
     // stated size. `seed48` copies exactly three values. No other thread runs, so the missing
     // lock of `seed48` does not matter.
     unsafe {
-        // In glibc `rand` is `random`. In musl it has its own state.
-        libc::srand(generate_word());
+        // In glibc `rand` is `random`. In musl it has 64 bits of its own, of which `srand` sets 32.
+        if !HAS_RUN_CHILD_HANDLER.load(Ordering::Relaxed) {
+            libc::srand(generate_word());
+        }
         let state = RANDOM_STATE.as_ptr().cast_mut().cast();
         initstate(1, state, size_of_val(&RANDOM_STATE));
         libc::seed48(rand48_state.as_mut_ptr());

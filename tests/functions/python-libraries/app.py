@@ -20,13 +20,13 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 import clonesafe
-from clonesafe import _reseeding
+from clonesafe import _generators, _reseeding
 
 MADV_WIPEONFORK = 18
 
 if name := os.environ.get("DISABLED_RESEEDER"):
-    assert hasattr(_reseeding, name)
-    setattr(_reseeding, name, lambda *_: None)
+    [module] = [module for module in (_generators, _reseeding) if hasattr(module, name)]
+    setattr(module, name, lambda *_: None)
 
 libc = ctypes.CDLL(None)
 libc.drand48.restype = ctypes.c_double

@@ -1,6 +1,7 @@
 //! Deployments of a function that evaluates Python expressions.
 
 mod commands;
+mod pinned_generators;
 mod stored_image;
 
 use std::fs;

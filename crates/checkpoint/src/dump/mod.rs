@@ -12,6 +12,7 @@ pub(crate) mod init_thread;
 mod init_tracer;
 mod link_maps;
 mod locks;
+mod madvise_retry;
 mod main_thread_id;
 mod memory;
 mod memory_scan;
@@ -87,8 +88,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     refuse_other_processes(target.launcher_pid, pid)?;
     let tracer = Tracer::stop_process(pid, target.init_tracer.release_process()?)?;
     let first_tid = find_first_thread(&tracer, target.reseed_thread_id)?;
-    let (tracer, fork_handlers, random_ranges) =
-        fork_handlers::run_prepare_handlers(tracer, first_tid)?;
+    let (tracer, preparation) = fork_handlers::run_prepare_handlers(tracer, first_tid)?;
     refuse_other_processes(target.launcher_pid, pid)?;
     if !read_proc_file(pid, "timers")?.is_empty() {
         return Err(CheckpointError::Unsupported(
@@ -102,13 +102,13 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         cpu_features: cpu_profile.features,
         clocks: Clocks::read(),
         reseed_thread_id: target.reseed_thread_id,
-        fork_handlers,
-        random_ranges,
+        fork_handlers: preparation.fork_handlers,
+        random_ranges: preparation.random_ranges,
         resource_limits: resource_limits::dump_changed_limits(pid, target.launcher_pid)?,
         ..ProcessImage::default()
     };
     let modules = Modules::read_from_process(pid)?;
-    discards::make_madvise_retry(&tracer, &modules)?;
+    madvise_retry::make_madvise_retry(&tracer, &modules)?;
     // The areas are read first, because reading the threads maps a scratch page.
     let areas = proc_maps::read_areas(&format!("/proc/{pid}/smaps"))?;
     threads::dump_threads(&tracer, &mut image)?;
@@ -130,8 +130,9 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
     image.replaces_main_thread_id =
         main_thread_id::is_replaceable(&tracer, &image).context("find the main thread's locks")?;
-    let generators = Generators::find_in_process(&tracer.memory, &modules, &image)
-        .context("find random generators")?;
+    let generators =
+        Generators::find_in_process(&tracer, &modules, &image, preparation.python_records)
+            .context("find random generators")?;
     tracer.check_still_stopped()?;
     image.tmp_entries = tmp.into_entries();
     image.data_length = writer.get_length();

@@ -4,10 +4,10 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use clonesafe_sandbox::layout::PAGE_SIZE;
+use clonesafe_sandbox::layout::{GUEST_STACK_BYTES, PAGE_SIZE};
 use object::elf::{FileHeader64, PT_DYNAMIC, PT_LOAD};
 use object::read::elf::{ElfFile64, FileHeader, ProgramHeader};
-use object::{Endianness, Object, ObjectSegment, ObjectSymbol, ReadCache};
+use object::{Endianness, Object, ObjectSection, ObjectSegment, ObjectSymbol, ReadCache};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 
 use super::{convert_to_guest_path, read_proc_link};
@@ -40,6 +40,30 @@ impl Modules {
     pub(super) fn find_main_stack(&self) -> Option<Range<u64>> {
         let area = self.areas.iter().find(|area| area.name == "[stack]")?;
         Some(area.start..area.end)
+    }
+
+    /// Returns the `.text` section of each module. An executable mapping can also hold data.
+    pub(super) fn list_code_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.list_all_modules().filter_map(|module| {
+            self.inspect_file(module, |file| {
+                let section = file.section_by_name(".text")?;
+                let start = (self.read_load_bias(module, file)?).wrapping_add(section.address());
+                let area = self.find_area(start).filter(|area| !area.is_shared)?;
+                Some(start..start.saturating_add(section.size()).min(area.end))
+            })
+        })
+    }
+
+    /// Returns the unmapped ranges below the main stack, without the room in which that grows.
+    pub(super) fn list_gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        /// The default of `vm.mmap_min_addr`.
+        const MIN_ADDRESS: u64 = 64 << 10;
+        let stack_end = self.find_main_stack().map_or(0, |stack| stack.end);
+        let max_address = stack_end.saturating_sub(GUEST_STACK_BYTES + PAGE_SIZE);
+        let starts = std::iter::once(MIN_ADDRESS).chain(self.areas.iter().map(|area| area.end));
+        (starts.zip(&self.areas))
+            .map(move |(start, area)| start..area.start.min(max_address))
+            .filter(|gap| !gap.is_empty())
     }
 
     fn find_area(&self, address: u64) -> Option<&MemoryArea> {

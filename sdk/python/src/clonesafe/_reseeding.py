@@ -2,8 +2,6 @@
 
 The heap is scanned and frozen before the checkpoint. A scan writes the reference count of every
 object, which copies its page, so a worker scans only the objects that other threads created since.
-Generators are changed in place, because bound methods such as `random.random` keep referring to the
-original object.
 """
 
 from __future__ import annotations
@@ -15,14 +13,13 @@ import random
 import sys
 import threading
 import time
-from collections.abc import Callable
 from typing import Any, TypeVar
 
+from ._generators import get_reseed_functions, reseed_generators, select_generators
 from ._worker_random import generate_bytes, generate_integer
 
 _T = TypeVar("_T")
 
-_SEED_BITS = 256
 _IDLE_POLL_SECONDS = 0.02
 _MAX_IDLE_WAIT_SECONDS = 5.0
 
@@ -30,6 +27,8 @@ _MAX_IDLE_WAIT_SECONDS = 5.0
 _exempt_objects: dict[int, object] = {}
 _frozen_generators: list[object] = []
 _unfrozen_marker: list[object] = []
+# Set by a checkpoint that makes each restore replace the whole state of the C library's `rand`.
+_is_rand_reseeded = False
 
 # `PyDLL` keeps the GIL during a call.
 _libc = ctypes.PyDLL(None)
@@ -47,7 +46,7 @@ def exempt_from_reseeding(generator: _T) -> _T:
     numpy_random = sys.modules.get("numpy.random")
     if target is random or (numpy_random and target is numpy_random):
         target = target.seed.__self__ if target is random else target.mtrand._rand
-    if not isinstance(target, (*_get_reseed_functions(), *_list_wrapper_types())):
+    if not isinstance(target, (*get_reseed_functions(), *_list_wrapper_types())):
         raise TypeError(f"generator has type {type(target).__name__}, which is never reseeded")
     # A NumPy generator contains a bit generator, which contains a seed sequence.
     while target is not None:
@@ -71,7 +70,7 @@ def freeze_heap() -> None:
     steps = (gc.unfreeze, gc.get_objects, gc.freeze, list)
     # `map` runs in C, so no other thread gets the GIL between these calls.
     _, heap, _, _unfrozen_marker = map(operator.methodcaller("__call__"), steps)
-    _frozen_generators = _select_generators(heap)
+    _frozen_generators = select_generators(heap)
 
 
 def reseed_worker() -> None:
@@ -80,7 +79,7 @@ def reseed_worker() -> None:
         # Another thread has called `gc.freeze` since the scan.
         freeze_heap()
         new_objects = []
-    _reseed_generators(_frozen_generators + _select_generators(new_objects))
+    _reseed_generators(_frozen_generators + select_generators(new_objects))
 
 
 def _wait_for_idle_threads() -> None:
@@ -93,29 +92,10 @@ def _wait_for_idle_threads() -> None:
             return
 
 
-def _select_generators(objects: list[object]) -> list[object]:
-    generator_types = tuple(_get_reseed_functions())
-    # `isinstance` would read `__class__`, which evaluates lazy proxy objects.
-    return [candidate for candidate in objects if issubclass(type(candidate), generator_types)]
-
-
 def _reseed_generators(generators: list[object]) -> None:
     _reseed_libc()
-    _reseed_uuid()
-    for generator_type, reseed_function in _get_reseed_functions().items():
-        for generator in generators:
-            if isinstance(generator, generator_type) and id(generator) not in _exempt_objects:
-                reseed_function(generator)
-
-
-def _get_reseed_functions() -> dict[type, Callable[[Any], None]]:
-    """Return the reseed function for each type of generator, in the order of reseeding."""
-    reseed_functions: dict[type, Callable[[Any], None]] = {random.Random: _reseed_random}
-    if numpy_random := sys.modules.get("numpy.random"):
-        reseed_functions[numpy_random.SeedSequence] = _reseed_seed_sequence
-        reseed_functions[numpy_random.BitGenerator] = _reseed_bit_generator
-        reseed_functions[numpy_random.RandomState] = _discard_cached_normal
-    return reseed_functions
+    generators = [generator for generator in generators if id(generator) not in _exempt_objects]
+    reseed_generators(generators, generate_integer)
 
 
 def _list_wrapper_types() -> list[type]:
@@ -124,50 +104,15 @@ def _list_wrapper_types() -> list[type]:
     return [numpy_random.Generator] if numpy_random else []
 
 
-def _reseed_random(generator: random.Random) -> None:
-    # This also clears the value that `gauss` caches. A subclass's `seed` may refuse to run.
-    random.Random.seed(generator, generate_integer(_SEED_BITS))
-
-
-def _reseed_seed_sequence(sequence: Any) -> None:
-    # `spawn` derives children from the sequence, not from the generator's state. The attributes
-    # are read-only, so the constructor is the only way to change them.
-    sys.modules["numpy.random"].SeedSequence.__init__(
-        sequence,
-        generate_integer(_SEED_BITS),
-        spawn_key=sequence.spawn_key,
-        pool_size=sequence.pool_size,
-    )
-
-
-def _reseed_bit_generator(bit_generator: Any) -> None:
-    bit_generator.state = type(bit_generator)(generate_integer(_SEED_BITS)).state
-
-
-def _discard_cached_normal(random_state: Any) -> None:
-    # Normal values are made in pairs. This consumes the image's cached value if there is one, and
-    # otherwise caches one from the bit generator, which has already been reseeded.
-    random_state.standard_normal()
-
-
-def _reseed_uuid() -> None:
-    """Give `uuid1` a random node for each worker.
-
-    Its clock sequence has only 14 bits, and libuuid keeps both that and the node in the image.
-    """
-    if uuid := sys.modules.get("uuid"):
-        multicast_bit = 1 << 40
-        vars(uuid).update(_generate_time_safe=None, _node=generate_integer(48) | multicast_bit)
-
-
 def _reseed_libc() -> None:
     """Reseed `random`, `rand` and the `drand48` family.
 
     `srandom` takes 32 bits, so two of 77,000 workers would probably share a seed. This replaces
     the whole state instead.
     """
-    # In glibc `rand` is `random`. In musl it has its own state.
-    _libc.srand(generate_integer(31))
+    # In glibc `rand` is `random`. In musl it has 64 bits of its own, of which `srand` sets 32.
+    if not _is_rand_reseeded:
+        _libc.srand(generate_integer(31))
     _libc.initstate(1, _libc_random_state, ctypes.sizeof(_libc_random_state))
     memoryview(_libc_random_state).cast("B")[4:] = generate_bytes(31 * 4)
     # The additive generator has its full period only if one word is odd.

@@ -42,8 +42,48 @@ fn create_stored_generators() -> [(&'static str, Draw); 5] {
     ]
 }
 
+/// Returns generators of `$generator_type` at various positions in their streams.
+macro_rules! create_repositioned_generators {
+    ($generator_type:ty) => {{
+        let seek_functions: [(&str, fn(&mut $generator_type)); 8] = [
+            ("new", |_| {}),
+            ("drawn", |generator| generator.fill_bytes(&mut [0; 8])),
+            ("drained", |generator| {
+                generator.fill_bytes(&mut [0; 256]);
+                generator.set_stream(1);
+            }),
+            ("word", |generator| generator.set_word_pos(1000)),
+            ("block", |generator| generator.set_word_pos(16)),
+            ("far", |generator| {
+                generator.set_stream(u64::MAX / 3);
+                generator.set_word_pos(1 << 66);
+            }),
+            ("late_stream", |generator| {
+                generator.fill_bytes(&mut [0; 64]);
+                generator.set_stream(1);
+            }),
+            ("rewound", |generator| {
+                generator.fill_bytes(&mut [0; 300]);
+                generator.set_word_pos(0);
+            }),
+        ];
+        seek_functions.map(|(name, seek)| {
+            let mut generator = <$generator_type>::from_seed(rand_0_9::random());
+            seek(&mut generator);
+            (name, store_generator!(generator))
+        })
+    }};
+}
+
 /// The runtime has one thread, so nothing else calls these functions of the C library.
-const PROCESS_GENERATORS: [(&str, DrawFunction); 2] = [
+const PROCESS_GENERATORS: [(&str, DrawFunction); 4] = [
+    // These IDs start with four bytes of the time.
+    ("bson", || {
+        u64::from_be_bytes(*bson::oid::ObjectId::new().bytes().last_chunk().unwrap())
+    }),
+    ("xid", || {
+        u64::from_be_bytes(*xid::new().as_bytes().last_chunk().unwrap())
+    }),
     // SAFETY: see above.
     ("libc_rand", || unsafe {
         (libc::rand() as u64) << 32 | libc::rand() as u64
@@ -57,6 +97,33 @@ const THREAD_GENERATORS: [(&str, DrawFunction); 4] = [
     ("0_9", rand_0_9::random),
     ("0_10", rand_0_10::random),
     ("fastrand", || fastrand::u64(..)),
+];
+
+/// Each has a thread of its own, whose generator has an empty buffer after the first function.
+const IDLE_THREAD_GENERATORS: [(&str, fn(), DrawFunction); 5] = [
+    (
+        "idle_0_8",
+        || drop(rand_0_8::thread_rng()),
+        rand_0_8::random,
+    ),
+    ("idle_0_9", || drop(rand_0_9::rng()), rand_0_9::random),
+    ("idle_0_10", || drop(rand_0_10::rng()), rand_0_10::random),
+    (
+        "reseeded_0_9",
+        || {
+            rand_0_9::random::<u64>();
+            rand_0_9::rng().reseed().unwrap();
+        },
+        rand_0_9::random,
+    ),
+    (
+        "reseeded_0_10",
+        || {
+            rand_0_10::random::<u64>();
+            rand_0_10::rng().reseed().unwrap();
+        },
+        rand_0_10::random,
+    ),
 ];
 
 fn create_generators() -> BTreeMap<String, Draw> {
@@ -80,6 +147,21 @@ fn create_generators() -> BTreeMap<String, Draw> {
     }
     for (name, draw) in create_stored_generators() {
         generators.insert(format!("unused_{name}"), draw);
+    }
+    for (name, draw) in create_repositioned_generators!(ChaCha20Rng) {
+        generators.insert(format!("{name}_0_9"), draw);
+    }
+    for (name, draw) in create_repositioned_generators!(chacha20::ChaCha20Rng) {
+        generators.insert(format!("{name}_0_10"), draw);
+    }
+    for (name, draw) in create_repositioned_generators!(rand_chacha_0_10::ChaCha20Rng) {
+        generators.insert(format!("{name}_chacha_0_10"), draw);
+    }
+    for (name, prepare, draw) in IDLE_THREAD_GENERATORS {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+        let pool = pool.unwrap();
+        pool.install(prepare);
+        generators.insert(name.to_owned(), Box::new(move || pool.install(draw)));
     }
     let constant_generator = store_generator!(rand_0_10::rngs::StdRng::seed_from_u64(42));
     generators.insert("constant_unused".to_owned(), constant_generator);

@@ -17,7 +17,9 @@ use crate::error::CheckpointError;
 use crate::format::{ForkHandlers, GuestCall};
 
 const PYTHON_SOURCE: &str = include_str!("prepare_fork.py");
-const PYTHON_FUNCTION_NAMES: [&str; 7] = [
+const SDK_GENERATORS_SOURCE: &str =
+    include_str!("../../../../../sdk/python/src/clonesafe/_generators.py");
+const PYTHON_FUNCTION_NAMES: [&str; 9] = [
     "Py_IsInitialized",
     "PyGILState_Ensure",
     "PyGILState_Release",
@@ -25,24 +27,35 @@ const PYTHON_FUNCTION_NAMES: [&str; 7] = [
     "PyDict_GetItemString",
     "PyRun_StringFlags",
     "PyObject_CallObject",
+    "PyByteArray_AsString",
+    "PyByteArray_Size",
 ];
 const PY_FILE_INPUT: u64 = 257;
 
-/// Runs the prepare handlers on the thread with `tid`, and stops the process
-/// again. Returns what that thread must call in each worker, and the memory to randomize before.
+#[derive(Default)]
+pub(super) struct ForkPreparation {
+    /// What the thread must call in each worker.
+    pub fork_handlers: ForkHandlers,
+    /// The memory to randomize before.
+    pub random_ranges: Vec<Range<u64>>,
+    /// The `generator_records` of `prepare_fork.py`.
+    pub python_records: Range<u64>,
+}
+
+/// Runs the prepare handlers on the thread with `tid`, and stops the process again.
 pub(super) fn run_prepare_handlers(
     tracer: Tracer,
     tid: u32,
-) -> Result<(Tracer, ForkHandlers, Vec<Range<u64>>), CheckpointError> {
+) -> Result<(Tracer, ForkPreparation), CheckpointError> {
     if clonesafe_faults::is_injected("skip_fork_handlers") {
-        return Ok((tracer, ForkHandlers::default(), Vec::new()));
+        return Ok((tracer, ForkPreparation::default()));
     }
     let modules = Modules::read_from_process(tracer.pid)?;
     let mut caller = GuestCaller::take_thread(tracer, tid, modules.find_main_stack())?;
     let libc_reseeding = libc_generators::prepare_reseeding(&mut caller, &modules)?;
     let stack_pointer = caller.get_stack_pointer();
     // As in `os.fork`, Python's handlers enclose those of the C library.
-    let python_calls = prepare_python(&mut caller, &modules)?;
+    let (python_calls, python_records) = prepare_python(&mut caller, &modules)?;
     // A prepare handler may leave the allocator locked.
     trim_heap(&caller, &modules)?;
     let mut handlers = libc_registry::list_handlers(&caller, &modules)?;
@@ -68,11 +81,12 @@ pub(super) fn run_prepare_handlers(
         stack_pointer,
         child_calls,
     };
-    Ok((
-        caller.stop_process()?,
+    let preparation = ForkPreparation {
         fork_handlers,
-        libc_reseeding.random_ranges,
-    ))
+        random_ranges: libc_reseeding.random_ranges,
+        python_records,
+    };
+    Ok((caller.stop_process()?, preparation))
 }
 
 /// SQLite has no handler, and compares PIDs only when it opens a file, so `random()` on a connection
@@ -83,13 +97,14 @@ fn list_sqlite_reseeders(modules: &Modules) -> impl Iterator<Item = u64> {
     libraries.filter_map(resolve).flatten()
 }
 
-/// Runs `prepare_fork.py` if the process has a CPython interpreter.
+/// Runs `prepare_fork.py` if the process has a CPython interpreter. Returns the child calls, and the
+/// addresses of `generator_records`.
 fn prepare_python(
     caller: &mut GuestCaller,
     modules: &Modules,
-) -> Result<Vec<GuestCall>, CheckpointError> {
+) -> Result<(Vec<GuestCall>, Range<u64>), CheckpointError> {
     let Some((_, addresses)) = modules.find_functions(&["libpython"], PYTHON_FUNCTION_NAMES) else {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     };
     let [
         is_initialized,
@@ -99,8 +114,13 @@ fn prepare_python(
         get_item,
         run_string,
         call_object,
+        get_array_address,
+        get_array_length,
     ] = addresses;
     let source = caller.push_string(PYTHON_SOURCE)?;
+    let sdk_source = caller.push_string(SDK_GENERATORS_SOURCE)?;
+    let sdk_generators = caller.push_string("sdk_generators")?;
+    let generator_records = caller.push_string("generator_records")?;
     let replace_executors = caller.push_string("replace_default_executors")?;
     let run_before_handlers = caller.push_string("run_before_handlers")?;
     let run_child_handlers = caller.push_string("run_child_handlers")?;
@@ -114,7 +134,7 @@ fn prepare_python(
     // The upper half of the register is undefined for a result of type int.
     let get_int = |result: u64| result & u64::from(u32::MAX);
     if get_int(call(is_initialized, &[])?) == 0 {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let gil_state = get_int(call(acquire_gil, &[])?);
     let globals = call(create_dict, &[])?;
@@ -131,19 +151,24 @@ fn prepare_python(
         failure,
     )?;
     let find_function = |name| require_object(get_item, &[globals, name], failure);
+    let sdk_globals = find_function(sdk_generators)?;
+    let arguments = [sdk_source, PY_FILE_INPUT, sdk_globals, sdk_globals];
+    require_object(run_string, &arguments, failure)?;
     if !clonesafe_faults::is_injected("keep_default_executors") {
         let failure = "an event loop's default executor could not be replaced";
         require_object(call_object, &[find_function(replace_executors)?], failure)?;
     }
     require_object(call_object, &[find_function(run_before_handlers)?], failure)?;
     let function = find_function(run_child_handlers)?;
+    let records = find_function(generator_records)?;
+    let records_address = call(get_array_address, &[records])?;
+    let records_end = records_address.saturating_add(call(get_array_length, &[records])?);
     call(release_gil, &[gil_state])?;
     let calls = [
         (acquire_gil, 0),
         (call_object, function),
         (release_gil, gil_state),
     ];
-    Ok(calls
-        .map(|(address, argument)| GuestCall { address, argument })
-        .into())
+    let calls = calls.map(|(address, argument)| GuestCall { address, argument });
+    Ok((calls.into(), records_address..records_end))
 }

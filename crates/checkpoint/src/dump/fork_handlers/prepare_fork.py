@@ -1,6 +1,7 @@
 """The functions that run the handlers of `os.register_at_fork` across a checkpoint.
 
 The checkpoint executes this in any CPython process, so it uses only the standard library.
+It then executes the SDK's `_generators.py` in `sdk_generators`.
 """
 
 from __future__ import annotations
@@ -25,7 +26,12 @@ if TYPE_CHECKING:
 # or the identity that belongs to the worker.
 SKIPPED_PACKAGES = ("asyncio", "clonesafe", "concurrent", "logging", "multiprocessing", "threading")
 
+# A record is a hash of a generator's state, and a flag that a restore can fill with random bytes.
+HASH_LENGTH = FLAG_LENGTH = 8
+
 child_handlers: list[Handler] = []
+sdk_generators: dict[str, Any] = {}
+generator_records = bytearray()
 # The threads of an unreferenced executor would exit during the checkpoint.
 replaced_executors: list[ThreadPoolExecutor] = []
 
@@ -87,6 +93,35 @@ def run_handlers(handlers: list[Handler]) -> None:
             sys.__excepthook__(type(error), error, error.__traceback__)
 
 
+def hash_state(generator: Any) -> int:
+    random = sys.modules.get("_random")
+    if random and isinstance(generator, random.Random):
+        # A subclass may override `getstate`.
+        state = random.Random.getstate(generator)
+    else:
+        state = generator.state if hasattr(generator, "state") else generator.get_state(False)
+    # Unlike that of a string, the hash of integers is the same in every process.
+    return hash(tuple(repr(state).encode()))
+
+
+def record_generators() -> None:
+    """Reseed without the SDK, and so without exemptions: the host flags no constant seed."""
+    generators = sdk_generators["select_generators"](search_heap(gc.get_objects))
+    for generator in generators:
+        generator_records.extend(hash_state(generator).to_bytes(HASH_LENGTH, "little", signed=True))
+        generator_records.extend(bytes(FLAG_LENGTH))
+
+    def generate_integer(bit_count: int) -> int:
+        return int.from_bytes(os.urandom(bit_count // 8), "little")
+
+    def reseed_flagged_generators() -> None:
+        flags = memoryview(generator_records).cast("Q")[1::2]
+        flagged_generators = [generator for generator, flag in zip(generators, flags) if flag]
+        sdk_generators["reseed_generators"](flagged_generators, generate_integer)
+
+    child_handlers.append(reseed_flagged_generators)
+
+
 def prepare_reseeding() -> None:
     """Reseed through the SDK if the runtime has run none of its hooks, like `awslambdaric` 2."""
     try:
@@ -95,7 +130,9 @@ def prepare_reseeding() -> None:
         # A pinned root filesystem may lack the SDK.
         if error.name != "clonesafe":
             raise
+        record_generators()
         return
+    vars(reseeding)["_is_rand_reseeded"] = True
     # A scan always finds the generator of `random`. The SDK of version 0.1.0 has no such list.
     if not getattr(reseeding, "_frozen_generators", True):
         reseeding.prepare_reseeding()

@@ -1,15 +1,16 @@
 //! Finds the ChaCha generators of Rust's `rand`: `ThreadRng`, `StdRng` and `ChaCha*Rng`.
 //!
 //! Each has a key, a block counter and a stream number, next to a buffer of four blocks. A used
-//! generator is certain, because its buffer holds the output of its key. An unused one has an empty
+//! generator is certain, because its buffer holds the output of its key. Any other has an empty
 //! buffer. No symbol is needed, so this finds every linked version on every thread.
 
-use std::collections::HashSet;
+use std::cell::LazyCell;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use clonesafe_sandbox::layout::PAGE_SIZE;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rand_chacha::{ChaCha8Rng, ChaCha12Rng, ChaCha20Rng};
 
@@ -17,57 +18,66 @@ use super::{Generator, MAX_GENERATOR_COUNT, is_large_word};
 use crate::dump::memory_scan::scan_words;
 use crate::format::Mapping;
 
-/// From `rand` 0.10 on, the key follows these bytes, and the buffer's first word is its index.
+/// In the `chacha20` crate, which `rand` 0.10 uses, the key follows these bytes.
 const CONSTANTS: [u8; 16] = *b"expand 32-byte k";
 const KEY_LENGTH: u64 = 32;
 const BUFFER_LENGTH: usize = 256;
 const BUFFER_BLOCK_COUNT: u64 = 4;
-/// The index of a buffer that has no output left.
+/// The index of a buffer that has no output left. From `rand_core` 0.10 on, the index is the buffer's
+/// first word.
 const EMPTY_INDEX: u8 = 64;
 /// A larger counter before a nonzero stream number would match any `f32` that precedes a zero.
 const MAX_STREAM_COUNTER: u64 = 1 << 23;
-/// Random keys have 30 on average, and fewer than this once in 10^11.
-const MIN_DISTINCT_KEY_BYTE_COUNT: usize = 18;
+/// 32 random bytes have 30 on average, and fewer than this once in 10^11.
+const MIN_DISTINCT_BYTE_COUNT: u32 = 18;
 
 /// The buffer's offsets from the key. The compiler chooses the order of the fields, and a
 /// `ThreadRng` before 0.10 has further ones.
 const BUFFER_OFFSETS: [i64; 7] = [-272, -256, 48, 52, 56, 64, 80];
 /// The offsets of an unused generator's buffer and of its separate index, before `rand` 0.10.
 const UNUSED_LAYOUTS: [(i64, i64); 4] = [(-272, -16), (-256, 48), (56, 48), (64, 48)];
+/// The same for a `ReseedingRng`, in which a threshold and a remaining length follow the stream.
+const RESEEDING_LAYOUTS: [(i64, i64); 4] = [(-272, -16), (-256, 64), (-256, 80), (80, 64)];
+/// The buffer's offset in `rand_chacha` 0.10.
+const PRECEDING_BUFFER_OFFSET: i64 = -256;
+
+type Buffer = [u8; BUFFER_LENGTH];
 
 pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Generator>> {
     // The constants are aligned to only four bytes.
     let markers = [(*b"expand 3", 16), (*b"nd 32-by", 12)];
     let markers = markers.map(|(bytes, key_offset)| (u64::from_le_bytes(bytes), key_offset));
-    let (mut generators, mut last_key_address, mut last_index_address) = (Vec::new(), 0, 0);
-    let empty_index = u64::from(EMPTY_INDEX);
-    scan_words(memory, mappings, |address, words: [u64; 6]| {
-        let [key_words @ .., counter, stream] = words;
-        if words[0] == empty_index {
-            last_index_address = address;
-        }
-        // Each candidate costs several reads, so the words themselves must rule out most arrays.
-        let is_used =
-            counter != 0 && is_counter(counter) && (stream == 0 || counter < MAX_STREAM_COUNTER);
-        let follows_index = counter == 0 && address == last_index_address + 16;
-        let key_address = match (markers.iter().find(|marker| marker.0 == words[0]), words) {
-            (Some((_, key_offset)), _) => address + key_offset,
-            _ if (is_used || follows_index) && is_key(key_words) => address,
-            // The window is one word past the key of an unused generator whose index follows.
-            (_, [_, second, third, 0, _, index])
-                if index == empty_index && is_large_word(second | third) =>
-            {
-                address - 8
-            }
-            _ => return,
-        };
+    let (mut generators, mut last_key_address) = (Vec::new(), 0);
+    let mut inspect_key = |key_address| {
         if key_address > last_key_address && generators.len() < MAX_GENERATOR_COUNT {
-            let generator = Candidate {
-                memory,
-                key_address,
-            }
-            .inspect_state();
+            let generator = Candidate::read_from(memory, key_address)
+                .and_then(|candidate| candidate.inspect_state());
             generators.extend(generator.inspect(|_| last_key_address = key_address));
+        }
+    };
+    // Bit N of each says whether the word N before the window can be that kind of index.
+    let (mut separate_index_bits, mut inline_index_bits) = (0u64, 0u64);
+    let empty_index = u64::from(EMPTY_INDEX);
+    // Each candidate costs a read, so the words themselves must rule out most arrays. A generator
+    // that can seek has any counter and stream, but its index is at a known offset.
+    scan_words(memory, mappings, |address, words: [u64; 6]| {
+        let [second, third, fourth, counter, _, next_index] = words;
+        let is_index = next_index == empty_index || (next_index < empty_index && counter != 0);
+        // The window is one word past the key.
+        if is_index && is_key_end([second, third, fourth]) {
+            inspect_key(address - 8);
+        }
+        let is_inline_index = (1..=empty_index).contains(&(words[0] & u64::from(u32::MAX)));
+        inline_index_bits = inline_index_bits << 1 | u64::from(is_inline_index);
+        separate_index_bits = separate_index_bits << 1 | u64::from(words[0] <= empty_index);
+        let follows_index = (separate_index_bits >> 2 | inline_index_bits >> 32) & 1 != 0;
+        let [key_words @ .., counter, stream] = words;
+        let is_sequential =
+            is_counter(counter) && (stream == 0 || (1..MAX_STREAM_COUNTER).contains(&counter));
+        if let Some((_, key_offset)) = markers.iter().find(|marker| marker.0 == words[0]) {
+            inspect_key(address + key_offset);
+        } else if (is_sequential || follows_index) && is_key(key_words) {
+            inspect_key(address);
         }
     })?;
     Ok(generators)
@@ -77,44 +87,84 @@ fn is_counter(counter: u64) -> bool {
     counter.is_multiple_of(BUFFER_BLOCK_COUNT) && !is_large_word(counter)
 }
 
+fn count_large_words(words: &[u64]) -> usize {
+    words.iter().filter(|word| is_large_word(**word)).count()
+}
+
+fn count_distinct_bytes(bytes: &[u8]) -> u32 {
+    let mut bits = [0u64; 4];
+    for byte in bytes {
+        bits[usize::from(byte / 64)] |= 1 << (byte % 64);
+    }
+    bits.into_iter().map(u64::count_ones).sum()
+}
+
 fn is_key(words: [u64; 4]) -> bool {
-    let bytes = words.into_iter().flat_map(u64::to_le_bytes);
-    words
-        .into_iter()
-        .filter(|word| is_large_word(*word))
-        .count()
-        >= 3
-        && bytes.collect::<HashSet<_>>().len() >= MIN_DISTINCT_KEY_BYTE_COUNT
+    count_large_words(&words) >= 3
+        && count_distinct_bytes(words.map(u64::to_le_bytes).as_flattened())
+            >= MIN_DISTINCT_BYTE_COUNT
 }
 
-struct Candidate<'a> {
-    memory: &'a File,
+fn is_key_end(words: [u64; 3]) -> bool {
+    count_large_words(&words) >= 2 && !words.map(u64::to_le_bytes).as_flattened().is_ascii()
+}
+
+/// Returns whether `buffer` can be output of ChaCha. The last bytes of numbers vary too little.
+fn is_random(buffer: &Buffer) -> bool {
+    let last_bytes: [u8; 32] = std::array::from_fn(|index| buffer[8 * index + 7]);
+    count_distinct_bytes(&last_bytes) >= MIN_DISTINCT_BYTE_COUNT
+        && !last_bytes.is_ascii()
+        && !buffer[4..].as_chunks().0.contains(&[0; 4])
+}
+
+/// The memory around a possible key.
+struct Candidate {
     key_address: u64,
+    start_address: u64,
+    bytes: Vec<u8>,
 }
 
-impl Candidate<'_> {
+impl Candidate {
+    fn read_from(memory: &File, key_address: u64) -> Option<Self> {
+        let [first_offset, .., last_offset] = BUFFER_OFFSETS;
+        let end_address = key_address + last_offset.unsigned_abs() + BUFFER_LENGTH as u64;
+        // The page before the key may be unmapped. A read stops at an unmapped page after it.
+        let page_address = key_address / PAGE_SIZE * PAGE_SIZE;
+        [key_address.checked_add_signed(first_offset)?, page_address]
+            .into_iter()
+            .find_map(|start_address| {
+                let mut bytes = vec![0; (end_address - start_address).try_into().ok()?];
+                let length = memory.read_at(&mut bytes, start_address).ok()?;
+                bytes.truncate(length);
+                Some(Self {
+                    key_address,
+                    start_address,
+                    bytes,
+                })
+            })
+    }
+
     fn read_bytes<const LENGTH: usize>(&self, offset: i64) -> Option<[u8; LENGTH]> {
-        let (address, mut bytes) = (self.key_address.checked_add_signed(offset)?, [0; LENGTH]);
-        self.memory.read_exact_at(&mut bytes, address).ok()?;
-        Some(bytes)
+        let start = (self.key_address - self.start_address).checked_add_signed(offset)?;
+        (self
+            .bytes
+            .get(usize::try_from(start).ok()?..)?
+            .first_chunk())
+        .copied()
     }
 
     fn inspect_state(&self) -> Option<Generator> {
         let words = self.read_bytes::<48>(0)?;
         let [key_words @ .., counter, stream]: [u64; 6] =
             std::array::from_fn(|index| u64::from_le_bytes(words.as_chunks().0[index]));
-        if !is_counter(counter) || !is_key(key_words) {
+        if !is_key(key_words) {
             return None;
         }
         let key = *words.first_chunk()?;
-        let has_constants = self.read_bytes(-16) == Some(CONSTANTS);
         let key_range = self.key_address..self.key_address + KEY_LENGTH;
-        let state_ranges = match counter.checked_sub(BUFFER_BLOCK_COUNT) {
-            Some(block) => {
-                let outputs = compute_outputs(key, stream, block);
-                vec![key_range, self.find_buffer(&outputs, has_constants)?]
-            }
-            None if !self.has_empty_buffer(has_constants) => return None,
+        let state_ranges = match self.find_buffer(key, counter, stream) {
+            Some(buffer_range) => vec![key_range, buffer_range],
+            None if !self.has_empty_buffer(counter, stream) => return None,
             // No output proves that the key is intact. In a stale copy, an allocator may have
             // replaced its first two words, and a pointer any other.
             None => (key_range.step_by(8).zip(key_words).skip(2))
@@ -122,42 +172,61 @@ impl Candidate<'_> {
                 .map(|(address, _)| address..address + 8)
                 .collect(),
         };
-        let seed = key.to_vec();
-        Some(Generator { seed, state_ranges })
+        Some(Generator {
+            seed: Some(key.to_vec()),
+            state_ranges,
+            initial_value: None,
+        })
     }
 
-    fn find_buffer(&self, outputs: &[[u8; BUFFER_LENGTH]], has_index: bool) -> Option<Range<u64>> {
-        let index_length: u8 = if has_index { 4 } else { 0 };
-        let start = usize::from(index_length);
-        let offset = BUFFER_OFFSETS.into_iter().find(|offset| {
-            self.read_bytes::<BUFFER_LENGTH>(*offset)
-                .is_some_and(|buffer| {
-                    (outputs.iter()).any(|output| output[start..] == buffer[start..])
-                })
-        })?;
-        let address = self.key_address.wrapping_add_signed(offset);
-        Some(address + u64::from(index_length)..address + BUFFER_LENGTH as u64)
+    /// Returns the addresses of the output of `key`.
+    fn find_buffer(&self, key: [u8; 32], counter: u64, stream: u64) -> Option<Range<u64>> {
+        let block = counter.wrapping_sub(BUFFER_BLOCK_COUNT);
+        // `set_stream` does not refill an empty buffer.
+        let outputs =
+            LazyCell::new(|| [stream, 0].map(|stream| compute_outputs(key, stream, block)));
+        BUFFER_OFFSETS.into_iter().find_map(|offset| {
+            let buffer = self.read_bytes(offset).filter(is_random)?;
+            (outputs.as_flattened().iter()).find(|output| output[4..] == buffer[4..])?;
+            let is_index = u32::from_le_bytes(*buffer.first_chunk()?) <= EMPTY_INDEX.into();
+            let address = self.key_address.wrapping_add_signed(offset);
+            Some(address + if is_index { 4 } else { 0 }..address + BUFFER_LENGTH as u64)
+        })
     }
 
-    fn has_empty_buffer(&self, has_index: bool) -> bool {
-        let mut buffer = [0; BUFFER_LENGTH];
-        if has_index {
-            buffer[0] = EMPTY_INDEX;
-            return (BUFFER_OFFSETS.into_iter())
-                .any(|offset| self.read_bytes(offset) == Some(buffer));
-        }
-        let index = u64::from(EMPTY_INDEX).to_le_bytes();
-        UNUSED_LAYOUTS
-            .into_iter()
-            .any(|(buffer_offset, index_offset)| {
-                self.read_bytes(index_offset) == Some(index)
-                    && self.read_bytes(buffer_offset) == Some(buffer)
+    /// A new buffer holds zeros. One that a seek or `reseed` has emptied holds old output, and counts
+    /// only next to a further mark, because random bytes before the number 64 can be other data.
+    fn has_empty_buffer(&self, counter: u64, stream: u64) -> bool {
+        let is_new = |buffer: &Buffer| buffer[4..] == [0; BUFFER_LENGTH - 4];
+        let is_new_or_old = |buffer: &Buffer| is_new(buffer) || is_random(buffer);
+        let has_inline_index = |offset, allows_old_output: bool| {
+            (self.read_bytes(offset)).is_some_and(|buffer: Buffer| {
+                buffer[..4] == [EMPTY_INDEX, 0, 0, 0]
+                    && (is_new(&buffer) || (allows_old_output && is_random(&buffer)))
             })
+        };
+        if self.read_bytes(-16) == Some(CONSTANTS) {
+            return (BUFFER_OFFSETS.into_iter()).any(|offset| has_inline_index(offset, true));
+        }
+        let has_layout = |layouts: [(i64, i64); 4], is_valid: &dyn Fn(&Buffer) -> bool| {
+            layouts.into_iter().any(|(buffer_offset, index_offset)| {
+                self.read_bytes(index_offset) == Some(u64::from(EMPTY_INDEX).to_le_bytes())
+                    && (self.read_bytes(buffer_offset)).is_some_and(|buffer| is_valid(&buffer))
+            })
+        };
+        let read_word = |offset| self.read_bytes(offset).map_or(0, u64::from_le_bytes);
+        let is_reseeded =
+            (counter, stream) == (0, 0) && read_word(48) != 0 && read_word(48) == read_word(56);
+        has_inline_index(
+            PRECEDING_BUFFER_OFFSET,
+            count_large_words(&[counter, stream]) < 2,
+        ) || (counter == 0 && has_layout(UNUSED_LAYOUTS, &|buffer| *buffer == [0; BUFFER_LENGTH]))
+            || (is_reseeded && has_layout(RESEEDING_LAYOUTS, &is_new_or_old))
     }
 }
 
 /// Returns the buffer from `block` on, for each number of rounds.
-fn compute_outputs(key: [u8; 32], stream: u64, block: u64) -> [[u8; BUFFER_LENGTH]; 3] {
+fn compute_outputs(key: [u8; 32], stream: u64, block: u64) -> [Buffer; 3] {
     macro_rules! compute_output {
         ($generator_type:ty) => {{
             let (mut generator, mut output) =

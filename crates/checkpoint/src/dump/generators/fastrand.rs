@@ -39,11 +39,12 @@ pub(super) fn find_generators(
         };
         let start = address + 8 * index as u64;
         Some(Generator {
-            seed: words[index].to_vec(),
+            seed: Some(words[index].to_vec()),
             state_ranges: vec![Range {
                 start,
                 end: start + 8,
             }],
+            initial_value: None,
         })
     };
     let offsets = offsets.unwrap_or_default();

@@ -1,28 +1,37 @@
-//! Finds the random generators of native libraries that have no at-fork handler.
+//! Finds the random generators that have no at-fork handler, and that no SDK reseeds.
 //!
 //! A restore overwrites their state with random bytes. A program may rely on a constant seed, as
 //! for a reproducible token, so a generator counts only if a second initialization seeds it otherwise.
 
 mod chacha;
 mod fastrand;
+mod lazy_statics;
 
 use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use clonesafe_sandbox::Context;
+
 use super::modules::Modules;
+use super::tracer::Tracer;
 use crate::error::CheckpointError;
-use crate::format::ProcessImage;
+use crate::format::{DATA_FILE_NAME, ProcessImage};
 
 /// Bounds the host's memory and the steps of a restore.
 const MAX_GENERATOR_COUNT: usize = 1 << 16;
 
+#[derive(Default)]
 struct Generator {
-    seed: Vec<u8>,
+    /// `None` if no program can make it a constant.
+    seed: Option<Vec<u8>>,
     /// Any content of these is a valid state.
     state_ranges: Vec<Range<u64>>,
+    /// An address, and the bytes with which the generator seeds itself on its next use.
+    initial_value: Option<(u64, Vec<u8>)>,
 }
 
 /// The generators of one initialization.
@@ -31,15 +40,20 @@ pub struct Generators(Vec<Generator>);
 
 impl Generators {
     pub(super) fn find_in_process(
-        memory: &File,
+        Tracer { memory, .. }: &Tracer,
         modules: &Modules,
         image: &ProcessImage,
+        python_records: Range<u64>,
     ) -> io::Result<Self> {
         if is_search_disabled() {
             return Ok(Self::default());
         }
         let mut generators = chacha::find_generators(memory, &image.mappings)?;
         generators.extend(fastrand::find_generators(memory, modules, &image.threads));
+        generators.extend(lazy_statics::find_generators(memory, modules));
+        for address in python_records.step_by(16).take(MAX_GENERATOR_COUNT) {
+            generators.push(read_python_record(memory, address)?);
+        }
         Ok(Self(generators))
     }
 
@@ -55,15 +69,48 @@ impl Generators {
             return Err(CheckpointError::Unsupported(description));
         }
         let other_seeds: HashSet<_> = other.0.iter().map(|generator| &generator.seed).collect();
-        let generators = (self.0.iter()).filter(|generator| !other_seeds.contains(&generator.seed));
+        let generators = (self.0.iter())
+            .filter(|generator| generator.seed.is_none() || !other_seeds.contains(&generator.seed));
         let mut image = ProcessImage::read_from(directory)?;
-        (image.random_ranges).extend(
-            generators
-                .flat_map(|generator| &generator.state_ranges)
-                .cloned(),
-        );
+        for generator in generators {
+            (image.random_ranges).extend_from_slice(&generator.state_ranges);
+            if let Some((address, bytes)) = &generator.initial_value {
+                write_stored_memory(&image, directory, *address, bytes)
+                    .context("reset a random generator")?;
+            }
+        }
         image.write_to(directory)
     }
+}
+
+/// A record is a hash of the state, and a flag that makes a child handler reseed unless it is 0.
+fn read_python_record(memory: &File, address: u64) -> io::Result<Generator> {
+    let mut hash = vec![0; 8];
+    memory.read_exact_at(&mut hash, address)?;
+    Ok(Generator {
+        seed: Some(hash),
+        state_ranges: Vec::from_iter(Some(address + 8..address + 16)),
+        initial_value: None,
+    })
+}
+
+/// Omits the bytes that `image` does not store, which the process has never changed.
+fn write_stored_memory(
+    image: &ProcessImage,
+    directory: &Path,
+    address: u64,
+    bytes: &[u8],
+) -> io::Result<()> {
+    let data = (File::options().write(true)).open(directory.join(DATA_FILE_NAME))?;
+    for extent in image.mappings.iter().flat_map(|mapping| &mapping.extents) {
+        for (byte, address) in bytes.iter().zip(address..) {
+            let offset = address.wrapping_sub(extent.position);
+            if offset < extent.length {
+                data.write_all_at(&[*byte], extent.data_offset + offset)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn is_search_disabled() -> bool {

@@ -1,0 +1,160 @@
+//! Makes a process repeat an interrupted `madvise`.
+//!
+//! A signal ends the wait for the host with `EINTR`, which `madvise` never returns on Linux and
+//! allocators ignore. Each *site*, a `syscall` instruction that can make this call, gets a jump to a
+//! trampoline that repeats it. Sites are found by their code, so no symbol is needed.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use clonesafe_sandbox::Context;
+use clonesafe_sandbox::layout::{PAGE_SIZE, RESERVED_ADDRESSES};
+use memchr::memmem;
+
+use super::modules::Modules;
+use super::tracer::{SYSCALL_INSTRUCTION, Tracer};
+use crate::error::CheckpointError;
+
+/// `mov eax, SYS_madvise`
+const LOAD_NUMBER: [u8; 5] = *b"\xb8\x1c\0\0\0";
+/// `mov r9, [rsp + 8]`, with which `syscall` of the C library loads its last argument.
+const LOAD_LAST_ARGUMENT: [u8; 5] = *b"\x4c\x8b\x4c\x24\x08";
+const MAX_SITE_LENGTH: usize = 32;
+/// `lea ecx, [rax - SYS_madvise]; jrcxz $+7`. `syscall` overwrites `rcx` but keeps the flags.
+const SKIP_JUMP_IF_MADVISE: [u8; 5] = *b"\x8d\x48\xe4\xe3\x05";
+/// `start: mov eax, SYS_madvise; syscall; lea ecx, [rax + EINTR]; jrcxz start`
+const RETRY_LOOP: [u8; 12] = *b"\xb8\x1c\0\0\0\x0f\x05\x8d\x48\x04\xe3\xf4";
+const JUMP_OPCODE: u8 = 0xe9;
+const JUMP_LENGTH: usize = 5;
+const TRAMPOLINE_LENGTH: u64 = 64;
+const BLOCK_SIZE: u64 = 1 << 20;
+/// Leaves a margin below the range of a jump.
+const MAX_DISTANCE: u64 = (1 << 31) - (1 << 20);
+
+struct Site {
+    address: u64,
+    /// The instructions before `syscall`. The jump replaces only the first, which has its length.
+    code: Vec<u8>,
+}
+
+/// All threads must be stopped.
+pub(super) fn make_madvise_retry(
+    tracer: &Tracer,
+    modules: &Modules,
+) -> Result<(), CheckpointError> {
+    if clonesafe_faults::is_injected("keep_madvise") {
+        return Ok(());
+    }
+    // The free addresses of each page of trampolines.
+    let mut free_ranges: Vec<Range<u64>> = Vec::new();
+    for site in (modules.list_code_ranges()).flat_map(|range| find_sites(tracer, range)) {
+        let is_usable = |range: &Range<u64>| {
+            !range.is_empty() && range.start.abs_diff(site.address) < MAX_DISTANCE
+        };
+        if !free_ranges.iter().any(is_usable) {
+            let address = map_page_near(tracer, site.address)?;
+            free_ranges.push(address..address + PAGE_SIZE);
+        }
+        let Some(range) = free_ranges.iter_mut().find(|range| is_usable(range)) else {
+            continue;
+        };
+        let mut jump = Vec::new();
+        append_jump(&mut jump, site.address, range.start);
+        (tracer.memory)
+            .write_all_at(&build_trampoline(&site, range.start), range.start)
+            .and_then(|()| tracer.memory.write_all_at(&jump, site.address))
+            .context("change madvise")?;
+        range.start += TRAMPOLINE_LENGTH;
+    }
+    Ok(())
+}
+
+fn find_sites(tracer: &Tracer, range: Range<u64>) -> Vec<Site> {
+    let (mut sites, mut block) = (Vec::new(), Vec::new());
+    let block_size = usize::try_from(BLOCK_SIZE).expect("a block fits into memory");
+    for start in range.clone().step_by(block_size) {
+        let remaining_length = usize::try_from(range.end - start).unwrap_or(usize::MAX);
+        block.resize(remaining_length.min(block_size + MAX_SITE_LENGTH), 0);
+        // A mapping can extend beyond the end of its file.
+        let Ok(length) = tracer.memory.read_at(&mut block, start) else {
+            break;
+        };
+        let bytes = &block[..length];
+        let offsets = (memmem::find_iter(bytes, &LOAD_NUMBER))
+            .chain(memmem::find_iter(bytes, &LOAD_LAST_ARGUMENT))
+            .filter(|offset| *offset < block_size);
+        sites.extend(offsets.filter_map(|offset| {
+            // `mov r8d, 28` has the same bytes after a REX prefix.
+            let has_prefix = bytes[..offset].last() == Some(&0x41);
+            let code = read_site_code(&bytes[offset..]).filter(|_| !has_prefix)?;
+            Some(Site {
+                address: start + offset as u64,
+                code: code.to_vec(),
+            })
+        }));
+    }
+    sites
+}
+
+/// Returns the code before `syscall`, if all but its first instruction only copy registers or load
+/// constants. Those have the same effect at another address.
+fn read_site_code(bytes: &[u8]) -> Option<&[u8]> {
+    let mut length = JUMP_LENGTH;
+    while length + SYSCALL_INSTRUCTION.len() <= MAX_SITE_LENGTH {
+        let rest = bytes.get(length..)?;
+        if rest.starts_with(&SYSCALL_INSTRUCTION) {
+            return Some(&bytes[..length]);
+        }
+        length += match rest {
+            // `xor`, `movsxd` and `mov` between registers.
+            [0x31 | 0x89 | 0x8b, 0xc0..=0xff, ..] => 2,
+            [0x41..=0x4d, 0x31 | 0x63 | 0x89 | 0x8b, 0xc0..=0xff, ..] => 3,
+            // `mov` of a constant to `edx` or `esi`.
+            [0xba | 0xbe, ..] => 5,
+            _ => return None,
+        };
+    }
+    None
+}
+
+/// Any other call continues at the site's own `syscall`.
+fn build_trampoline(site: &Site, address: u64) -> Vec<u8> {
+    let syscall_address = site.address + site.code.len() as u64;
+    let mut code = [&site.code[..], &SKIP_JUMP_IF_MADVISE].concat();
+    append_jump(&mut code, address, syscall_address);
+    code.extend(RETRY_LOOP);
+    append_jump(&mut code, address, syscall_address + 2);
+    code
+}
+
+/// Appends a jump to `code`, which starts at `address`.
+fn append_jump(code: &mut Vec<u8>, address: u64, target_address: u64) {
+    let end_address = address + (code.len() + JUMP_LENGTH) as u64;
+    code.push(JUMP_OPCODE);
+    code.extend(&target_address.wrapping_sub(end_address).to_le_bytes()[..4]);
+}
+
+/// Maps an executable page in the gap that is nearest to `address`. It prefers lower addresses,
+/// because the heap grows after the executable.
+fn map_page_near(tracer: &Tracer, address: u64) -> Result<u64, CheckpointError> {
+    let modules = Modules::read_from_process(tracer.pid)?;
+    let candidates = (modules.list_gaps())
+        .map(|gap| address.clamp(gap.start, gap.end - PAGE_SIZE))
+        .filter(|page| !RESERVED_ADDRESSES.contains(page));
+    let rank_page = |page: &u64| {
+        let distance = page.abs_diff(address);
+        (distance >= MAX_DISTANCE, *page > address, distance)
+    };
+    let page = candidates.min_by_key(rank_page).unwrap_or_default();
+    let protection = (libc::PROT_READ | libc::PROT_EXEC) as u64;
+    let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE) as u64;
+    let thread = &tracer.threads[0];
+    let signal_mask = thread.block_signals()?;
+    tracer.inject_call(
+        thread,
+        libc::SYS_mmap,
+        &[page, PAGE_SIZE, protection, flags],
+    )?;
+    thread.set_signal_mask(signal_mask)?;
+    Ok(page)
+}

@@ -1,0 +1,73 @@
+//! Images and SDKs of the last released version, on current hosts.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Binary, Cluster, find_released_path, run_command};
+
+const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
+
+/// Returns the error number of a discard of each region, and the region's first byte afterwards.
+async fn discard_in_released_image() -> Value {
+    const SOURCE: &str = "import ctypes, mmap, os
+libc = ctypes.CDLL(None, use_errno=True)
+libc.sbrk.restype = ctypes.c_long
+LENGTH = 1 << 20
+with open('/tmp/table', 'w+b') as file:
+    file.write(b'x' * LENGTH)
+    file.flush()
+    regions = {'file': mmap.mmap(file.fileno(), LENGTH, access=mmap.ACCESS_COPY)}
+os.unlink('/tmp/table')
+# An allocator uses a part of what it has reserved. A unique flag keeps the area from merging.
+regions['arena'] = mmap.mmap(-1, 8 * LENGTH, flags=mmap.MAP_PRIVATE)
+regions['arena'].madvise(mmap.MADV_RANDOM)
+regions['arena'].write(b'x' * LENGTH)
+addresses = {name: ctypes.addressof(ctypes.c_char.from_buffer(regions[name])) for name in regions}
+addresses['heap'] = (libc.sbrk(2 * LENGTH) | 4095) + 1
+ctypes.memset(addresses['heap'], ord('x'), LENGTH)
+def discard_pages(address):
+    ctypes.set_errno(0)
+    libc.madvise(ctypes.c_long(address), LENGTH, mmap.MADV_DONTNEED)
+    return ctypes.get_errno(), ctypes.string_at(address, 1)[0]
+def handler(event, context):
+    regions['new'] = mmap.mmap(-1, LENGTH, flags=mmap.MAP_PRIVATE)
+    regions['new'].write(b'x' * LENGTH)
+    addresses['new'] = ctypes.addressof(ctypes.c_char.from_buffer(regions['new']))
+    return {name: discard_pages(address) for name, address in addresses.items()}";
+    let builder = Cluster::create_builder().set_binary(Binary::Released);
+    let mut cluster = builder.set_host_count(1).start_cluster().await;
+    let directory = cluster.write_python_function("discard", SOURCE, SETTINGS);
+    cluster.deploy_directory(directory, &[]).await;
+    cluster.restart_with_binary(Binary::Current).await;
+    let response = (cluster.get_client()).invoke_until_acknowledged("discard", "request", "{}");
+    response.await.parse_json()
+}
+
+#[tokio::test]
+async fn released_image_discards_anonymous_memory_and_keeps_a_mapped_file() {
+    let (zeroed, denied) = (json!([0, 0]), json!([nix::libc::ENOSYS, b'x']));
+    let expected = json!({"arena": zeroed, "new": zeroed, "file": denied, "heap": denied});
+    assert_eq!(discard_in_released_image().await, expected, "other results");
+}
+
+/// The released command line bundles the released SDK.
+#[tokio::test]
+async fn function_with_the_released_python_sdk_deploys_and_is_distinct() {
+    const SOURCE: &str = "import clonesafe, random
+generator = random.Random()
+def handler(event, context):
+    with open(clonesafe._reseeding.__file__) as file:
+        return {'value': str(generator.random()), 'sdk_source': file.read()}";
+    let cluster = Cluster::start_default().await;
+    let directory = cluster.write_python_function("released", SOURCE, SETTINGS);
+    let mut command = Binary::Released.create_command();
+    command.arg("deploy").arg(directory);
+    command.env("CLONESAFE_CLUSTER", cluster.find_cluster_file());
+    run_command(command).await.assert_success();
+    let rows = cluster.collect_clone_values("released", "{}", 4).await;
+    let sdk_path = find_released_path("sdk/python/src/clonesafe/_reseeding.py");
+    let is_released_sdk = rows["sdk_source"].contains(&fs::read_to_string(sdk_path).unwrap());
+    assert!(is_released_sdk, "the function has another SDK");
+    assert_eq!(rows["value"].len(), 4, "a value repeats");
+}
