@@ -20,12 +20,45 @@ election of all three tolerates. Its data is moved aside, not deleted.
 | `amcheck`, or a scan for zero pages | Reads the whole database at each restart. |
 | Recorded sizes without the WAL | A vacuum's truncation just before a power loss would make all three members damaged. |
 
+## Pages, and running servers
+
+The model tester of that fix found the rest: a zeroed file lost 200 of 200 payments, and sizes were compared only at checkpoints, so a standby
+with a truncated file could be promoted, and a primary failed commits for 5 minutes.
+
+The agent now also records a version for each page: its LSN, or for the commit log its number of commits. It records only what precedes the last
+checkpoint's start, which is synced and which no replay undoes. So a version never decreases without a truncation or drop in the WAL. That one rule
+covers zeroed pages, lost writes and an old copy of a file, and a zero page that PostgreSQL left has no version. Sizes are compared each second, and a
+member reports a position only after a round that began later.
+
+| Option | Verdict |
+|---|---|
+| Any zero page is damage | Extension and crashes leave them, on all members at once. |
+| A sum of LSNs for each range of pages | One page's progress hides another's loss. |
+| Lower bounds from the WAL's block references | No delay on a large database, but some records set no LSN, and one such mistake would stop all three members. |
+| Read every page before each vote | A failover would take as long as a restart. |
+| Treat a failed checksum like the other damage | PostgreSQL refuses that page, so nothing is lost, and stopping the primary while a member is empty would need an operator. The member waits for two working peers instead. |
+
+What failed on the way:
+
+- A primary with an unreadable page handed over just after a standby had died, whose status was still recent. The condition must now hold for 3 s.
+- A crash lost the record of an abort that had removed a new table's file, and the primary counted as damaged. A new file's size is now stored only
+  once it has a durable page. A running primary flushes its WAL before it believes a missing file.
+- Pages that a crash or a base backup tore fail their checksums until the next checkpoint. They are ignored if the WAL will repair them.
+
+A damaged page made every base backup of the primary fail. A member now copies the standby instead, from a checkpoint that the primary made after the
+member stopped, so the copy is as new as one of the primary.
+
 ## Tests
 
-`failover::damaged_files`: a standby, a restart of all members, a running server, and the ways in which PostgreSQL itself shortens files.
+`failover::damaged_files` and `failover::damaged_pages`, including the ways in which PostgreSQL itself shortens files and leaves zero or torn pages.
+The election's simulation replaces members with unreadable pages under its other faults.
 
 ## Cost and limits
 
-One directory scan each second, and a sync of the grown files after each checkpoint. `pg_waldump` reads the WAL of one checkpoint interval if a
-file has shrunk. A member of 488863d has no record until its first start on this version. Zeroed pages inside a file are not detected, and
-a file that is truncated under a running standby is not noticed before its next checkpoint or restart.
+Each start of a server first reads the whole database. A running member reads up to 32 MiB a second, runs `pg_waldump` over each WAL segment twice,
+and rewrites a record of about 0.15% of the database's size up to twice for each checkpoint. A failover waits for one round, about 0.1 s.
+A member of 488863d has no record until its first start on this version.
+
+**Open:** a running primary that writes to a zeroed or truncated page before the agent has seen it logs a new page, which replaces the good one on both
+standbys. Only PostgreSQL could check each read. Tablespaces and multixact files are not checked.
+`known_issue_primary_overwrites_a_page_that_it_has_just_lost` shows the first.

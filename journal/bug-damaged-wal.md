@@ -10,8 +10,10 @@
 
 Ranking by the replayed LSN alone is not enough: the damaged standby may be the only one that acknowledged the last commits.
 
-Comparing every page's LSN with the end of the WAL would be exact, but reads the whole index of request keys after each crash. With the
-record, a loss of only the last 250 ms of WAL is still undetected. It costs a primary four small syncs a second.
+The record misses a loss of only the last 250 ms. So the agent also takes the highest page LSN of a crashed primary, which it now
+[reads anyway](bug-23-truncated-table-file.md), and stores it before the first replay. Data whose replay ends before it is damaged
+(`damaged_pages::crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt`). An index build writes pages before it flushes their WAL,
+so a primary that crashes during one can be copied needlessly. The record costs a primary four small syncs a second.
 
 A member whose server fails for an unknown reason still has no vote, and now says so. Its disk may be intact and hold the only current
 copy beside an old disk, so treating it as empty could lose commits.

@@ -135,6 +135,7 @@ mod tests {
             vote: None,
             suspects_leader: true,
             is_stream_stalled: false,
+            has_unreadable_page: false,
         })
     }
 

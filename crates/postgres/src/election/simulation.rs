@@ -37,6 +37,7 @@ struct Member {
     reported_flush_lsn: usize,
     /// How many more probes find the server replaying its local WAL, without a position.
     replay_probe_count: u8,
+    has_unreadable_page: bool,
 }
 
 struct Simulation {
@@ -45,6 +46,8 @@ struct Simulation {
     has_fence: bool,
     /// Whether rewound data needs WAL from a primary before it has a position.
     has_incomplete_rewinds: bool,
+    /// Whether a member gets an unreadable page with each snapshot.
+    has_unreadable_pages: bool,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
@@ -134,12 +137,14 @@ impl Simulation {
             is_primary: false,
             reported_flush_lsn: 0,
             replay_probe_count: 0,
+            has_unreadable_page: false,
         };
         Self {
             random: fastrand::Rng::with_seed(seed),
             safeguards,
             has_fence,
             has_incomplete_rewinds: false,
+            has_unreadable_pages: false,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -149,6 +154,7 @@ impl Simulation {
 
     fn run_step(&mut self, index: usize) {
         let member = &mut self.members[index];
+        (member.elector).set_has_unreadable_page(member.has_unreadable_page);
         let action = member.elector.run_step(
             &member.probe_server(),
             &member.peers,
@@ -197,6 +203,8 @@ impl Simulation {
         });
         if is_rewind {
             self.members[index].elector.record_rewind(source);
+        } else {
+            self.members[index].has_unreadable_page = false;
         }
     }
 
@@ -271,7 +279,11 @@ impl Simulation {
             match self.random.u32(..2000) {
                 0 => self.members[index].restart_server(),
                 1 => self.restart_agent(index),
-                2..4 => self.members[index].snapshot = self.members[index].disk.clone(),
+                2..4 => {
+                    let member = &mut self.members[index];
+                    member.snapshot = member.disk.clone();
+                    member.has_unreadable_page |= self.has_unreadable_pages;
+                }
                 4..7 if self.damaged_index.is_none() && !self.acknowledged_wal.is_empty() => {
                     self.damaged_index = Some(index);
                     self.members[index].disk = self.members[index].snapshot.take();
@@ -386,6 +398,26 @@ fn no_commit_is_lost_when_rewound_data_streams_without_a_position() {
         assert!(
             !simulation.has_lost_commit,
             "lost a commit with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn no_commit_is_lost_when_members_with_unreadable_pages_are_replaced() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+        simulation.has_unreadable_pages = true;
+        simulation.run_with_faults();
+        (0..300).for_each(|_| simulation.run_round(true));
+        assert!(
+            simulation.run_without_faults() && !simulation.has_lost_commit,
+            "no recovery, or a lost commit, with seed {seed}"
+        );
+        let members = simulation.members.iter();
+        let unreadable_count = members.filter(|member| member.has_unreadable_page).count();
+        assert!(
+            [0, MEMBER_COUNT].contains(&unreadable_count),
+            "an unreadable page remains beside intact data with seed {seed}"
         );
     }
 }

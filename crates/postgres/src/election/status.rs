@@ -88,6 +88,9 @@ pub struct Status {
     /// Whether this standby had caught up, and has long received none of the primary's newer WAL.
     #[serde(default)]
     pub(crate) is_stream_stalled: bool,
+    /// Whether a page fails its checksum or its read. That fails queries, and loses no commit.
+    #[serde(default)]
+    pub(crate) has_unreadable_page: bool,
 }
 
 /// The recent status of each member that is reachable, by member index.

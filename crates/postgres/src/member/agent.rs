@@ -9,16 +9,17 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::context::{Context, DATA_DIRECTORY, DATA_MARKER, SEED_MARKER};
-use super::control_data::read_control_data;
+use super::control_data::{ControlData, read_control_data};
 use super::disk::DiskMonitor;
 use super::etcd_client::EtcdClient;
-use super::file_sizes::{self, FileSizeMonitor};
-use super::flush_record::record_flushed_lsn;
+use super::file_check::FileCheck;
+use super::file_monitor::FileMonitor;
+use super::flush_record::{record_flushed_lsn, record_page_lsn};
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
 use super::identity::{
-    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, read_database_id, read_identity,
-    start_history,
+    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, is_seed, read_database_id,
+    read_identity, start_history,
 };
 use super::leadership::publish_leadership;
 use super::patroni::{Scope, supervise_patroni};
@@ -29,7 +30,7 @@ use super::{data, fence, timeline};
 use crate::election::{
     Action, Elector, Incarnation, MEMBER_COUNT, Role, Safeguards, ServerState, Status, Statuses,
 };
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{remove_path, write_private_file};
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 
@@ -53,9 +54,9 @@ pub(super) struct Agent<'a> {
     postmaster: Option<Postmaster>,
     probe: Probe,
     disk_monitor: DiskMonitor,
-    file_size_monitor: Arc<FileSizeMonitor>,
+    file_monitor: Option<Arc<FileMonitor>>,
     /// The damage that ended the last server.
-    wal_damage: Option<String>,
+    last_damage: Option<String>,
     /// `None` if the data is not recognized.
     contents: Option<Contents>,
     database_id: Option<u64>,
@@ -63,6 +64,8 @@ pub(super) struct Agent<'a> {
     data_problem: Option<String>,
     /// Whether the data is known to be damaged. It is then kept when it is replaced.
     is_damaged: bool,
+    /// Whether a server has found an unreadable page in this data, which a rewind does not repair.
+    had_unreadable_page: bool,
     start_failure_count: u32,
     /// Whether the server has not run since its data was replaced, so another copy would not help.
     has_new_data: bool,
@@ -110,12 +113,13 @@ impl<'a> Agent<'a> {
             postmaster: None,
             probe: Probe::default(),
             disk_monitor: DiskMonitor::start(context)?,
-            file_size_monitor: Arc::default(),
-            wal_damage: None,
+            file_monitor: None,
+            last_damage: None,
             contents,
             database_id,
             data_problem: None,
             is_damaged: false,
+            had_unreadable_page: false,
             start_failure_count: 0,
             has_new_data: false,
             foreign_index: None,
@@ -158,9 +162,9 @@ impl<'a> Agent<'a> {
             postmaster.send_signal(Signal::CONT);
             postmaster.stop_server(SHUTDOWN_GRACE_PERIOD).await;
         }
-        self.file_size_monitor
-            .record_final_sizes(self.context)
-            .await;
+        if let Some(monitor) = &self.file_monitor {
+            monitor.record_final_state(self.context).await;
+        }
     }
 
     /// Runs the server and Patroni, if there is data, until an action needs them stopped.
@@ -193,11 +197,11 @@ impl<'a> Agent<'a> {
         }
         let control_data = read_control_data(self.context).await?;
         let wal_files = WalFiles::new(self.context, &control_data);
-        let mut damage = self.wal_damage.take();
-        let is_broken = self.start_failure_count >= MAX_START_FAILURES;
-        if damage.is_none() {
-            damage = file_sizes::find_damage(self.context, &control_data).await?;
+        if let Some(description) = self.last_damage.take() {
+            return self.wait_with_damage(description).await;
         }
+        let is_broken = self.start_failure_count >= MAX_START_FAILURES;
+        let (check, mut damage) = self.check_files(control_data).await?;
         if damage.is_none() && is_broken {
             damage = find_wal_damage(self.context).await;
         }
@@ -222,20 +226,34 @@ impl<'a> Agent<'a> {
             client: &client,
             system_id,
         };
-        let (monitor, mut own_reports) = (self.file_size_monitor.clone(), reports.clone());
-        let monitor_files = async {
-            let is_consistent =
-                |report: &Report| !matches!(report.status.role, Role::Unavailable | Role::Empty);
-            drop(own_reports.wait_for(is_consistent).await);
-            monitor.monitor_files(context).await;
-        };
+        let monitor = Arc::new(FileMonitor::new(check));
+        self.file_monitor = Some(monitor.clone());
         tokio::select! {
-            action = self.control_server(&wal_files) => action,
-            () = monitor_files => Ok(Action::Restart),
+            action = self.control_server(&wal_files, &monitor) => action,
+            description = monitor.monitor_files(context) => {
+                self.last_damage = Some(description);
+                Ok(Action::Restart)
+            }
             () = record_flushed_lsn(context, reports.clone()) => Ok(Action::Restart),
             () = supervise_patroni(context, &scope, reports.clone()) => Ok(Action::Restart),
             () = publish_leadership(context, heartbeat, &scope, reports) => Ok(Action::Restart),
         }
+    }
+
+    /// Reads all pages before the server starts, and describes their damage, if there is any.
+    async fn check_files(&self, control_data: ControlData) -> Result<(FileCheck, Option<String>)> {
+        let context = self.context;
+        let (mut check, damage) = FileCheck::check_stopped_server(context, control_data).await?;
+        check.has_torn_pages &= !self.had_unreadable_page;
+        // The operator's consent covers a seed's lost WAL, and a backup's WAL is still to be replayed.
+        if control_data.is_crashed_primary
+            && !is_seed(&context.get_path(""))
+            && !WalFiles::new(context, &control_data).is_backup(&control_data)
+        {
+            let timeline = timeline::trim_history_files(context)?;
+            record_page_lsn(context, timeline, check.get_highest_page_lsn())?;
+        }
+        Ok((check, damage))
     }
 
     /// Starts a new history if the operator has asked for one and no other member has data. With a
@@ -311,7 +329,11 @@ impl<'a> Agent<'a> {
             || reports.iter().flatten().any(|report| report.has_had_data)
     }
 
-    async fn control_server(&mut self, wal_files: &WalFiles) -> Result<Action> {
+    async fn control_server(
+        &mut self,
+        wal_files: &WalFiles,
+        monitor: &FileMonitor,
+    ) -> Result<Action> {
         let mut pending_upstream = None;
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -329,22 +351,30 @@ impl<'a> Agent<'a> {
                 continue;
             }
             escalate_shutdown(&self.context.get_path(DATA_DIRECTORY));
-            let state = if postmaster.is_stopped() {
+            let mut state = if postmaster.is_stopped() {
                 ServerState::Unavailable
             } else {
                 self.probe.read_state(self.context, wal_files).await
             };
+            monitor.withhold_position(&mut state);
+            let unreadable_page = monitor.get_unreadable_page();
+            self.elector
+                .set_has_unreadable_page(unreadable_page.is_some());
+            self.had_unreadable_page |= unreadable_page.is_some();
+            self.data_problem = unreadable_page.map(|page| {
+                format!("{page} is unreadable; the data is replaced once both other members work")
+            });
             // The restart ends the trust, and the next position is the end of the valid WAL.
             if self.probe.has_replay_failed() {
                 tracing::warn!("PostgreSQL cannot replay the WAL that it has received");
                 break;
             }
             if self.probe.has_lost_wal {
-                self.wal_damage = Some("the WAL ends before the LSN that was flushed".to_owned());
+                self.last_damage = Some("the WAL ends before the LSN that was flushed".to_owned());
             } else if self.probe.take_recovery_stall() {
-                self.wal_damage = find_wal_damage(self.context).await;
+                self.last_damage = find_wal_damage(self.context).await;
             }
-            if self.wal_damage.is_some() {
+            if self.last_damage.is_some() {
                 break;
             }
             if self.probe.has_connected() {
@@ -415,7 +445,7 @@ impl<'a> Agent<'a> {
     async fn end_incarnation(&mut self, action: Result<Action>) -> Result<()> {
         self.elector.start_incarnation();
         self.publish_report();
-        self.file_size_monitor.forget_sizes();
+        self.file_monitor = None;
         if let Some(postmaster) = &mut self.postmaster {
             let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
             postmaster
@@ -447,8 +477,15 @@ impl<'a> Agent<'a> {
             ),
             _ => return Ok(()),
         };
+        let rebuild = async {
+            let is_rewound = data::try_rewind(context, source.member_index, timeline).await;
+            if !is_rewound {
+                self.copy_data(source).await?;
+            }
+            Result::Ok(is_rewound)
+        };
         let is_rewound = tokio::select! {
-            result = data::rebuild_data(context, source.member_index, timeline) => result?,
+            result = rebuild => result?,
             () = async { while self.confirm_incarnation(source).await {} } => return Ok(()),
         };
         // A source that has restarted may have supplied data older than this member's.
@@ -458,11 +495,44 @@ impl<'a> Agent<'a> {
             }
             data::install_staged_data(context).await?;
             (self.start_failure_count, self.has_new_data) = (0, true);
+            self.had_unreadable_page &= is_rewound;
             if is_rewound {
                 self.elector.record_rewind(source);
             }
         }
         Ok(())
+    }
+
+    /// Stages a copy of `source` or, if that has an unreadable page or fails, of its standby.
+    async fn copy_data(&self, source: Incarnation) -> Result<()> {
+        let primary = self.peers[source.member_index].as_ref();
+        let standby = self.peers.iter().flatten().find(|peer| {
+            peer.role == Role::Standby { is_caught_up: true }
+                && Some(peer.term) == primary.map(|primary| primary.term)
+                && !peer.has_unreadable_page
+        });
+        let Some(standby) = standby.map(|standby| standby.incarnation) else {
+            return data::copy_data(self.context, source.member_index).await;
+        };
+        // `pg_basebackup` does not verify a page whose damaged header has a high LSN.
+        if !primary.is_some_and(|primary| primary.has_unreadable_page) {
+            match data::copy_data(self.context, source.member_index).await {
+                Ok(()) => return Ok(()),
+                Err(error) => tracing::warn!(%error, "cannot copy the primary"),
+            }
+        }
+        let copy = data::copy_standby(self.context, source.member_index, standby.member_index);
+        let result = tokio::select! {
+            result = copy => Some(result?),
+            () = async { while self.confirm_incarnation(standby).await {} } => None,
+        };
+        if result.is_some() && self.confirm_incarnation(standby).await {
+            return Ok(());
+        }
+        Err(PostgresError::ProgramFailed {
+            program: "pg_basebackup".to_owned(),
+            output: format!("member {} has stopped", standby.member_index),
+        })
     }
 
     /// Returns whether the next status of its member shows that `incarnation` still runs.

@@ -7,14 +7,19 @@ use crate::error::{PostgresError, Result};
 
 const PROGRAM_NAME: &str = "pg_controldata";
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ControlData {
     /// Whether the data was rewound or copied, and its recovery has not reached consistency.
     pub(super) is_incomplete: bool,
     pub(super) is_shut_down_in_recovery: bool,
+    /// Whether a server last used the data as a primary, and did not shut down.
+    pub(super) is_crashed_primary: bool,
+    pub(super) has_checksums: bool,
     pub(super) checkpoint_timeline: u32,
     pub(super) checkpoint_lsn: u64,
     pub(super) redo_lsn: u64,
+    /// All earlier transactions had ended at `redo_lsn`.
+    pub(super) oldest_active_xid: Option<u32>,
     /// How far replay must get before the data is consistent, or 0.
     pub(super) minimum_recovery_lsn: u64,
     /// A restored backup can have any segment size.
@@ -28,7 +33,22 @@ pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> 
 }
 
 fn parse_control_data(output: &str) -> Result<ControlData> {
+    // A next ID has its epoch as a prefix.
+    let parse_xid = |text: &str| text.rsplit(':').next()?.parse::<u32>().ok();
+    let oldest_active_xid =
+        match parse_field(output, "Latest checkpoint's oldestActiveXID:", parse_xid)? {
+            // No transaction is active at a shutdown checkpoint.
+            0 => parse_field(output, "Latest checkpoint's NextXID:", parse_xid)?,
+            xid => xid,
+        };
     Ok(ControlData {
+        oldest_active_xid: Some(oldest_active_xid),
+        is_crashed_primary: parse_field(output, "Database cluster state:", |text| {
+            Some(["in production", "shutting down", "in crash recovery"].contains(&text))
+        })?,
+        has_checksums: parse_field(output, "Data page checksum version:", |text| {
+            Some(text != "0")
+        })?,
         is_incomplete: parse_field(output, "Backup start location:", parse_lsn)? != 0,
         is_shut_down_in_recovery: parse_field(output, "Database cluster state:", |text| {
             Some(text == "shut down in recovery")
@@ -62,6 +82,9 @@ mod tests {
              Latest checkpoint's TimeLineID:       12\n\
              Latest checkpoint location:           0/20\n\
              Latest checkpoint's REDO location:    0/10\n\
+             Latest checkpoint's NextXID:          1:735\n\
+             Latest checkpoint's oldestActiveXID:  0\n\
+             Data page checksum version:           1\n\
              Minimum recovery ending location:     0/30\n\
              Backup start location:                {lsn_text}\n\
              Bytes per WAL segment:                2097152\n"
@@ -81,6 +104,9 @@ mod tests {
             let expected = ControlData {
                 is_incomplete,
                 is_shut_down_in_recovery: true,
+                is_crashed_primary: false,
+                has_checksums: true,
+                oldest_active_xid: Some(735),
                 checkpoint_timeline: 12,
                 checkpoint_lsn: 0x20,
                 redo_lsn: 0x10,

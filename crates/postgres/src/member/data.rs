@@ -5,6 +5,7 @@ use std::process::Command;
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE, SEED_MARKER};
 use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
+use super::timeline::parse_lsn;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
@@ -43,25 +44,69 @@ pub(super) async fn initialize_data(context: &Context) -> Result<()> {
     fill_staging_directory(context, "initdb", command).await
 }
 
-/// Stages the data of the member `source_index`: by a rewind if the local data was stopped cleanly
-/// on `diverged_timeline` and that works, and else by a full copy. Returns whether it was rewound.
-pub(super) async fn rebuild_data(
+/// Stages the data of the member `source_index` by a rewind, if the local data was stopped cleanly on
+/// `diverged_timeline`. Returns whether that worked.
+pub(super) async fn try_rewind(
     context: &Context,
     source_index: usize,
     diverged_timeline: Option<u32>,
-) -> Result<bool> {
-    if let Some(timeline) = diverged_timeline {
-        tracing::warn!(source_index, "rewinding the data, which has diverged");
-        match rewind_data(context, source_index, timeline).await {
-            Ok(()) => return Ok(true),
-            Err(error) => tracing::warn!(%error, "cannot rewind the data"),
-        }
-    }
+) -> bool {
+    let Some(timeline) = diverged_timeline else {
+        return false;
+    };
+    tracing::warn!(source_index, "rewinding the data, which has diverged");
+    let result = rewind_data(context, source_index, timeline).await;
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot rewind the data"))
+        .is_ok()
+}
+
+/// Stages a full copy of the member `source_index`.
+pub(super) async fn copy_data(context: &Context, source_index: usize) -> Result<()> {
     tracing::info!(source_index, "copying the data from another member");
     let mut command = context.create_client_command("pg_basebackup", source_index);
     command.args(["--checkpoint=fast", "--no-manifest", "--no-password"]);
-    fill_staging_directory(context, "pg_basebackup", command).await?;
-    Ok(false)
+    fill_staging_directory(context, "pg_basebackup", command).await
+}
+
+/// Stages a copy of a standby that starts at a new checkpoint of its primary. Like a copy of the
+/// primary, it therefore has every commit that this member has acknowledged.
+pub(super) async fn copy_standby(
+    context: &Context,
+    primary_index: usize,
+    standby_index: usize,
+) -> Result<()> {
+    let mut command = context.create_client_command("psql", primary_index);
+    command.args(["-XAtq", "--set=ON_ERROR_STOP=1", "--command=CHECKPOINT"]);
+    command
+        .arg("--command=SELECT timeline_id, redo_lsn, checkpoint_lsn FROM pg_control_checkpoint()");
+    let output = ProcessGroup::run_command("psql", command).await?;
+    let mut fields = output.trim().split('|');
+    let [timeline, redo_lsn, checkpoint_lsn] = [(); 3].map(|()| fields.next().unwrap_or_default());
+
+    let mut command = context.create_client_command("psql", standby_index);
+    command.args(["-Xq", "--command=SET statement_timeout = '60s'"]);
+    command.arg(format!(
+        "--command=DO $$ BEGIN WHILE pg_last_wal_replay_lsn() <= '{checkpoint_lsn}' \
+         LOOP PERFORM pg_sleep(0.05); END LOOP; END $$"
+    ));
+    ProcessGroup::run_command("psql", command).await?;
+    copy_data(context, standby_index).await?;
+
+    let label_path = context.get_path(STAGING_DIRECTORY).join("backup_label");
+    let label = std::fs::read_to_string(&label_path).with_path("read", &label_path)?;
+    let get_field = |name| label.split_once(name)?.1.split_whitespace().next();
+    let start_lsn = get_field("START WAL LOCATION:").and_then(parse_lsn);
+    let is_current = start_lsn
+        .zip(parse_lsn(redo_lsn))
+        .is_some_and(|(start, redo)| start >= redo);
+    if is_current && get_field("START TIMELINE:") == Some(timeline) {
+        return Ok(());
+    }
+    Err(PostgresError::ProgramFailed {
+        program: "pg_basebackup".to_owned(),
+        output: format!("the copy does not start at or after {redo_lsn} on timeline {timeline}"),
+    })
 }
 
 /// Rewinds cleanly stopped data that ends on `timeline` to the history of `source_index`.

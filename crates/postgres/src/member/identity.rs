@@ -108,6 +108,7 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     // The consent covers files and WAL that are shorter than they were.
     remove_path(&directory.join(file_sizes::RECORD_FILE))?;
     remove_path(&directory.join(flush_record::RECORD_FILE))?;
+    remove_path(&directory.join(flush_record::PAGE_LSN_FILE))?;
     let history_id = generate_secret()?;
     paths
         .iter()

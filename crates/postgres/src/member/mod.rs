@@ -9,18 +9,24 @@ mod disk;
 mod etcd;
 mod etcd_client;
 mod fence;
+mod file_check;
+mod file_monitor;
 mod file_sizes;
 mod flush_record;
 mod fork_segment;
 mod heartbeat;
 mod identity;
 mod leadership;
+mod page_schedule;
+mod pages;
 mod patroni;
 mod postmaster;
 mod probe;
 mod process_group;
+mod removals;
 mod timeline;
 mod wal_files;
+mod wal_search;
 
 use std::path::Path;
 

@@ -10,7 +10,7 @@ use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::read_control_data;
-use super::flush_record::read_flushed_lsn;
+use super::flush_record::{read_flushed_lsn, read_page_lsn};
 use super::identity::is_seed;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
@@ -230,6 +230,10 @@ impl Probe {
         };
         // Otherwise WAL of a newer timeline has been received but not yet replayed.
         if position.flushed_lsn < standby.received_lsn {
+            return None;
+        }
+        if read_page_lsn(context) > Some((position.timeline, position.replayed_lsn)) {
+            self.has_lost_wal = true;
             return None;
         }
         if let Some((timeline, flushed_lsn)) = read_flushed_lsn(context)

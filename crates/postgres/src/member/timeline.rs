@@ -66,6 +66,10 @@ pub(super) fn parse_lsn(text: &str) -> Option<u64> {
     Some(parse_half(high)? << 32 | parse_half(low)?)
 }
 
+pub(super) fn format_lsn(lsn: u64) -> String {
+    format!("{:X}/{:X}", lsn >> 32, lsn & 0xffff_ffff)
+}
+
 /// Returns `None` if an entry is invalid. Without that entry, intact standbys would seem diverged.
 fn parse_history(text: &str) -> Option<History> {
     let parse_line = |line: &str| {

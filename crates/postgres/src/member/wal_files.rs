@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::ControlData;
+use super::file_sizes::run_in_data_directory;
 use super::process_group::ProcessGroup;
+use super::timeline::format_lsn;
 use crate::election::Position;
 use crate::error::{IoContext, PostgresError, Result};
 
@@ -18,13 +20,7 @@ const PAGE_ADDRESS_OFFSET: u64 = 8;
 const REMAINING_LENGTH_OFFSET: u64 = 16;
 /// Timeline and segment number in hexadecimal.
 pub(super) const SEGMENT_NAME_LENGTH: usize = 24;
-const DUMP_PROGRAM: &str = "pg_waldump";
-
-/// Prints the records that shorten or remove files. `pg_waldump` always fails at the end of the WAL.
-const REMOVAL_SCRIPT: &str = r#"test -x "$0" || exit
-"$0" --rmgr=Storage --rmgr=CLOG --rmgr=Transaction --rmgr=Database "$@" |
-    grep -E 'desc: (TRUNCATE|DROP)| rels:'
-test $? -le 1"#;
+pub(super) const DUMP_PROGRAM: &str = "pg_waldump";
 
 #[derive(Clone)]
 pub(super) struct WalFiles {
@@ -88,35 +84,32 @@ impl WalFiles {
         }
     }
 
-    /// Returns the descriptions of the records from the segment of `start_lsn` on that shorten or
-    /// remove files, or `None` if that segment was removed.
-    pub(super) async fn list_removals(
+    /// Returns whether the data was copied or rewound, so that its control file does not describe it.
+    pub(super) fn is_backup(&self, control_data: &ControlData) -> bool {
+        control_data.is_incomplete || self.directory.with_file_name("backup_label").exists()
+    }
+
+    /// Returns by timeline the LSNs at which the segments start, without new and recycled files.
+    pub(super) async fn list_written_segments(
         &self,
         context: &Context,
-        start_lsn: u64,
-    ) -> Result<Option<String>> {
-        let first_number = &self.format_name(0, start_lsn)[8..];
-        let timelines = self.list_segments()?;
-        if !timelines
-            .values()
-            .flatten()
-            .any(|name| name.ends_with(first_number))
-        {
-            return Ok(None);
-        }
-        let mut descriptions = String::new();
-        for names in timelines.values() {
-            let names = names.iter().filter(|name| &name[8..] >= first_number);
-            let Some((first_name, last_name)) = names.clone().min().zip(names.max()) else {
-                continue;
+    ) -> Result<BTreeMap<u32, Vec<u64>>> {
+        let files = self.clone();
+        let list_lsns = move |_: &Path| {
+            let parse_lsn = |timeline: u32, name: &str| {
+                let number = u64::from_str_radix(&name[8..], 16).ok()?;
+                let lsn = number >> 32 << 32 | ((number & 0xffff_ffff) * files.segment_bytes);
+                let address = files.read_bytes(timeline, lsn + PAGE_ADDRESS_OFFSET).ok()?;
+                (u64::from_ne_bytes(address) == lsn).then_some(lsn)
             };
-            let mut command = context.create_command("sh");
-            command.args(["-c", REMOVAL_SCRIPT]);
-            command.arg(context.program_directory.join(DUMP_PROGRAM));
-            command.arg(self.get_path(first_name)).arg(last_name);
-            descriptions += &ProcessGroup::run_command(DUMP_PROGRAM, command).await?;
-        }
-        Ok(Some(descriptions))
+            let timelines = files.list_segments().map_err(io::Error::other)?.into_iter();
+            let timelines = timelines.map(|(timeline, names)| {
+                let lsns = names.iter().filter_map(|name| parse_lsn(timeline, name));
+                (timeline, lsns.collect())
+            });
+            Ok(timelines.collect())
+        };
+        run_in_data_directory(context, list_lsns).await
     }
 
     /// Returns the error in the WAL without which the data cannot become consistent. There is no
@@ -132,9 +125,7 @@ impl WalFiles {
             redo_lsn,
             ..
         } = *control_data;
-        let is_backup =
-            control_data.is_incomplete || self.directory.with_file_name("backup_label").exists();
-        if is_backup
+        if self.is_backup(control_data)
             || self
                 .list_segments()?
                 .into_keys()
@@ -142,7 +133,6 @@ impl WalFiles {
         {
             return Ok(None);
         }
-        let format_lsn = |lsn: u64| format!("{:X}/{:X}", lsn >> 32, lsn & 0xffff_ffff);
         let end_lsn = control_data.minimum_recovery_lsn.max(checkpoint_lsn);
         let mut ranges = vec![(
             checkpoint_lsn,

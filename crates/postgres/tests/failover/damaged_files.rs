@@ -13,19 +13,19 @@ use tokio_postgres::types::PgLsn;
 use crate::cluster::{Cluster, POLLER};
 use crate::writer::start_writing;
 
-async fn query_text(client: &Client, query: &str) -> String {
+pub async fn query_text(client: &Client, query: &str) -> String {
     client.query_one(query, &[]).await.unwrap().get(0)
 }
 
 /// Returns the path of the file that has `lsn`, and the offset in it.
-async fn locate_lsn(client: &Client, lsn: &str) -> (PathBuf, u64) {
+pub async fn locate_lsn(client: &Client, lsn: &str) -> (PathBuf, u64) {
     let query = format!("SELECT * FROM pg_walfile_name_offset('{lsn}')");
     let row = client.query_one(&query, &[]).await.unwrap();
     let path = PathBuf::from("data/pg_wal").join(row.get::<_, &str>(0));
     (path, row.get::<_, i32>(1).try_into().unwrap())
 }
 
-fn invert_byte(path: PathBuf, offset: u64) {
+pub fn invert_byte(path: PathBuf, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
@@ -89,7 +89,7 @@ async fn member_with_a_truncated_table_is_rebuilt_and_never_elected() {
 }
 
 #[tokio::test]
-async fn table_that_is_truncated_under_a_running_server_is_noticed_at_its_next_checkpoint() {
+async fn table_that_is_truncated_under_a_running_server_is_noticed_without_a_checkpoint() {
     let (cluster, writer, [primary, standby, _]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
     client
@@ -100,13 +100,7 @@ async fn table_that_is_truncated_under_a_running_server_is_noticed_at_its_next_c
     wait_for_size_records(&cluster, primary, &table_path).await;
     let directory = cluster.get_directory(standby);
     fs::remove_file(directory.join("data").join(table_path)).unwrap();
-    let standby_client = cluster.connect_member(standby).await;
-    let is_replaced = async || {
-        client.batch_execute("CHECKPOINT").await.unwrap();
-        // This fails once the agent has stopped the server.
-        let _ = standby_client.batch_execute("CHECKPOINT").await;
-        directory.join("data.damaged-1").exists()
-    };
+    let is_replaced = async || directory.join("data.damaged-1").exists();
     POLLER.wait_until("the rebuild", is_replaced).await;
     writer.assert_recovery(&cluster).await;
 }
@@ -228,41 +222,6 @@ async fn former_primary_that_lost_the_end_of_its_wal_is_rebuilt() {
         directory.join("data.damaged-1").exists(),
         "the member kept its data"
     );
-}
-
-/// PostgreSQL takes a page of zeros for an unused one, and the agent reads no page.
-#[tokio::test]
-#[should_panic(expected = "a trusted standby lacks a row")]
-async fn known_issue_zeroed_table_page_is_not_detected() {
-    let (mut cluster, _writer, [primary, standby, _]) = start_writing("").await;
-    let client = cluster.connect_member(primary).await;
-    // No later record may restore the page.
-    let statement = "CREATE TABLE old WITH (autovacuum_enabled = off) AS SELECT 1";
-    client.batch_execute(statement).await.unwrap();
-    let table_path = query_text(&client, "SELECT pg_relation_filepath('old')").await;
-    let lsn = query_text(&client, "SELECT pg_current_wal_insert_lsn()::text").await;
-    let standby_client = cluster.connect_member(standby).await;
-    let has_restartpoint = async || {
-        client.batch_execute("CHECKPOINT").await.unwrap();
-        standby_client.batch_execute("CHECKPOINT").await.unwrap();
-        let query = format!("SELECT (redo_lsn >= '{lsn}')::text FROM pg_control_checkpoint()");
-        query_text(&standby_client, &query).await == "true"
-    };
-    POLLER.wait_until("a restartpoint", has_restartpoint).await;
-    cluster.kill_member(standby);
-    fs::write(
-        cluster.get_directory(standby).join("data").join(table_path),
-        [0; 8192],
-    )
-    .unwrap();
-    cluster.start_member(standby);
-    cluster.wait_until_healthy().await;
-    let row_count = query_text(
-        &cluster.connect_member(standby).await,
-        "SELECT count(*)::text FROM old",
-    )
-    .await;
-    assert_eq!(row_count, "1", "a trusted standby lacks a row");
 }
 
 /// Its disk may be intact and have the only current copy, so it cannot vote as an empty member.

@@ -5,6 +5,7 @@
 mod authentication;
 mod cluster;
 mod damaged_files;
+mod damaged_pages;
 mod divergence;
 mod fork_segment;
 mod outages;

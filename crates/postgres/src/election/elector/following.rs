@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use super::{Elector, Phase};
 use crate::election::quorum::is_diverged;
-use crate::election::{Action, MEMBER_COUNT, Role, ServerState, StandbyState, Status};
+use crate::election::{Action, DiskState, MEMBER_COUNT, Role, ServerState, StandbyState, Status};
 
 /// How long a standby may lag without progress, for instance because the primary removed its WAL.
 const STREAMING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the age of any status, so that a peer that has just failed does not count as working.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(3);
 
 impl Elector {
     pub(super) fn follow_leader(
@@ -83,6 +85,42 @@ impl Elector {
             self.stall_duration = Duration::ZERO;
         }
         (self.stall_duration > STREAMING_TIMEOUT).then_some(Action::Copy { source })
+    }
+
+    /// Has a member with an unreadable page give way or copy, while both peers work and so commits
+    /// continue. One member acts at a time, the standbys first, and only if a peer has better data.
+    pub(super) fn replace_unreadable_data(
+        &mut self,
+        peers: &[&Status],
+        elapsed: Duration,
+    ) -> Option<Action> {
+        let is_working = |member: &Status| {
+            matches!(
+                member.role,
+                Role::Primary { .. } | Role::Standby { is_caught_up: true }
+            ) && member.disk_state == DiskState::Healthy
+                && !member.suspects_leader
+        };
+        let get_order = |member: &Status| (member.is_leader(), member.incarnation.member_index);
+        let is_earlier =
+            |peer: &&Status| peer.has_unreadable_page && get_order(peer) < get_order(&self.status);
+        let is_due = self.status.has_unreadable_page
+            && is_working(&self.status)
+            && peers.iter().filter(|peer| is_working(peer)).count() == MEMBER_COUNT - 1
+            && peers.iter().any(|peer| !peer.has_unreadable_page)
+            && !peers.iter().any(is_earlier);
+        self.replacement_wait = match is_due {
+            true => self.replacement_wait + elapsed,
+            false => Duration::ZERO,
+        };
+        (self.replacement_wait > REPLACEMENT_DELAY).then(|| {
+            match peers.iter().find(|peer| peer.is_leader()) {
+                Some(leader) => Action::Copy {
+                    source: leader.incarnation,
+                },
+                None => Action::Restart,
+            }
+        })
     }
 
     /// Returns whether only replay counts as progress, because the standby has not caught up yet.

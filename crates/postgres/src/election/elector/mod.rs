@@ -52,6 +52,8 @@ pub(crate) struct Elector {
     leader_silence: Duration,
     /// For how long streaming or the promotion has made no progress.
     stall_duration: Duration,
+    /// For how long data with an unreadable page could have been replaced.
+    replacement_wait: Duration,
 }
 
 impl Elector {
@@ -78,6 +80,7 @@ impl Elector {
                 }),
                 suspects_leader: false,
                 is_stream_stalled: false,
+                has_unreadable_page: false,
             },
             phase: Phase::Detached,
             safeguards,
@@ -87,6 +90,7 @@ impl Elector {
             progress: (0, 0),
             leader_silence: Duration::ZERO,
             stall_duration: Duration::ZERO,
+            replacement_wait: Duration::ZERO,
         }
     }
 
@@ -98,6 +102,10 @@ impl Elector {
         self.status.disk_state = disk_state;
     }
 
+    pub(crate) fn set_has_unreadable_page(&mut self, has_unreadable_page: bool) {
+        self.status.has_unreadable_page = has_unreadable_page;
+    }
+
     /// Records that the server has stopped or will be stopped, and that the next one starts
     /// detached. Later steps must get only statuses that were requested after it stopped.
     pub(crate) fn start_incarnation(&mut self) {
@@ -106,6 +114,7 @@ impl Elector {
         self.set_phase(Phase::Detached);
         self.leader_silence = Duration::ZERO;
         self.rewind_source = None;
+        self.status.has_unreadable_page = false;
     }
 
     /// Records that the next server starts on data that was rewound to the history of `source`.
@@ -156,6 +165,9 @@ impl Elector {
         // A new copy would not help a member whose own disk makes no progress.
         if self.status.disk_state != DiskState::Stalled {
             self.stall_duration += elapsed;
+        }
+        if let Some(action) = self.replace_unreadable_data(&peers, elapsed) {
+            return Some(action);
         }
         if self.phase == Phase::Leading {
             return self.lead_term(server);

@@ -1,0 +1,173 @@
+//! Reads the pages of table, index and commit log files, and gives each a version that never decreases.
+//!
+//! A relation page's version is its LSN, and a commit log page's is its number of commits. Replay can
+//! undo only what came after the last checkpoint's start, so a version from before that is durable.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::io::Errno;
+
+use super::control_data::ControlData;
+use super::file_sizes::{COMMIT_LOG_DIRECTORY, skip_missing};
+
+pub(super) const PAGE_BYTES: u64 = 8192;
+/// A relation continues in another file after 1 GiB.
+const PAGES_PER_RELATION_FILE: u64 = 1 << 17;
+const PAGES_PER_COMMIT_LOG_FILE: u64 = 32;
+/// Each transaction's status has two bits.
+const TRANSACTIONS_PER_PAGE: u64 = PAGE_BYTES * 4;
+const COMMITTED_STATUS: u8 = 1;
+/// Pages that no WAL record describes yet have LSN 0 or, in a GiST build, this one.
+const MAX_UNLOGGED_LSN: u64 = 1;
+/// The initial values of the 32 lanes of PostgreSQL's page checksum.
+const CHECKSUM_SEEDS: [u32; 32] = [
+    0x5B1F36E9, 0xB8525960, 0x02AB50AA, 0x1DE66D2A, 0x79FF467A, 0x9BB9F8A3, 0x217E7CD2, 0x83E13D2C,
+    0xF8D4474F, 0xE39EB970, 0x42C6AE16, 0x993216FA, 0x7B093B5D, 0x98DAFF3C, 0xF718902A, 0x0B1C9CDB,
+    0xE58F764B, 0x187636BC, 0x5D7B3BB1, 0xE73DE7DE, 0x92BEC979, 0xCCA6C0B2, 0x304A0979, 0x85AA43D4,
+    0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756,
+];
+const CHECKSUM_RANGE: Range<usize> = 8..10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Page {
+    /// It fails its checksum or its read, so PostgreSQL would not use it either.
+    Unreadable,
+    Readable {
+        version: u64,
+        /// No crash or replay leaves the page with a lower version.
+        durable_version: u64,
+    },
+}
+
+/// Splits a file's path into its relation's path and the relation's block at which it starts.
+pub(super) fn locate_file(path: &str) -> (&str, u64) {
+    let (relation, number) = path.split_once('.').unwrap_or((path, "0"));
+    let number: u64 = number.parse().unwrap_or(0);
+    (relation, number.saturating_mul(PAGES_PER_RELATION_FILE))
+}
+
+/// Returns the pages at `indexes` of the file at `path`, as far as they exist. `control_data` must
+/// have been read before this call.
+pub(super) fn read_pages(
+    data_directory: &Path,
+    path: &str,
+    indexes: Range<u64>,
+    control_data: &ControlData,
+) -> io::Result<Vec<Page>> {
+    let Some(file) = skip_missing(File::open(data_directory.join(path)))? else {
+        return Ok(Vec::new());
+    };
+    let commit_log_number = path
+        .strip_prefix(COMMIT_LOG_DIRECTORY)
+        .and_then(|name| u64::from_str_radix(name.trim_start_matches('/'), 16).ok());
+    let first_block = locate_file(path).1;
+    let (mut pages, mut bytes) = (Vec::new(), [0; 8192]);
+    for index in indexes {
+        pages.push(match file.read_exact_at(&mut bytes, index * PAGE_BYTES) {
+            Err(cause) if cause.kind() == ErrorKind::UnexpectedEof => break,
+            // Filesystems report a failed checksum of their own with any of these.
+            Err(cause)
+                if matches!(
+                    Errno::from_io_error(&cause),
+                    Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+                ) =>
+            {
+                Page::Unreadable
+            }
+            Err(cause) => return Err(cause),
+            Ok(()) => match commit_log_number {
+                Some(number) => {
+                    let page_number = number * PAGES_PER_COMMIT_LOG_FILE + index;
+                    parse_commit_log_page(&bytes, page_number, control_data.oldest_active_xid)
+                }
+                None => parse_relation_page(&mut bytes, first_block + index, control_data),
+            },
+        });
+    }
+    Ok(pages)
+}
+
+fn parse_relation_page(bytes: &mut [u8; 8192], block: u64, control_data: &ControlData) -> Page {
+    let is_zero = *bytes == [0; 8192];
+    if control_data.has_checksums && !is_zero {
+        let stored_checksum = u16::from_ne_bytes([bytes[8], bytes[9]]);
+        bytes[CHECKSUM_RANGE].fill(0);
+        if compute_checksum(bytes, block) != u64::from(stored_checksum) {
+            return Page::Unreadable;
+        }
+    }
+    let (words, _) = bytes.as_chunks();
+    let [high, low] = [words[0], words[1]].map(|word| u64::from(u32::from_ne_bytes(word)));
+    let version = Some(high << 32 | low).filter(|lsn| *lsn > MAX_UNLOGGED_LSN);
+    let durable_version = version.filter(|lsn| *lsn <= control_data.redo_lsn);
+    Page::Readable {
+        version: version.unwrap_or(0),
+        durable_version: durable_version.unwrap_or(0),
+    }
+}
+
+/// Transactions before `oldest_active_xid` had ended when the last checkpoint began.
+fn parse_commit_log_page(bytes: &[u8], page_number: u64, oldest_active_xid: Option<u32>) -> Page {
+    let statuses = bytes
+        .iter()
+        .flat_map(|byte| [0, 2, 4, 6].map(|shift| byte >> shift & 3));
+    // Transaction IDs wrap around, and the 2^31 before an ID are older than it.
+    let is_older = |xid: u64| {
+        oldest_active_xid.is_some_and(|limit| xid.wrapping_sub(limit.into()) & (1 << 31) != 0)
+    };
+    let (mut version, mut durable_version) = (0, 0);
+    for (status, xid) in statuses.zip(page_number * TRANSACTIONS_PER_PAGE..) {
+        let is_committed = status == COMMITTED_STATUS;
+        version += u64::from(is_committed);
+        durable_version += u64::from(is_committed && is_older(xid));
+    }
+    Page::Readable {
+        version,
+        durable_version,
+    }
+}
+
+/// The checksum's own field in `bytes` must be zero.
+fn compute_checksum(bytes: &[u8; 8192], block: u64) -> u64 {
+    let mut lanes = CHECKSUM_SEEDS;
+    // Two rows of zeros spread the last row's bits.
+    for row in bytes.as_chunks::<128>().0.iter().chain(&[[0; 128]; 2]) {
+        for (lane, word) in lanes.iter_mut().zip(row.as_chunks().0) {
+            let mixed = *lane ^ u32::from_ne_bytes(*word);
+            *lane = mixed.wrapping_mul(16_777_619) ^ (mixed >> 17);
+        }
+    }
+    let sum = lanes.iter().fold(block, |sum, lane| sum ^ u64::from(*lane));
+    sum % 65_535 + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_commits_before_the_oldest_active_transaction_are_durable() {
+        // Committed, aborted, in progress and committed.
+        let bytes = [0b01_00_10_01];
+        let last_page_number = (1 << 32) / TRANSACTIONS_PER_PAGE - 1;
+        for (page_number, oldest_active_xid, durable_version) in [
+            (0, None, 0),
+            (0, Some(3), 1),
+            (0, Some(4), 2),
+            (1, Some(4), 0),
+            (last_page_number, Some(4), 2),
+            (0, Some(u32::MAX), 0),
+        ] {
+            let expected = Page::Readable {
+                version: 2,
+                durable_version,
+            };
+            let page = parse_commit_log_page(&bytes, page_number, oldest_active_xid);
+            assert_eq!(page, expected, "{page_number}, {oldest_active_xid:?}");
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! One member with pages that are zeroed, old, unreadable or newer than its WAL.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use clonesafe_postgres::MEMBER_COUNT;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, POLLER};
+use crate::damaged_files::{invert_byte, locate_lsn, query_text};
+use crate::writer::{Writer, start_writing};
+
+const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
+
+/// A cluster under load, with a table of one page that no later WAL record changes.
+struct Scenario {
+    cluster: Cluster,
+    writer: Writer,
+    table_path: String,
+}
+
+impl Scenario {
+    async fn start() -> (Self, [usize; MEMBER_COUNT]) {
+        let (cluster, writer, indexes) = start_writing("").await;
+        let client = cluster.connect_member(indexes[0]).await;
+        let statement =
+            "CREATE TABLE balance WITH (autovacuum_enabled = off) AS SELECT 1 AS amount";
+        client.batch_execute(statement).await.unwrap();
+        client.batch_execute("VACUUM FREEZE balance").await.unwrap();
+        let table_path = query_text(&client, "SELECT pg_relation_filepath('balance')").await;
+        let scenario = Self {
+            cluster,
+            writer,
+            table_path,
+        };
+        scenario.wait_for_records().await;
+        (scenario, indexes)
+    }
+
+    fn get_table_file(&self, index: usize) -> PathBuf {
+        let directory = self.cluster.get_directory(index);
+        directory.join("data").join(&self.table_path)
+    }
+
+    async fn run_checkpoints(&self) {
+        for index in self.cluster.wait_until_healthy().await {
+            let client = self.cluster.connect_member(index).await;
+            client.batch_execute("CHECKPOINT").await.unwrap();
+        }
+    }
+
+    /// Waits until each member has written the table's current page, and recorded its version.
+    async fn wait_for_records(&self) {
+        let [primary, ..] = self.cluster.wait_until_healthy().await;
+        self.run_checkpoints().await;
+        let page = fs::read(self.get_table_file(primary)).unwrap();
+        let read_half = |offset: usize| u32::from_ne_bytes(page[offset..][..4].try_into().unwrap());
+        let lsn = u64::from(read_half(0)) << 32 | u64::from(read_half(4));
+        let has_record = |index| {
+            let bytes = fs::read(self.cluster.get_directory(index).join(RECORD_FILE));
+            let record: Value =
+                serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default();
+            let versions = &record["page_versions"];
+            // A hint bit's record changes the LSN on a standby too.
+            versions[&self.table_path][0].as_u64() >= Some(lsn)
+                && versions["pg_xact/0000"][0].as_u64() > Some(0)
+        };
+        let have_records = async || {
+            self.run_checkpoints().await;
+            (0..MEMBER_COUNT).all(has_record)
+        };
+        POLLER.wait_until("the page versions", have_records).await;
+    }
+
+    async fn wait_for_log(&self, index: usize, text: &str) {
+        let has_text = async || self.cluster.read_log(index).contains(text);
+        POLLER.wait_until(text, has_text).await;
+    }
+
+    async fn assert_amount_on_all_members(&self, expected: &str) {
+        self.writer.assert_recovery(&self.cluster).await;
+        for index in 0..MEMBER_COUNT {
+            let client = self.cluster.connect_member(index).await;
+            let query = "SELECT coalesce(sum(amount), 0)::text FROM balance";
+            let amount = query_text(&client, query).await;
+            assert_eq!(amount, expected, "member {index} has another amount");
+        }
+    }
+
+    fn assert_damage_is_kept(&self, index: usize) {
+        let path = self.cluster.get_directory(index).join("data.damaged-1");
+        assert!(path.exists(), "member {index} was not rebuilt as damaged");
+    }
+}
+
+fn zero_first_page(path: PathBuf) {
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0; 8192], 0).unwrap();
+}
+
+#[tokio::test]
+async fn stopped_member_with_a_zeroed_page_is_rebuilt() {
+    let (mut scenario, [_, first, second]) = Scenario::start().await;
+    let commit_log = (scenario.cluster.get_directory(second)).join("data/pg_xact/0000");
+    for (index, path) in [
+        (first, scenario.get_table_file(first)),
+        (second, commit_log),
+    ] {
+        scenario.cluster.kill_member(index);
+        zero_first_page(path);
+        scenario.cluster.start_member(index);
+        scenario.assert_amount_on_all_members("1").await;
+        scenario.assert_damage_is_kept(index);
+    }
+}
+
+#[tokio::test]
+async fn member_with_an_old_version_of_one_file_is_rebuilt() {
+    let (mut scenario, [primary, standby, _]) = Scenario::start().await;
+    let old_contents = fs::read(scenario.get_table_file(standby)).unwrap();
+    let client = scenario.cluster.connect_member(primary).await;
+    let statement = "UPDATE balance SET amount = 2";
+    client.batch_execute(statement).await.unwrap();
+    scenario.wait_for_records().await;
+    scenario.cluster.kill_member(standby);
+    fs::write(scenario.get_table_file(standby), old_contents).unwrap();
+    scenario.cluster.start_member(standby);
+    scenario.assert_amount_on_all_members("2").await;
+}
+
+#[tokio::test]
+async fn standby_that_loses_a_file_as_the_primary_fails_is_not_elected() {
+    let (mut scenario, [primary, damaged, behind]) = Scenario::start().await;
+    // The damaged standby has the most WAL, and no round of its agent precedes the primary's failure.
+    scenario.cluster.isolate_standby(behind, primary).await;
+    scenario.writer.wait_for_writes().await;
+    scenario.cluster.signal_agent(damaged, Signal::STOP);
+    scenario.cluster.kill_member(primary);
+    fs::write(scenario.get_table_file(damaged), "").unwrap();
+    let log_offset = scenario.cluster.read_log(damaged).len();
+    scenario.cluster.signal_member(behind, Signal::CONT);
+    scenario.cluster.signal_agent(damaged, Signal::CONT);
+    scenario.wait_for_log(damaged, "bytes instead of").await;
+    let log = scenario.cluster.read_log(damaged).split_off(log_offset);
+    assert!(!log.contains(", LSN "), "it reported a position: {log}");
+    scenario.cluster.start_member(primary);
+    scenario.assert_amount_on_all_members("1").await;
+}
+
+#[tokio::test]
+async fn running_primary_with_a_zeroed_page_gives_way_without_a_checkpoint() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    zero_first_page(scenario.get_table_file(primary));
+    scenario.wait_for_log(primary, "is zeroed").await;
+    scenario.assert_amount_on_all_members("1").await;
+    scenario.assert_damage_is_kept(primary);
+}
+
+#[tokio::test]
+async fn primary_with_an_unreadable_page_serves_until_an_empty_member_has_copied_the_standby() {
+    let (mut scenario, [primary, _, emptied]) = Scenario::start().await;
+    scenario.cluster.kill_member(emptied);
+    invert_byte(scenario.get_table_file(primary), 8000);
+    let cluster = &mut scenario.cluster;
+    cluster.wait_for_reason(primary, "is unreadable").await;
+    scenario.writer.wait_for_writes().await;
+    cluster.replace_disk(emptied);
+    let has_copied = async || {
+        let log = scenario.cluster.read_log(primary);
+        let later_log = log.split_once("is unreadable").unwrap().1;
+        later_log.contains("copying the data")
+    };
+    POLLER.wait_until("the primary's copy", has_copied).await;
+    scenario.assert_amount_on_all_members("1").await;
+}
+
+/// The agent reads no free space map, whose pages a crash can tear, but a base backup verifies it.
+#[tokio::test]
+async fn empty_member_copies_the_standby_if_the_backup_of_the_primary_fails() {
+    let (mut scenario, [primary, _, emptied]) = Scenario::start().await;
+    let path = format!("{}_fsm", scenario.get_table_file(primary).display());
+    invert_byte(path.into(), 8000);
+    scenario.cluster.replace_disk(emptied);
+    scenario
+        .wait_for_log(emptied, "checksum verification failed")
+        .await;
+    scenario.assert_amount_on_all_members("1").await;
+}
+
+#[tokio::test]
+async fn page_that_replay_repairs_is_no_damage_but_another_unreadable_one_is() {
+    let (mut scenario, [primary, torn, damaged]) = Scenario::start().await;
+    scenario.cluster.kill_member(damaged);
+    invert_byte(scenario.get_table_file(damaged), 8000);
+    scenario.cluster.start_member(damaged);
+    let has_copied = async || {
+        let log = scenario.cluster.read_log(damaged);
+        log.matches("copying the data").count() > usize::from(damaged != 0)
+    };
+    POLLER.wait_until("the standby's copy", has_copied).await;
+    scenario.assert_amount_on_all_members("1").await;
+
+    let client = scenario.cluster.connect_member(primary).await;
+    let statement = "UPDATE balance SET amount = 2";
+    client.batch_execute(statement).await.unwrap();
+    scenario.assert_amount_on_all_members("2").await;
+    scenario.cluster.kill_member(torn);
+    invert_byte(scenario.get_table_file(torn), 8000);
+    scenario.cluster.start_member(torn);
+    scenario.assert_amount_on_all_members("2").await;
+    scenario.wait_for_records().await;
+    let log = scenario.cluster.read_log(torn);
+    assert!(!log.contains("is unreadable"), "a torn page counted: {log}");
+}
+
+#[tokio::test]
+async fn zero_pages_that_postgresql_leaves_are_no_damage() {
+    let (mut scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let statement = "INSERT INTO balance SELECT 0 FROM generate_series(1, 50000)";
+    client.batch_execute(statement).await.unwrap();
+    scenario.wait_for_records().await;
+    // The file is truncated, and grows again with pages that are zero until a checkpoint writes them.
+    for statement in [
+        "DELETE FROM balance WHERE amount = 0",
+        "VACUUM balance",
+        statement,
+        "BEGIN; CREATE TABLE aborted AS SELECT 1; SELECT pg_sleep(2); ROLLBACK",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.kill_member(index));
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.start_member(index));
+    scenario.assert_amount_on_all_members("1").await;
+    scenario.wait_for_records().await;
+    for log in (0..MEMBER_COUNT).map(|index| scenario.cluster.read_log(index)) {
+        let is_damaged = log.contains("is damaged") || log.contains("is unreadable");
+        assert!(!is_damaged, "a page counted as damaged: {log}");
+    }
+}
+
+#[tokio::test]
+async fn crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt() {
+    let (mut scenario, [former, first, second]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(former).await;
+    let directory = scenario.cluster.get_directory(former);
+    // The agent records no further LSN, and the standbys get no further WAL.
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::STOP));
+    for standby in [first, second] {
+        scenario.cluster.isolate_standby(standby, former).await;
+    }
+    let query = "SELECT pg_logical_emit_message(false, '', '')::text";
+    let (path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
+    let control_path = directory.join("data/global/pg_control");
+    let control_file = fs::read(&control_path).unwrap();
+    let statement = "SET synchronous_commit = local; UPDATE balance SET amount = 2";
+    client.batch_execute(statement).await.unwrap();
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    scenario.cluster.kill_member(former);
+    // The checkpoint has written the page, and had not completed.
+    fs::write(control_path, control_file).unwrap();
+    invert_byte(directory.join(path), offset + 4);
+
+    for standby in [first, second] {
+        scenario.cluster.signal_member(standby, Signal::CONT);
+    }
+    scenario.writer.wait_for_writes().await;
+    scenario.cluster.start_member(former);
+    scenario.assert_amount_on_all_members("1").await;
+    scenario.assert_damage_is_kept(former);
+}
+
+/// PostgreSQL takes a page of zeros for an unused one, and logs its first row as a new page.
+#[tokio::test]
+#[should_panic(expected = "has another amount")]
+async fn known_issue_primary_overwrites_a_page_that_it_has_just_lost() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    // The agents stay paused, as between two rounds. Filling the buffers evicts the table's page.
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::STOP));
+    let eviction = "CREATE EXTENSION pg_prewarm; CREATE EXTENSION pg_buffercache;
+        CREATE UNLOGGED TABLE filler WITH (fillfactor = 10) AS
+            SELECT repeat('x', 1000) FROM generate_series(1, 10000);
+        DO $$ BEGIN
+            WHILE EXISTS (SELECT FROM pg_buffercache WHERE relfilenode = pg_relation_filenode('balance'))
+            LOOP PERFORM pg_prewarm('filler'); END LOOP;
+        END $$";
+    client.batch_execute(eviction).await.unwrap();
+    zero_first_page(scenario.get_table_file(primary));
+    let statement = "INSERT INTO balance VALUES (10)";
+    client.batch_execute(statement).await.unwrap();
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::CONT));
+    scenario.assert_amount_on_all_members("11").await;
+}
