@@ -12,6 +12,7 @@ use clonesafe_test_support::reuse_function_builds;
 const SQL_LOAD: &str = "--sql-rate=20";
 /// Keeps workers with SQL alive through a lease outage.
 const LONG_LIVED_SQL_WORKERS: &str = "--sql-invocation-limit=1000000";
+const DEFAULT_HOSTS: &str = "--host-options=";
 
 fn run_with_faults(defects: &str, rounds: &[&str]) -> (bool, String) {
     run_with_options(&[], defects, rounds)
@@ -26,6 +27,8 @@ fn run_with_options(options: &[&str], defects: &str, rounds: &[&str]) -> (bool, 
         .arg("run")
         .arg(output_directory.path())
         .args(["--warm-rate=200", "--cold-rate=40", "--retry-timeout=5s"])
+        // The default depends on the machine's cores, which concurrent runs share.
+        .arg("--host-options=--spare-slots=32")
         .args(options)
         .arg(format!("--defects={defects}"))
         .args(rounds.iter().map(|round| format!("--round={round}")))
@@ -102,19 +105,37 @@ fn promises_hold_through_pauses_inside_transactions_and_revocations_under_load()
     );
 }
 
-/// Restarts each node onto this build. `initial_options` select the build that runs before that.
-fn assert_rolling_restart_fails_no_request(initial_options: &[&str]) {
-    let program = Path::new(env!("CARGO_BIN_EXE_clonesafe-history")).with_file_name("clonesafe");
-    let options = [
-        // A saturated machine fails requests too, so these rates fit two cores.
-        "--warm-rate=100",
-        "--cold-rate=10",
-        "--sql-rate=10",
-        "--retry-timeout=30s",
-        &format!("--next-program={}", program.display()),
-    ];
+/// Each fault hits the new primary while the former one is still rewinding or catching up.
+#[test]
+fn promises_hold_through_faults_during_recoveries_at_full_size() {
     let (has_passed, output) = run_with_options(
-        &[&options, initial_options].concat(),
+        &[SQL_LOAD, DEFAULT_HOSTS, "--overlap-recoveries"],
+        "",
+        &[
+            "isolate:primary:4s:1",
+            "isolate:primary:4s:2,kill:gateway-0:1s:3",
+            "lose-machine:primary:3s:4",
+            "pause:primary:4s:5,kill:gateway-1:0s:6",
+            "kill:primary:1s:7",
+        ],
+    );
+    assert_run_passed(has_passed, &output);
+}
+
+/// A saturated machine fails requests too, so these rates fit two cores.
+const SHARED_MACHINE_LOAD: [&str; 4] = [
+    "--warm-rate=100",
+    "--cold-rate=10",
+    "--sql-rate=10",
+    "--retry-timeout=30s",
+];
+
+/// Restarts each node onto this build.
+fn assert_rolling_restart_fails_no_request(options: &[&str]) {
+    let program = Path::new(env!("CARGO_BIN_EXE_clonesafe-history")).with_file_name("clonesafe");
+    let program_option = format!("--next-program={}", program.display());
+    let (has_passed, output) = run_with_options(
+        &[options, &[&program_option]].concat(),
         "",
         &["rollback:history-sql:1s,canary:history:1s,deploy:history-cold:1s,drain-host:host-0:1s"],
     );
@@ -123,17 +144,25 @@ fn assert_rolling_restart_fails_no_request(initial_options: &[&str]) {
 
 #[test]
 fn rolling_restart_rotations_and_rollouts_fail_no_request_under_load() {
-    assert_rolling_restart_fails_no_request(&[]);
+    assert_rolling_restart_fails_no_request(&SHARED_MACHINE_LOAD);
+}
+
+#[test]
+fn rolling_restart_rotations_and_rollouts_fail_no_request_at_full_size() {
+    assert_rolling_restart_fails_no_request(&["--warm-rate=300", "--sql-rate=40", DEFAULT_HOSTS]);
 }
 
 /// `scripts/build-released-version.sh` provides the released version.
 #[test]
 fn rolling_upgrade_from_the_released_version_fails_no_request_under_load() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/released");
-    assert_rolling_restart_fails_no_request(&[
+    let released_options: [&str; 2] = [
         &format!("--program={directory}/clonesafe"),
         &format!("--source-directory={directory}"),
-    ]);
+    ];
+    assert_rolling_restart_fails_no_request(
+        &[&SHARED_MACHINE_LOAD[..], &released_options].concat(),
+    );
 }
 
 /// Returns whether each round changed the primary, and whether a gateway excluded `host-0`.

@@ -46,7 +46,7 @@ fn list_addresses(role: &str, suffix: &str) -> Vec<String> {
         .collect()
 }
 
-fn format_node_arguments(name: &str, address: &str) -> String {
+fn format_node_arguments(name: &str, address: &str, host_options: &str) -> String {
     let (role, index) = split_name(name);
     let disk = Machine::format_disk_path(name);
     let gateways = list_addresses("gateway", ":9050").join(",");
@@ -64,7 +64,7 @@ fn format_node_arguments(name: &str, address: &str) -> String {
         _ => format!(
             "host --join {gateways} --join-token-file join-token --name {name} \
              --listen {address}:9040 --state-dir {disk}/state --no-cgroups --max-workers 200 \
-             --spare-slots 32"
+             {host_options}"
         ),
     }
 }
@@ -102,6 +102,7 @@ impl Cluster {
     pub async fn start_machines(
         program: &Path,
         defects: &str,
+        host_options: &str,
         log_directory: &Path,
     ) -> Result<Self> {
         prepare_environment().await?;
@@ -128,7 +129,7 @@ impl Cluster {
                 let token = wait_until(async || run(&arguments).await).await?;
                 std::fs::write(format!("{RUN_DIRECTORY}/join-token"), token)?;
             }
-            let arguments = format_node_arguments(name, &address);
+            let arguments = format_node_arguments(name, &address, host_options);
             let machine = Machine::create_machine(
                 name,
                 &address,
@@ -180,9 +181,9 @@ impl Cluster {
         self.run_gateway_command("audit", None).await
     }
 
-    /// Succeeds if every database member is trusted and every gateway sees every host. Returns the
-    /// index of the primary.
-    pub async fn check_health(&self) -> Result<usize> {
+    /// Succeeds if the primary and `min_standby_count` standbys are trusted, and every gateway sees
+    /// every host. Returns the index of the primary.
+    pub async fn check_health(&self, min_standby_count: usize) -> Result<usize> {
         let host_count = list_addresses("host", "").len();
         for url in &self.gateway_urls {
             let response = self
@@ -201,7 +202,8 @@ impl Cluster {
         let find_members =
             |state| (status.lines().enumerate()).filter(move |(_, line)| line.contains(state));
         let primary = find_members(": primary, trusted").next();
-        let primary = primary.filter(|_| find_members(": standby, trusted").count() == 2);
+        let standby_count = find_members(": standby, trusted").count();
+        let primary = primary.filter(|_| standby_count >= min_standby_count);
         Ok(primary
             .with_context(|| format!("the database reports:\n{status}"))?
             .0)

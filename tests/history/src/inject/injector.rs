@@ -196,14 +196,7 @@ impl Injector<'_> {
     }
 
     async fn restart_machines(&self, machines: &[&Machine], fault: &Fault) -> Result<()> {
-        // A machine is stopped while its processes are listed for the kill.
-        let kill_machine = async |machine: &&Machine| {
-            let started_at_us = self.recorder.get_time_us();
-            machine.kill_node().await?;
-            self.record_silence(machine, started_at_us);
-            anyhow::Ok(())
-        };
-        try_join_all(machines.iter().map(kill_machine)).await?;
+        try_join_all(machines.iter().map(|machine| machine.kill_node())).await?;
         let killed_at_us = self.recorder.get_time_us();
         if fault.kind == FaultKind::EmptyDisk {
             try_join_all(machines.iter().map(|machine| machine.erase_disk())).await?;

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal};
 
+use super::cluster::split_name;
 use super::process::{run_script, send_signal, stop_process_tree};
 
 /// A tmpfs in the run's mount namespace.
@@ -188,7 +189,13 @@ impl Machine {
     pub async fn kill_node(&self) -> Result<()> {
         let mut child =
             (self.child.lock().take()).with_context(|| format!("{} is down", self.name))?;
-        send_signal(&stop_process_tree(Pid::from_child(&child)), Signal::KILL);
+        let pid = Pid::from_child(&child);
+        // A gateway has no child process, and stopping it first would delay its responses.
+        let pids = match split_name(&self.name).0 {
+            "gateway" => vec![pid],
+            _ => stop_process_tree(pid),
+        };
+        send_signal(&pids, Signal::KILL);
         tokio::task::spawn_blocking(move || child.wait()).await??;
         Ok(())
     }

@@ -31,6 +31,7 @@ use crate::timeline::Timeline;
 
 /// Of load without a fault, before the first round and after the last.
 const STEADY_DURATION: Duration = Duration::from_secs(2);
+const STANDBY_COUNT: usize = 2;
 
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
@@ -46,6 +47,12 @@ pub struct RunOptions {
     /// A round as a run prints it, such as `pause:primary:30s,kill:host-1:2s`. Repeatable.
     #[arg(long = "round")]
     rounds: Vec<Round>,
+    /// Starts each round as soon as every function commits, while a database member still recovers.
+    #[arg(long)]
+    overlap_recoveries: bool,
+    /// Further options of `clonesafe host`.
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    host_options: String,
     /// The nodes' CLONESAFE_FAULTS, for a binary with the feature `fault-injection`.
     #[arg(long, default_value = "")]
     defects: String,
@@ -97,8 +104,13 @@ pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
     options.rounds.extend(plan);
     std::fs::create_dir_all(&options.output_directory)?;
 
-    let cluster =
-        Cluster::start_machines(&program, &options.defects, &options.output_directory).await?;
+    let cluster = Cluster::start_machines(
+        &program,
+        &options.defects,
+        &options.host_options,
+        &options.output_directory,
+    )
+    .await?;
     tokio::select! {
         result = test_cluster(&cluster, &options, &next_program) => result?,
         Err(error) = supervise_nodes(&cluster) => return Err(error),
@@ -134,7 +146,7 @@ async fn supervise_nodes(cluster: &Cluster) -> Result<Infallible> {
 }
 
 async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Path) -> Result<()> {
-    let primary_index = wait_until(async || cluster.check_health().await).await?;
+    let primary_index = wait_until(async || cluster.check_health(STANDBY_COUNT).await).await?;
     verify_database_clock(cluster, primary_index).await?;
     let operator = Operator::deploy_functions(cluster, options).await?;
     (connect_to_database(&cluster.database_url).await?)
@@ -159,7 +171,7 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
         next_program,
         outages: Default::default(),
     };
-    let injection_result = inject_rounds(&injector, &options.rounds).await;
+    let injection_result = inject_rounds(&injector, options).await;
     stop.cancel();
     recording.await??;
 
@@ -196,17 +208,19 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
     Ok(())
 }
 
-async fn inject_rounds(injector: &Injector<'_>, rounds: &[Round]) -> Result<()> {
+async fn inject_rounds(injector: &Injector<'_>, options: &RunOptions) -> Result<()> {
     sleep(STEADY_DURATION).await;
-    let mut primary_index = wait_for_recovery(injector).await?;
+    let mut primary_index = wait_for_recovery(injector, STANDBY_COUNT).await?;
     let mut was_faultless = false;
-    for round in rounds {
+    for (round_index, round) in options.rounds.iter().enumerate() {
         injector.recorder.print_event(&format!("round {round}"));
         let started_at_us = injector.recorder.get_time_us();
         let inject_fault =
             |fault| injector.inject_fault(fault, primary_index, round.is_faultless());
         try_join_all(round.0.iter().map(inject_fault)).await?;
-        primary_index = (wait_for_recovery(injector).await)
+        let is_overlapped = options.overlap_recoveries && round_index + 1 < options.rounds.len();
+        let min_standby_count = if is_overlapped { 0 } else { STANDBY_COUNT };
+        primary_index = (wait_for_recovery(injector, min_standby_count).await)
             .with_context(|| format!("recovering from {round}"))?;
         if round.is_faultless() {
             let mut operations = injector.operator.operations.lock();
@@ -222,15 +236,15 @@ async fn inject_rounds(injector: &Injector<'_>, rounds: &[Round]) -> Result<()> 
     Ok(())
 }
 
-/// Waits until every node is back, and every function commits through every gateway. Returns the
-/// index of the primary.
-async fn wait_for_recovery(injector: &Injector<'_>) -> Result<usize> {
+/// Waits until [`Cluster::check_health`] succeeds, and every function commits through every gateway.
+/// Returns the index of the primary.
+async fn wait_for_recovery(injector: &Injector<'_>, min_standby_count: usize) -> Result<usize> {
     let Injector {
         cluster, recorder, ..
     } = injector;
     let started_at_us = recorder.get_time_us();
     let primary_index = wait_until(async || {
-        let primary_index = cluster.check_health().await?;
+        let primary_index = cluster.check_health(min_standby_count).await?;
         ensure!(
             recorder.has_committed_since(started_at_us),
             "a function does not commit"
