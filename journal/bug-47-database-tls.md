@@ -17,4 +17,5 @@ Each login to another machine has a handshake. A remote server without TLS needs
 an active attacker on the path; that needs `require`.
 
 The model tester for the fix found that a node exited on a certificate of X.509 version 1, which the commands in PostgreSQL's manual create.
-Under TLS 1.3 the handshake is now verified with the certificate's raw key (`unverified_connection_accepts_a_certificate_of_version_1`).
+The handshake is now verified with the certificate's raw key (`unverified_connection_accepts_a_certificate_of_version_1`). The first fix covered only
+TLS 1.3, as the model tester for the core showed. Verification itself still refuses such a certificate, as 0.1.0 did, and the error now names the requirements.

@@ -8,7 +8,10 @@ pub enum DatabaseError {
     InvalidUrl(String),
     #[error("invalid TLS options in the database URL: {0}")]
     InvalidTls(String),
-    #[error("the database's certificate is refused: {0}; check sslrootcert and sslmode in its URL")]
+    #[error(
+        "the database's certificate is refused: {0}; check sslrootcert and sslmode in its URL. A \
+         verified certificate needs X.509 version 3, CA:FALSE and a subject alternative name"
+    )]
     UntrustedServer(String),
     #[error(
         "the database does not support TLS; enable it there, or add sslmode=disable to its URL"

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use percent_encoding::percent_decode_str;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{
-    WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature_with_raw_key,
-};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use x509_cert::der::{Decode, Encode};
+use x509_cert::spki::SubjectPublicKeyInfoOwned;
 
 use crate::DatabaseError;
 
@@ -119,6 +118,13 @@ pub(crate) fn is_certificate_error(error: &(dyn std::error::Error + 'static)) ->
     )
 }
 
+/// rustls parses only version 3, and the commands in PostgreSQL's manual create version 1.
+fn parse_public_key(certificate: &[u8]) -> Result<SubjectPublicKeyInfoOwned, CertificateError> {
+    let parsed = x509_cert::Certificate::from_der(certificate);
+    let parsed = parsed.or(Err(CertificateError::BadEncoding))?;
+    Ok(parsed.tbs_certificate.subject_public_key_info)
+}
+
 /// Accepts a certificate for any name, and without `chain_verifier` from any issuer.
 #[derive(Debug)]
 struct NamelessVerifier {
@@ -159,7 +165,19 @@ impl ServerCertVerifier for NamelessVerifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
+        let public_key = parse_public_key(certificate)?.subject_public_key;
+        // In TLS 1.2, a scheme does not name the key's curve.
+        let is_valid = (self.algorithms.mapping.iter())
+            .filter(|(scheme, _)| *scheme == signature.scheme)
+            .flat_map(|(_, algorithms)| *algorithms)
+            .any(|algorithm| {
+                (algorithm.verify_signature(public_key.raw_bytes(), message, signature.signature()))
+                    .is_ok()
+            });
+        match is_valid {
+            true => Ok(HandshakeSignatureValid::assertion()),
+            false => Err(CertificateError::BadSignature.into()),
+        }
     }
 
     fn verify_tls13_signature(
@@ -168,10 +186,8 @@ impl ServerCertVerifier for NamelessVerifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        // rustls parses only version 3, and the commands in PostgreSQL's manual create version 1.
-        let public_key = x509_cert::Certificate::from_der(certificate)
-            .and_then(|parsed| parsed.tbs_certificate.subject_public_key_info.to_der())
-            .or(Err(CertificateError::BadEncoding))?;
+        let public_key =
+            (parse_public_key(certificate)?.to_der()).or(Err(CertificateError::BadEncoding))?;
         verify_tls13_signature_with_raw_key(
             message,
             &public_key.into(),

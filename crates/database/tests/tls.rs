@@ -141,14 +141,19 @@ async fn connection_to_another_machine_is_encrypted_by_default() {
 #[tokio::test]
 async fn unverified_connection_accepts_a_certificate_of_version_1() {
     let mut server = TemporaryServer::start().await.unwrap();
-    let path = enable_tls(&mut server).await.join("server.crt");
+    let directory = enable_tls(&mut server).await;
+    let path = directory.join("server.crt");
     let mut certificate = x509_cert::Certificate::from_pem(fs::read(&path).unwrap()).unwrap();
     certificate.tbs_certificate.version = x509_cert::Version::V1;
     certificate.tbs_certificate.extensions = None;
     fs::write(path, certificate.to_pem(LineEnding::LF).unwrap()).unwrap();
-    server.restart_server().await.unwrap();
-    let url = server.get_url().replace("127.0.0.1", "0.0.0.0");
-    let sql = "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
-    let is_encrypted: bool = query_row(&url, sql).await.get(0);
-    assert!(is_encrypted, "the connection is not encrypted");
+    for version in ["TLSv1.3", "TLSv1.2"] {
+        let settings = format!("ssl = on\nssl_max_protocol_version = '{version}'");
+        fs::write(directory.join("postgresql.auto.conf"), settings).unwrap();
+        server.restart_server().await.unwrap();
+        let url = server.get_url().replace("127.0.0.1", "0.0.0.0");
+        let sql = "SELECT version FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
+        let row = query_row(&url, sql).await;
+        assert_eq!(row.get::<_, &str>(0), version, "the TLS version is wrong");
+    }
 }
