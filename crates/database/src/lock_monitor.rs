@@ -37,6 +37,7 @@ const CATALOG_LOCK_SQL: &str = "
         LOOP
             EXECUTE format('SELECT FROM %s LIMIT 0', catalog);
         END LOOP;
+        PERFORM FROM clonesafe.sql_functions LIMIT 0;
     END $$";
 
 /// A transaction keeps its list of backends, and learns of new roles and privileges only when it
@@ -44,8 +45,11 @@ const CATALOG_LOCK_SQL: &str = "
 const REFRESH_SQL: &str = "SELECT pg_stat_clear_snapshot() FROM pg_am LIMIT 1";
 
 /// Returns the role of each backend that it terminates, and NULL for each other backend that waits
-/// for this transaction. OIDs below 16384 are system catalogs. `has_table_privilege` is NULL for a
-/// table that is not committed yet.
+/// for this transaction. OIDs below 16384 are system catalogs. The verdict is NULL for a table
+/// that is not committed yet.
+///
+/// A lock on a table extends to its indexes, TOAST table, sequences and partitions, which have no
+/// privileges of their own. A `SECURITY DEFINER` routine takes locks with its owner's privileges.
 const CHECK_SQL: &str = "
     WITH locks AS MATERIALIZED (
         SELECT pid, relation, locktype FROM pg_lock_status()
@@ -62,11 +66,34 @@ const CHECK_SQL: &str = "
             WHEN locks.pid IS NULL OR usesysid IS NULL OR locktype = 'virtualxid' THEN false
             WHEN pg_has_role(usesysid, current_user, 'MEMBER') THEN false
             WHEN NOT pg_has_role(usesysid, 'MEMBER') THEN false
-            WHEN relation IS NULL OR relation < 16384 THEN true
-            WHEN (SELECT pg_has_role(usesysid, relowner, 'USAGE') FROM pg_class WHERE oid = relation)
+            WHEN pg_get_userbyid(usesysid) NOT IN (SELECT role_name FROM clonesafe.sql_functions)
                 THEN false
-            ELSE NOT has_table_privilege(
-                usesysid, relation, 'UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+            WHEN relation IS NULL OR relation < 16384 THEN true
+            ELSE NOT (
+                WITH RECURSIVE tables (table_id) AS (
+                    SELECT relation
+                    UNION
+                    SELECT parent_id FROM tables, LATERAL (
+                        SELECT indrelid FROM pg_index WHERE indexrelid = table_id
+                        UNION ALL
+                        SELECT refobjid FROM pg_depend WHERE objid = table_id
+                            AND classid = 'pg_class'::regclass AND refclassid = classid
+                    ) AS parents (parent_id)
+                ), roles (role_id) AS (
+                    SELECT usesysid
+                    UNION
+                    SELECT proowner FROM pg_proc
+                    WHERE oid >= 16384 AND prosecdef
+                        AND pronamespace <> 'clonesafe_api'::regnamespace
+                        AND has_schema_privilege(usesysid, pronamespace, 'USAGE')
+                        AND (prorettype = 'trigger'::regtype
+                            OR has_function_privilege(usesysid, oid, 'EXECUTE'))
+                        AND NOT EXISTS (SELECT FROM tables JOIN pg_class ON pg_class.oid = table_id
+                            WHERE relnamespace = 'clonesafe'::regnamespace)
+                )
+                SELECT bool_or(pg_has_role(role_id, relowner, 'USAGE') OR has_table_privilege(
+                    role_id, table_id, 'UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER'))
+                FROM tables JOIN pg_class ON pg_class.oid = table_id, roles)
         END) AS is_forbidden
         FROM locks, LATERAL pg_stat_get_activity(locks.pid) GROUP BY locks.pid, usesysid
     )

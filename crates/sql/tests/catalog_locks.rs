@@ -28,7 +28,7 @@ struct Runner {
     database: Database,
     keys: Keys,
     pool: Arc<BackendPool>,
-    _server: TemporaryServer,
+    server: TemporaryServer,
 }
 
 impl Runner {
@@ -53,7 +53,7 @@ impl Runner {
             pool: BackendPool::new(database.clone(), keys.clone(), NonZero::new(32).unwrap()),
             database,
             keys,
-            _server: server,
+            server,
         }
     }
 
@@ -173,4 +173,54 @@ async fn function_gets_no_backend_before_the_monitor_holds_its_locks() {
     runner.administrator.batch_execute("END").await.unwrap();
     let has_backend = async || runner.begin_transaction("orders").await.is_ok();
     POLLER.wait_until("a backend is opened", has_backend).await;
+}
+
+/// The suspension of another function shows that a check has seen the permitted locks.
+#[tokio::test]
+async fn locks_that_an_administrator_has_permitted_terminate_no_backend() {
+    let runner = Runner::start("SUPERUSER").await;
+    let administrator = &runner.administrator;
+    let script = "
+        SET search_path = public;
+        CREATE TABLE staged (id integer PRIMARY KEY, note text) PARTITION BY HASH (id);
+        CREATE TABLE staged_0 PARTITION OF staged FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        CREATE TABLE counter (number integer);
+        CREATE TABLE reports (id integer);
+        CREATE VIEW report_view AS TABLE reports;
+        CREATE ROLE reporting LOGIN PASSWORD 'password';
+        GRANT ALL ON staged, report_view TO PUBLIC;
+        GRANT SELECT ON counter TO PUBLIC";
+    administrator.batch_execute(script).await.unwrap();
+    let ring = runner.keys.get_ring();
+    let migration = apply_migrations(&runner.database, &ring, "orders", &[]);
+    migration.await.unwrap();
+    let mut transaction = runner.begin_transaction("orders").await.unwrap();
+    let mut assert_success = async |statement: &str| {
+        let commands = [create_command(statement.to_owned())];
+        let result = transaction.run_statements(&commands).await;
+        let has_error = result.map(|output| output.has_error);
+        assert!(
+            matches!(has_error, Ok(false)),
+            "{statement} failed: {has_error:?}"
+        );
+    };
+
+    let address = runner.server.get_url().split_once('@').unwrap().1;
+    let url = format!("postgresql://reporting:password@{address}");
+    let (other_application, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let script = "BEGIN; LOCK report_view";
+    other_application.batch_execute(script).await.unwrap();
+    assert_success("TRUNCATE public.staged").await;
+    (runner.check_suspension("public.counter", "counter")).await;
+    assert_success("SELECT 1").await;
+    let result = other_application.batch_execute("END").await;
+    result.expect("another application's backend was terminated");
+
+    let script = "CREATE FUNCTION lock_counter() RETURNS void LANGUAGE sql SECURITY DEFINER
+        AS 'LOCK public.counter IN EXCLUSIVE MODE'";
+    administrator.batch_execute(script).await.unwrap();
+    assert_success("SELECT public.lock_counter()").await;
+    runner.check_suspension("pg_roles", "pg_authid").await;
+    assert_success("SELECT 2").await;
 }

@@ -1,0 +1,22 @@
+# A permitted lock suspended a function, and terminated other applications
+
+**Found by** the model tester for the core, on an operator's own server.
+
+**Symptom.** A handler ran `TRUNCATE` on a table that was granted to it, or called a `SECURITY DEFINER` routine with `LOCK TABLE`. That request and
+10 of 10 plain payments after it got function errors. With a superuser as the runner, an unrelated role's `TRUNCATE` ended that role's session.
+
+**Cause.** The lock monitor required a privilege on each locked relation. Indexes, TOAST tables and partitions have none of their own, and a routine locks
+with its owner's. It also took every role that the runner can act as for a function's, and a superuser can act as all.
+
+**Fix.** Only the roles in `sql_functions` are judged. A relation is open if its table or parent is. The owners of the definer routines that a role can run
+count too, except for catalogs and the runner's tables.
+
+| Rejected | Reason |
+|---|---|
+| Accept every lock that is already granted | `CREATE RULE` gets its lock before the privilege check, and can then wait for another lock. |
+| Follow views | A function can create a view of any table that it can name. So `LOCK` on a granted view still suspends. |
+| 503 during a suspension | The offending request would be retried without end, and renew the suspension. |
+
+**Test.** `catalog_locks::locks_that_an_administrator_has_permitted_terminate_no_backend`.
+
+**Cost.** The catalog queries run only for a function's strong table locks. An administrator's definer routine opens all of its owner's tables to lock requests.
