@@ -70,5 +70,14 @@ The figures above are from before two further exceptions were removed, after the
 14% of the EMV records `5A08<PAN>5F2403YYMMDD` look like a UUID without hyphens, and `1.<PAN>` looks like a float. So such a UUID, or the
 fraction of a number above 1, is now redacted if it holds a valid card number.
 
-**Still open.** A valid card number is kept if further digits make it a longer fraction, or if its word has the shape of an SDK's ID
-(`known_issue_card_number_inside_a_longer_fraction_is_kept`).
+### The exemptions let card numbers through
+
+The model tester for the fixes logged valid cards in `10.00<PAN>`, `1.<PAN>2712` and `00070840<PAN>`, all of which 0.1.0 had redacted. `150<PAN>`
+passed as a time in ns, too. Each exemption had its own test for a card, or none, and looked only at the whole group of digits.
+
+One rule now precedes all exemptions: a run of digits, as 0.1.0 defined it, is redacted if any 13 to 19 consecutive digits of it have a valid check digit
+and a possible first digit. `valid_card_number_is_removed_between_any_digits_and_inside_any_format` shows it.
+
+**Cost.** A run of 17 digits has 15 such windows, so most floats at full precision and many times in µs or ns are redacted again, and the first table above no
+longer holds. Times in s and ms, ISO 8601 times and floats of up to 12 digits are kept. A card with a *wrong* check digit inside an exempt format can still be kept:
+nothing tells it from a fraction.

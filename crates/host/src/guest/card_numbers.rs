@@ -1,8 +1,9 @@
 //! Finds card numbers in text.
 //!
 //! A card number is any run of 13 or more digits, in one or more groups. Its check digit is ignored,
-//! because a mistyped number is as sensitive as a valid one. Digits that belong to something else,
-//! such as a timestamp, a fraction or an ID, are not part of a run.
+//! because a mistyped number is as sensitive as a valid one. Digits that have the format of something
+//! else, such as a timestamp, a fraction or an ID, are exempt unless they contain a valid card number
+//! at any offset.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -18,9 +19,50 @@ const SEPARATOR_CODE_POINTS: [RangeInclusive<u32>; 5] = [
     0x3000..=0x3000,
 ];
 const UUID_TEMPLATE: &[u8] = b"hhhhhhhh-hhhh-hhhh-hhhh-hhhhhhhhhhhh";
+const ESCAPE_TEMPLATES: [&[u8]; 4] = [br"\\", br"\uhhhh", br"\xa0", b"%20"];
 
-/// Returns the byte ranges of the card numbers in `text`, in order.
+/// Returns the disjoint byte ranges of the card numbers in `text`, in order.
 pub fn find_card_numbers(text: &[u8]) -> Vec<Range<usize>> {
+    let mut ranges = find_runs_without_format(text);
+    ranges.extend(find_runs_with_valid_card(text));
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, previous| {
+        let has_overlap = next.start <= previous.end;
+        if has_overlap {
+            previous.end = previous.end.max(next.end);
+        }
+        has_overlap
+    });
+    ranges
+}
+
+/// Returns each run of digits, with at most one space or hyphen between two of them, that contains a
+/// valid card number. No format is exempt: `10.00<card>` is also a fraction.
+fn find_runs_with_valid_card(text: &[u8]) -> Vec<Range<usize>> {
+    let digit_indexes = Vec::from_iter((0..text.len()).filter(|&i| text[i].is_ascii_digit()));
+    let runs =
+        digit_indexes.chunk_by(|&left, &right| matches!(text[left + 1..right], [] | [b' ' | b'-']));
+    runs.filter(|run| {
+        (CARD_LENGTHS.flat_map(|length| run.windows(length)))
+            .any(|window| is_valid_card(&text[window[0]..=window[window.len() - 1]]))
+    })
+    .filter_map(|run| {
+        // An incomplete escape sequence would make JSON invalid.
+        let start = run.iter().find(|&&index| !is_in_escape(text, index))?;
+        Some(*start..run.last()? + 1)
+    })
+    .collect()
+}
+
+fn is_in_escape(text: &[u8], index: usize) -> bool {
+    ESCAPE_TEMPLATES.iter().any(|template| {
+        ((index + 1).saturating_sub(template.len())..index)
+            .any(|start| matches_template(&text[start..], template))
+    })
+}
+
+/// Returns the runs of a card's length that are no timestamp, fraction or ID, with any check digit.
+fn find_runs_without_format(text: &[u8]) -> Vec<Range<usize>> {
     let mut runs: Vec<(Range<usize>, usize)> = Vec::new();
     let (mut index, mut previous_group) = (0, 0..0);
     while index < text.len() {
@@ -80,8 +122,10 @@ fn is_group_separator(gap: &str) -> bool {
 /// Returns the length of the escape sequence, date, UUID or hexadecimal ID that starts at `index`.
 fn measure_escape_or_id(text: &[u8], index: usize) -> Option<usize> {
     let (before, rest) = text.split_at(index);
-    let escapes: [&[u8]; 4] = [br"\\", br"\uhhhh", br"\xa0", b"%20"];
-    if let Some(escape) = escapes.iter().find(|escape| matches_template(rest, escape)) {
+    if let Some(escape) = ESCAPE_TEMPLATES
+        .iter()
+        .find(|escape| matches_template(rest, escape))
+    {
         return Some(escape.len());
     }
     if before.last().is_some_and(u8::is_ascii_hexdigit) {
@@ -98,7 +142,6 @@ fn measure_escape_or_id(text: &[u8], index: usize) -> Option<usize> {
     is_hexadecimal_id(word).then_some(word.len())
 }
 
-/// Track data and EMV records are hexadecimal too, so a word of unknown format must hold no card.
 fn is_hexadecimal_id(word: &[u8]) -> bool {
     // A generation is a time in microseconds.
     let is_sdk_id =
@@ -107,12 +150,7 @@ fn is_hexadecimal_id(word: &[u8]) -> bool {
         .iter()
         .filter(|byte| byte.is_ascii_alphabetic())
         .count();
-    let contains_card = || {
-        (CARD_LENGTHS.flat_map(|length| word.windows(length)))
-            .any(|window| window.iter().all(u8::is_ascii_digit) && is_valid_card(window))
-    };
-    let is_hexadecimal = (word.len() == 16 || word.len() >= 24) && letter_count > 1;
-    is_sdk_id || is_hexadecimal && !contains_card()
+    is_sdk_id || (word.len() == 16 || word.len() >= 24) && letter_count > 1
 }
 
 /// Matches Unix times from 2017 to 2039 in s, ms, µs and ns, which include generations, and times
@@ -135,34 +173,32 @@ fn is_fraction(text: &[u8], group: &Range<usize>) -> bool {
         .rev()
         .take_while(|byte| byte.is_ascii_digit())
         .count();
-    let (context, integer) = before.split_at(before.len() - integer_length);
+    let integer = &before[before.len() - integer_length..];
     let (digits, after) = (&text[group.clone()], &text[group.end..]);
-    let is_number =
-        !(context.last()).is_some_and(|byte| byte.is_ascii_alphabetic() || *byte == b'.');
     // A card that was converted to a float is printed as `4.111111111111111e+15`.
     let is_card_as_float = matches!(integer, [b'2'..=b'9'])
         && matches!(
             after,
             [b'e' | b'E', b'+', b'1', b'2'..=b'8', ..] | [b'e' | b'E', b'1', b'2'..=b'8', ..]
         );
-    // After any other integer, the dot may separate two fields.
-    let is_below_one = is_number && integer == b"0";
     // Four digits may be the first group of a card.
-    !integer.is_empty()
-        && digits.len() != 4
-        && !is_card_as_float
-        && (is_below_one || !is_valid_card(digits))
+    !integer.is_empty() && digits.len() != 4 && !is_card_as_float
 }
 
-/// Checks the length, the first digit and the Luhn check digit of the digits in `text`.
+/// Checks the length, the prefix and the Luhn check digit of the digits in `text`.
 fn is_valid_card(text: &[u8]) -> bool {
     let digits = text.iter().rev().filter(|byte| byte.is_ascii_digit());
     let weigh_digit = |(index, digit): (usize, &u8)| {
         let product = usize::from(digit - b'0') << (index % 2);
         product / 10 + product % 10
     };
-    CARD_LENGTHS.contains(&digits.clone().count())
-        && matches!(text[0], b'2'..=b'6' | b'8')
+    let digit_count = digits.clone().count();
+    // UATP's numbers have 15 digits, and GPN's have 16. Most Unix times start with 1 too.
+    let has_issuer = text[0] > b'1'
+        || text[0] == b'1' && digit_count == 15
+        || digit_count == 16 && text.starts_with(b"1946");
+    CARD_LENGTHS.contains(&digit_count)
+        && has_issuer
         && digits.enumerate().map(weigh_digit).sum::<usize>() % 10 == 0
 }
 

@@ -63,6 +63,16 @@ fn append_check_digit(digits: &str) -> String {
     format!("{digits}{}", sum * 9 % 10)
 }
 
+/// Returns whether any 13 to 19 digits of a run in `text` have a valid check digit and no leading zero.
+fn contains_luhn_number(text: &str) -> bool {
+    let digits = text.replace([' ', '-'], "");
+    (13..=19)
+        .flat_map(|length| digits.as_bytes().windows(length))
+        .filter(|window| window.iter().all(u8::is_ascii_digit) && window[0] != b'0')
+        .map(|window| str::from_utf8(window).unwrap())
+        .any(|number| append_check_digit(&number[..number.len() - 1]) == number)
+}
+
 /// Has any check digit.
 fn generate_card() -> impl Strategy<Value = String> {
     "4[0-9]{12}|(4[0-9]|5[1-5]|2[2-7]|35|6[025])[0-9]{14}([0-9]{3})?|(3[47]|1[0-9])[0-9]{13}|36[0-9]{12}"
@@ -148,12 +158,31 @@ proptest! {
     }
 
     #[test]
-    fn fractions_timestamps_and_ids_are_unchanged(
+    fn fractions_timestamps_and_ids_without_a_valid_card_number_are_unchanged(
         value in select(OTHER_VALUE_PATTERNS).prop_flat_map(|pattern| pattern),
         context in select(CONTEXTS),
     ) {
         let text = context.replace('@', &value);
-        assert_eq!(redact_text(&text), text);
+        if !contains_luhn_number(&text) {
+            assert_eq!(redact_text(&text), text);
+        }
+    }
+
+    #[test]
+    fn valid_card_number_is_removed_between_any_digits_and_inside_any_format(
+        digits in "[2-9][0-9]{11,17}|1[0-9]{13}|1946[0-9]{11}",
+        separator in select(&["", "", " ", "-"][..]),
+        prefix in r"(0\.|1\.|10\.00|000[67]|1[5-9]|2027|20[0-9]{2}-0|ab|%20|\\u00e9)?[0-9]{0,5}",
+        suffix in "[0-9]{0,8}(e-05|ab|-01-08|[0-9a-f]{1,16})?",
+    ) {
+        let card = group_digits(&append_check_digit(&digits), separator);
+        let redacted = redact_text(&format!("{prefix}{card}{suffix}"));
+        let (before, after) = redacted.split_once("[redacted]").expect(&redacted);
+        assert!(
+            prefix.starts_with(before.trim_matches('"'))
+                && suffix.ends_with(after.rsplit(['"', ']']).next().unwrap()),
+            "a digit of the card number remains: {redacted}"
+        );
     }
 
     #[test]
@@ -201,11 +230,18 @@ fn redacted_json_number_becomes_a_string() {
 }
 
 #[test]
-#[should_panic(expected = "the card number is in the log")]
-fn known_issue_card_number_inside_a_longer_fraction_is_kept() {
-    let text = redact_text("10.004111111111111111");
-    assert!(
-        !text.contains("4111111111111111"),
-        "the card number is in the log"
-    );
+fn card_number_in_a_fraction_a_timestamp_or_an_id_is_removed() {
+    for (text, expected) in [
+        ("paid 10.004111111111111111", "paid 10.[redacted]"),
+        ("item 1.41111111111111112712", "item 1.[redacted]"),
+        ("score 0.4111111111111111", "score 0.[redacted]"),
+        ("id 000708404111111111111111", "id [redacted]"),
+        ("time 1504111111111111111", "time [redacted]"),
+        (
+            "id 41111111-1111-1111-abcd-0123456789ab",
+            "id [redacted]-abcd-0123456789ab",
+        ),
+    ] {
+        assert_eq!(redact_text(text), expected);
+    }
 }
