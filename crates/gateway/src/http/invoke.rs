@@ -16,7 +16,6 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use clonesafe_protocol::canonical_json::hash_canonical_json;
 use clonesafe_protocol::identifiers::format_worker_id;
-use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::{PhaseTiming, RequestKey};
 use schemars::JsonSchema;
@@ -201,7 +200,7 @@ fn parse_options(headers: &HeaderMap, request_id: ParsedRequestId) -> Result<Opt
     })
 }
 
-async fn create_request_key(target: Target<'_>, payload: Bytes) -> RequestKey {
+async fn create_request_key(target: Target<'_>, attempt_id: u64, payload: Bytes) -> RequestKey {
     let is_large = payload.len() > MAX_INLINE_HASH_BYTES;
     let hash_payload = move || {
         let digests = [Some(blake3::hash(&payload)), hash_canonical_json(&payload)];
@@ -216,7 +215,7 @@ async fn create_request_key(target: Target<'_>, payload: Bytes) -> RequestKey {
         request_id: target.request_id.to_owned(),
         payload_digest,
         canonical_digest,
-        attempt_id: u64::from_ne_bytes(generate_random_bytes()).max(1),
+        attempt_id,
     }
 }
 
@@ -233,7 +232,7 @@ async fn run_invocation(
     let requires_own_response = options.request_id.requires_own_response();
     let payload = (gateway.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
     let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
-    let key = create_request_key(target, payload.clone()).await;
+    let key = create_request_key(target, options.request_id.attempt_id, payload.clone()).await;
     let destination = limit_admission(receipt_time, find_destination(gateway, target)).await?;
     caller.confirm_credential(gateway, receipt_time).await?;
     let replay_deadline = receipt_time + REPLAY_TIMEOUT;
@@ -293,6 +292,10 @@ async fn run_invocation(
     };
     let (version_id, log_tail, mut response) = match outcome {
         Outcome::Acknowledged(mut acknowledgement) => {
+            let committed_id = acknowledgement.response.attempt_id;
+            if (options.request_id).has_collision(&gateway.failed_attempts, committed_id) {
+                return Err(ApiError::InvocationIdConflict);
+            }
             observation.timings = take(&mut acknowledgement.timings);
             let stored = &mut acknowledgement.response;
             stored.body = admit_response(take(&mut stored.body))?;
