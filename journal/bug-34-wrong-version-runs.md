@@ -14,9 +14,19 @@ The model tester who checked these fixes found three gaps. `deploy` made another
 ticket now comes first, and the handshake counts toward the age. A moved build's new version ID was above a later deletion's ticket and brought the function back; the publication
 now compares the deployment's own ticket.
 
+**Commands within a second of each other** could still apply in either order: only a longer wait counted, so that concurrent commands would not refuse each other. Now
+each ticket leaves 15 unused values below it, and an overtaken command takes one that fits its start time. It then behaves as if it had arrived in order, and is refused
+only if no value fits. Three gaps of the same kind are closed with it:
+
+- The start time was computed from the statement's arrival, and so missed a wait for the pool or a failover. It now comes from the faster of two readings of the database's clock.
+- The command line's own waits, as for a health check, did not count. It sends its age in a header.
+- A secret's order was checked before its commit. The commit now checks the ticket.
+
+Start times are exact to one kernel tick plus the network's delay; no order is defined below that. A host's state and the retention period still check their order just before their commit.
+
 **Options that failed.** Ordering all commands by their start times would make a rollback depend on the database's clock across a failover. Comparing image IDs on the
 host leaves a window until the host learns of the publication.
 
-**Cost.** One route, `POST /v1/functions/{name}/tickets`. With a gateway or a command line of the first release, a deploy still starts at its last request.
+**Cost.** Two more queries and 16 version IDs for each command. One route, `POST /v1/functions/{name}/tickets`. With a gateway or a command line of the first release, a deploy still starts at its last request.
 
 **Tests.** `system::command_order`, `gateway::command_order`.

@@ -82,7 +82,7 @@ async fn commands_that_waited_at_a_paused_gateway_yield_to_later_ones() {
         stream.write_all(request.as_bytes()).await.unwrap();
         streams.push(stream);
     }
-    // Commands within a second of each other are concurrent.
+    // A command that has waited for less than a second yields only when it applies.
     tokio::time::sleep(Duration::from_secs(1)).await;
     for command in ["rollback", "pause"] {
         cluster.run_client(&[command, "app"]).await.assert_success();

@@ -405,7 +405,11 @@ async fn restarted_host_loads_the_current_version_before_the_canary() {
         cluster.kill_node(canary_holder).await;
         let find_load = async || list_loads().get(load_count).copied();
         let version_id = wait_for_value("the host loads an image", find_load).await;
-        assert_eq!(version_id, 2, "the restarted host loaded the canary");
+        let current_id = cluster.find_latest_version_id().await;
+        assert_eq!(
+            version_id, current_id,
+            "the restarted host loaded the canary"
+        );
     }
 }
 

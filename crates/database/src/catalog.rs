@@ -1,6 +1,6 @@
 //! Functions, their versions and their traffic. `2_catalog.sql` explains tickets.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clonesafe_protocol::rpc::{Catalog, FunctionTraffic, FunctionVersion};
 use clonesafe_protocol::versions::VersionState;
@@ -9,6 +9,7 @@ use prost::Message;
 use crate::timeouts::{FAILOVER_TIMEOUT, READ_TIMEOUT};
 use crate::{Database, DatabaseError, Mutation, Parameters, Row, parameters};
 
+const CLOCK_SAMPLE_COUNT: usize = 2;
 const TRAFFIC_MUTATIONS: [Mutation; 2] = [
     Mutation {
         fault_name: "skip_ticket_check",
@@ -63,18 +64,38 @@ impl Database {
         Ok(call.await?.get::<_, i64>("version_id").cast_unsigned())
     }
 
-    /// Returns a ticket for a command that started `age` ago, or `None` if the command has waited and
-    /// a later one for the function already has its ticket.
+    /// Returns a ticket for a command that started at `start_time`, or `None` if a later command for
+    /// `name` already has its ticket and has left no spare one. The ticket leaves `spare_count`.
     pub async fn reserve_ticket(
         &self,
-        function_name: &str,
-        age: Duration,
+        name: &str,
+        start_time: Instant,
+        spare_count: u8,
     ) -> Result<Option<u64>, DatabaseError> {
-        let age_ms = i64::try_from(age.as_millis()).unwrap_or(i64::MAX);
-        let parameters = parameters![function_name.to_owned(), age_ms];
-        let call = self.call_procedure("clonesafe.reserve_ticket", parameters, FAILOVER_TIMEOUT);
+        let start_time_us = self.convert_to_unix_us(start_time).await?;
+        let parameters = parameters![name.to_owned(), start_time_us, i32::from(spare_count)];
+        let call = self.call_procedure(
+            "clonesafe.reserve_ordered_ticket",
+            parameters,
+            FAILOVER_TIMEOUT,
+        );
         let ticket: Option<i64> = call.await?.get("new_ticket");
         Ok(ticket.map(i64::cast_unsigned))
+    }
+
+    /// Returns the time of the database's clock at `instant`. The result is late by the time that a
+    /// query takes to reach the server, so it comes from the fastest of several.
+    async fn convert_to_unix_us(&self, instant: Instant) -> Result<i64, DatabaseError> {
+        let mut unix_time_us = i64::MAX;
+        for _ in 0..CLOCK_SAMPLE_COUNT {
+            let age_us = i64::try_from(instant.elapsed().as_micros()).unwrap_or(i64::MAX);
+            let sql = "SELECT clonesafe.get_unix_time_us()";
+            let rows = self
+                .query_rows(sql, parameters![], FAILOVER_TIMEOUT)
+                .await?;
+            unix_time_us = unix_time_us.min(rows[0].get::<_, i64>(0) - age_us);
+        }
+        Ok(unix_time_us)
     }
 
     /// Returns whether `ticket` was reserved for the function, and no other deployment has claimed it.

@@ -46,6 +46,7 @@ pub use mutation::Mutation;
 pub use pool::{Database, Parameters};
 pub use role_credentials::RoleLogin;
 pub use role_sessions::{PrimaryWatch, Socket};
+pub use secrets::SecretOutcome;
 pub use tokio_postgres::Row;
 
 /// Builds [`Parameters`] from owned values.

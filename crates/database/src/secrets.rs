@@ -14,27 +14,46 @@ const SELECT_LIVE_SECRETS: &str = "
         (extract(epoch FROM set_at) * 1000)::bigint AS set_at_ms
     FROM clonesafe.secrets WHERE encrypted_value IS NOT NULL";
 
+#[derive(Debug, PartialEq, Eq)]
+pub enum SecretOutcome {
+    /// With the secret's new version.
+    Applied(u32),
+    /// A later command for the secret has its ticket.
+    Superseded,
+    /// There is nothing to delete, or the function has too many secrets.
+    Refused,
+}
+
 impl Database {
-    /// Deletes the secret if `value` is `None`. Returns the new version, or `None` if there is
-    /// nothing to delete or the function has too many secrets.
+    /// Deletes the secret if `value` is `None`. `ticket` orders the commands for this secret.
     pub async fn set_secret(
         &self,
+        ticket: u64,
         ring: &KeyRing,
         function_name: &str,
         name: &str,
         value: Option<&str>,
-    ) -> Result<Option<u32>, DatabaseError> {
+    ) -> Result<SecretOutcome, DatabaseError> {
         let encrypt = |value: &str| encrypt_secret(ring, function_name, name, value.as_bytes());
         let parameters = parameters![
+            ticket.cast_signed(),
             fastrand::i64(..),
             function_name.to_owned(),
             name.to_owned(),
             value.map(encrypt),
             i32::from(MAX_SECRET_COUNT),
         ];
-        let call = self.call_procedure("clonesafe.set_secret", parameters, FAILOVER_TIMEOUT);
-        let version: Option<i32> = call.await?.get("new_version");
-        Ok(version.map(i32::cast_unsigned))
+        let call = self.call_procedure(
+            "clonesafe.set_secret_with_ticket",
+            parameters,
+            FAILOVER_TIMEOUT,
+        );
+        let row = call.await?;
+        Ok(match row.get::<_, Option<i32>>("new_version") {
+            Some(version) => SecretOutcome::Applied(version.cast_unsigned()),
+            None if row.get("is_superseded") => SecretOutcome::Superseded,
+            None => SecretOutcome::Refused,
+        })
     }
 
     pub async fn list_secrets(

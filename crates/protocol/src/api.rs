@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rpc::{BuildConfig, FunctionConfig};
 
+/// The request header with the milliseconds since the start of the client's command.
+pub const COMMAND_AGE_HEADER: &str = "clonesafe-command-age-ms";
+
 /// The body of every error response.
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorBody {

@@ -73,7 +73,7 @@ pub(super) async fn log_change(
         let name = if name == "name" { "function" } else { name };
         details.insert(name.to_owned(), value.into());
     }
-    let (parts, mut body) = request.into_parts();
+    let (mut parts, mut body) = request.into_parts();
     let mut _permit = None;
     if let Logging::PathAndBody(summarize_body) = logging {
         let (content, permit) = gateway
@@ -104,7 +104,11 @@ pub(super) async fn log_change(
         }
     }
     let order = match parts.method {
-        Method::PUT | Method::DELETE => check_order(&gateway, parts.uri.path(), start_time).await,
+        Method::PUT | Method::DELETE => check_order(&gateway, parts.uri.path(), start_time)
+            .await
+            .map(|ticket| {
+                parts.extensions.insert(ticket);
+            }),
         _ => Ok(()),
     };
     let response = match order {

@@ -1,9 +1,10 @@
 //! Setting, listing and deleting a function's secrets. No route returns a value.
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use clonesafe_database::SecretOutcome;
 use clonesafe_protocol::api::{SecretStatus, SecretVersion};
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_secret_name};
 use clonesafe_protocol::limits::{MAX_SECRET_BYTES, MAX_SECRET_COUNT};
@@ -12,6 +13,7 @@ use clonesafe_protocol::versions::VersionState;
 
 use super::database::{get_database, get_keys};
 use super::error::ApiError;
+use super::tickets::{PathTicket, create_superseded_error};
 use super::{FunctionName, GatewayState};
 use crate::Gateway;
 
@@ -28,6 +30,7 @@ pub(super) async fn list_secrets(
 
 pub(super) async fn set_secret(
     State(gateway): GatewayState,
+    Extension(ticket): Extension<PathTicket>,
     path: SecretPath,
     body: Body,
 ) -> Result<Json<SecretVersion>, ApiError> {
@@ -41,7 +44,7 @@ pub(super) async fn set_secret(
         let message = "a secret must be UTF-8 text and not empty; encode binary data as Base64";
         ApiError::InvalidRequest(message.to_owned())
     })?;
-    store_secret(&gateway, path, Some(value))
+    store_secret(&gateway, ticket, path, Some(value))
         .await?
         .ok_or_else(|| {
             let message =
@@ -52,14 +55,16 @@ pub(super) async fn set_secret(
 
 pub(super) async fn delete_secret(
     State(gateway): GatewayState,
+    Extension(ticket): Extension<PathTicket>,
     path: SecretPath,
 ) -> Result<Json<SecretVersion>, ApiError> {
-    let version = store_secret(&gateway, path, None).await?;
+    let version = store_secret(&gateway, ticket, path, None).await?;
     version.ok_or_else(|| ApiError::InvalidRequest("the function has no such secret".to_owned()))
 }
 
 async fn store_secret(
     gateway: &Gateway,
+    PathTicket(ticket): PathTicket,
     path: SecretPath,
     value: Option<&str>,
 ) -> Result<Option<Json<SecretVersion>>, ApiError> {
@@ -79,15 +84,17 @@ async fn store_secret(
         .filter(|stored| may_hold_secret(&stored.version, &name))
         .map(|stored| stored.version.number)
         .collect();
-    let version = database
-        .set_secret(&ring, &function_name, &name, value)
-        .await?;
-    Ok(version.map(|version| {
-        Json(SecretVersion {
+    match database
+        .set_secret(ticket, &ring, &function_name, &name, value)
+        .await?
+    {
+        SecretOutcome::Applied(version) => Ok(Some(Json(SecretVersion {
             version,
             stale_function_versions,
-        })
-    }))
+        }))),
+        SecretOutcome::Superseded => Err(create_superseded_error()),
+        SecretOutcome::Refused => Ok(None),
+    }
 }
 
 fn may_hold_secret(version: &FunctionVersion, secret_name: &str) -> bool {

@@ -14,6 +14,7 @@ use axum::http::header::CONNECTION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::api::COMMAND_AGE_HEADER;
 use clonesafe_sandbox::read_receipt_age;
 use futures::future::OptionFuture;
 use hyper::body::Incoming;
@@ -42,6 +43,8 @@ const MAX_BUFFER_BYTES: usize = 128 * 1024;
 /// Closes the connection of a client that has stopped reading, and so frees its response.
 const WRITE_TIMEOUT_MS: u32 = 30_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The resolution of a receipt time, with `CONFIG_HZ=100`.
+const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Requests end by their own deadlines. This bounds deployments and slow clients.
@@ -56,7 +59,8 @@ pub(super) struct PeerAddress(pub IpAddr);
 #[derive(Clone, Copy)]
 pub(super) struct ReceiptTime(pub Instant);
 
-/// The extension of every request: its receipt time, less any TLS handshake that it has waited for.
+/// The extension of every request: its receipt time, less any TLS handshake that it has waited for
+/// and the age that its client reports.
 #[derive(Clone, Copy)]
 pub(super) struct CommandStart(pub Instant);
 
@@ -66,6 +70,16 @@ impl ReceiptTime {
         let age = age.filter(|_| !is_injected("ignore_receipt_time"));
         Self(Instant::now() - age.unwrap_or_default())
     }
+
+    /// Is never before the receipt, so a command never precedes one that had ended before it.
+    fn get_upper_bound(self) -> Instant {
+        (self.0 + MAX_KERNEL_TICK).min(Instant::now())
+    }
+}
+
+fn read_command_age(request: &Request<Incoming>) -> Option<Duration> {
+    let text = request.headers().get(COMMAND_AGE_HEADER)?.to_str().ok()?;
+    Some(Duration::from_millis(text.parse::<u32>().ok()?.into()))
 }
 
 /// Serves `router` until `drain_delay` after `termination`, and then lets running requests finish.
@@ -157,7 +171,7 @@ struct Connection {
 
 impl Connection {
     async fn serve_tls(self, stream: TcpStream, acceptor: TlsAcceptor) {
-        let ReceiptTime(hello_time) = ReceiptTime::read_from_socket(self.socket_fd);
+        let hello_time = ReceiptTime::read_from_socket(self.socket_fd).get_upper_bound();
         if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
             self.serve_http(stream, hello_time.elapsed()).await;
         }
@@ -180,10 +194,11 @@ impl Connection {
             request.extensions_mut().insert(address);
             let receipt_time = ReceiptTime::read_from_socket(socket_fd);
             request.extensions_mut().insert(receipt_time);
-            let delay = std::mem::take(&mut *handshake_duration.lock());
+            let delay = std::mem::take(&mut *handshake_duration.lock())
+                + read_command_age(&request).unwrap_or_default();
             request
                 .extensions_mut()
-                .insert(CommandStart(receipt_time.0 - delay));
+                .insert(CommandStart(receipt_time.get_upper_bound() - delay));
             router.call(request)
         });
         {

@@ -11,6 +11,10 @@ use super::{FunctionName, GatewayState};
 use crate::Gateway;
 use crate::versions::VersionError;
 
+/// Enough for four overtaken commands in any order. A restore assumes that the cluster has used less
+/// than one version ID per millisecond, so this has to stay small.
+const SPARE_TICKET_COUNT: u8 = 15;
+
 pub(super) async fn create_ticket(
     State(gateway): GatewayState,
     Extension(start_time): Extension<CommandStart>,
@@ -20,35 +24,38 @@ pub(super) async fn create_ticket(
     Ok(Json(Ticket { ticket }))
 }
 
-/// Fails if a `PUT` or `DELETE` has waited for this gateway while a later one for `path` started. It
-/// would otherwise bring back a replaced secret or setting.
+/// The extension of a `PUT` or `DELETE` request: its ticket among the requests for its path.
+#[derive(Clone, Copy)]
+pub(super) struct PathTicket(pub u64);
+
+/// Fails if a later `PUT` or `DELETE` for `path` has overtaken this one, which would otherwise bring
+/// back a replaced secret or setting.
 pub(super) async fn check_order(
     gateway: &Gateway,
     path: &str,
-    start_time: CommandStart,
-) -> Result<(), ApiError> {
+    CommandStart(start_time): CommandStart,
+) -> Result<PathTicket, ApiError> {
     // No function has such a name.
     let name = format!("/{}", blake3::hash(path.as_bytes()));
-    reserve_ticket(gateway, &name, start_time)
-        .await
-        .map(drop)
-        .map_err(|error| match error {
-            ApiError::Superseded(_) => ApiError::Superseded(
-                "the request was delayed, and a later one for the same resource takes precedence"
-                    .to_owned(),
-            ),
-            error => error,
-        })
+    let database = get_database(gateway)?;
+    let ticket = database.reserve_ticket(&name, start_time.into_std(), 0);
+    let ticket = ticket.await.map_err(VersionError::from)?;
+    ticket.map(PathTicket).ok_or_else(create_superseded_error)
 }
 
-/// Fails if the request has waited for this gateway while a later command started.
+pub(super) fn create_superseded_error() -> ApiError {
+    let message = "the request was delayed, and a later one for the same resource takes precedence";
+    ApiError::Superseded(message.to_owned())
+}
+
+/// Returns a ticket that is below those of all commands that started later, or fails.
 pub(super) async fn reserve_ticket(
     gateway: &Gateway,
     function_name: &str,
     CommandStart(start_time): CommandStart,
 ) -> Result<u64, ApiError> {
     let database = get_database(gateway)?;
-    let ticket = database.reserve_ticket(function_name, start_time.elapsed());
+    let ticket = database.reserve_ticket(function_name, start_time.into_std(), SPARE_TICKET_COUNT);
     let ticket = ticket.await.map_err(VersionError::from)?;
     Ok(ticket.ok_or_else(|| VersionError::Superseded(function_name.to_owned()))?)
 }

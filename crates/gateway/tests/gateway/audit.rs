@@ -49,7 +49,9 @@ async fn audit_requests(
 #[tokio::test]
 async fn audit_finds_each_seeded_violation() -> TestResult {
     let cluster = Cluster::start_nodes(1).await?;
-    let version_ids = [1, cluster.gateway.publish_version("echo").await?.into()];
+    cluster.gateway.publish_version("echo").await?;
+    let versions = cluster.database.list_versions("echo").await?;
+    let version_ids = [0, 1].map(|index| versions[index].version.version_id);
     let report = audit_requests(&cluster, create_requests(version_ids)).await?;
     assert_eq!((report.violation_count, report.request_count), (0, 2500));
     assert_eq!((report.worker_count, report.entry_count), (1250, 5000));

@@ -1,9 +1,12 @@
 //! A deployment publishes only what its caller has asked for.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
-use clonesafe_database::parameters;
-use clonesafe_protocol::api::{DeployEvent, Ticket};
+use clonesafe_database::{SecretOutcome, parameters};
+use clonesafe_protocol::api::{COMMAND_AGE_HEADER, DeployEvent, Ticket};
+use clonesafe_protocol::keys::KeyRing;
+use reqwest::Method;
 
 use crate::cluster::{Cluster, TIMEOUT, TestResult, assert_error, create_deploy_request};
 
@@ -92,5 +95,80 @@ async fn moved_build_does_not_undo_a_deletion() -> TestResult {
         matches!(&event, Some(DeployEvent::Failed { message, .. }) if message.contains("deleted during the build")),
         "the deployment did not yield to the deletion: {event:?}"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn command_that_waited_in_its_client_yields_to_a_later_one() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    let create_request = |method, path: &str| {
+        let path = format!("/v1/functions/echo/{path}");
+        cluster.gateway.create_request(method, &path).body("value")
+    };
+    for (path, earlier_method) in [("pause", Method::DELETE), ("secrets/KEY", Method::PUT)] {
+        create_request(Method::PUT, path)
+            .send()
+            .await?
+            .error_for_status()?;
+        let earlier = create_request(earlier_method, path).header(COMMAND_AGE_HEADER, 600_000);
+        assert_error(earlier.send().await?, 409, "takes precedence").await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn tickets_ascend_with_start_times_until_no_spare_one_is_left() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    // One statement has one `now()`, so no command becomes too old on a busy machine.
+    let sql = "CREATE FUNCTION reserve_tickets(ages_ms integer[]) RETURNS SETOF bigint LANGUAGE plpgsql AS $$
+        DECLARE
+            now_us bigint := clonesafe.get_unix_time_us();
+            age_ms integer;
+            marker bigint[];
+            ticket bigint;
+        BEGIN
+            FOREACH age_ms IN ARRAY ages_ms LOOP
+                ticket := NULL;
+                CALL clonesafe.reserve_ordered_ticket(marker, 'other', now_us - 1000 * age_ms, 7, ticket);
+                RETURN NEXT ticket;
+            END LOOP;
+        END $$";
+    let database = &cluster.database;
+    database.query_rows(sql, parameters![], TIMEOUT).await?;
+    let sql = "SELECT * FROM reserve_tickets('{10, 50, 30, 70, 40, 45, 0}')";
+    let rows = database.query_rows(sql, parameters![], TIMEOUT).await?;
+    let first_ticket: i64 = rows[0].get(0);
+    let offsets = rows
+        .iter()
+        .map(|row| Some(row.get::<_, Option<i64>>(0)? - first_ticket));
+    let expected = [
+        Some(0),
+        Some(-4),
+        Some(-2),
+        Some(-6),
+        Some(-3),
+        None,
+        Some(8),
+    ];
+    assert_eq!(
+        Vec::from_iter(offsets),
+        expected,
+        "the tickets are out of order"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn secret_that_is_overtaken_after_its_ticket_is_not_stored() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    let (database, ring) = (&cluster.database, KeyRing::generate());
+    let mut tickets = Vec::new();
+    for _ in 0..2 {
+        let ticket = database.reserve_ticket("/path", Instant::now(), 0).await?;
+        tickets.push(ticket.ok_or("a ticket was refused")?);
+    }
+    let set_secret = |ticket| database.set_secret(ticket, &ring, "echo", "KEY", Some("value"));
+    assert_eq!(set_secret(tickets[1]).await?, SecretOutcome::Applied(1));
+    assert_eq!(set_secret(tickets[0]).await?, SecretOutcome::Superseded);
     Ok(())
 }

@@ -51,7 +51,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let manifest = load_manifest(&arguments)?;
     let migrations = read_migrations(&arguments.directory, &manifest)?;
     let client = arguments.options.cluster.connect_client().await?;
-    // First, because a wait in any earlier request would not count toward the command's age.
     let ticket = reserve_ticket(&client, &manifest.name).await?;
     let sink = GatewaySink::connect_gateway(client.clone()).await?;
     let reporter = ProgressReporter::new();
