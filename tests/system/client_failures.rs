@@ -130,16 +130,3 @@ async fn prompt_stores_one_line_and_refuses_a_paste_with_several() {
         );
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "a proxy's empty 200 passed for a revocation")]
-async fn known_issue_empty_200_of_a_proxy_passes_for_a_revocation() {
-    let (url, _server) = start_mock_gateway(|_| StatusCode::OK.into_response()).await;
-    let command = create_mock_command(&url, &["credentials", "revoke", "leaked"]);
-    let exit_code = run_command(command).await.exit_code;
-    assert_eq!(
-        exit_code,
-        Some(1),
-        "a proxy's empty 200 passed for a revocation"
-    );
-}

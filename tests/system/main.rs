@@ -35,6 +35,7 @@ mod monitoring;
 mod native_generators;
 mod outbound;
 mod promises;
+mod proxied_changes;
 mod python_hooks;
 mod python_libraries;
 mod python_sdk;

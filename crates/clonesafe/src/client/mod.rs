@@ -1,5 +1,6 @@
 //! Calls a cluster's gateways over HTTP.
 
+mod event_log;
 mod options;
 mod remedy;
 
@@ -8,10 +9,10 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clonesafe_protocol::api::ErrorBody;
+use clonesafe_protocol::api::{COMMAND_AGE_HEADER, ErrorBody};
 use futures::future::select_ok;
 use reqwest::redirect::Policy;
 use reqwest::{Client, Method, RequestBuilder, Response, Url};
@@ -39,6 +40,7 @@ pub struct GatewayClient {
     pub api_token: String,
     pub tls_config: Arc<ClientConfig>,
     gateway_index: Arc<AtomicUsize>,
+    start_time: Instant,
 }
 
 impl GatewayClient {
@@ -75,6 +77,7 @@ impl GatewayClient {
             api_token,
             tls_config: Arc::new(tls_config),
             gateway_index: Arc::default(),
+            start_time: Instant::now(),
         })
     }
 
@@ -99,7 +102,11 @@ impl GatewayClient {
     pub fn build_long_request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("{}{path}", self.get_gateway_url());
         let request = self.http_client.request(method, url);
-        request.bearer_auth(&self.api_token)
+        // A command that has waited for a health check or another request still yields to a later one.
+        let age_ms = self.start_time.elapsed().as_millis().to_string();
+        request
+            .header(COMMAND_AGE_HEADER, age_ms)
+            .bearer_auth(&self.api_token)
     }
 
     /// Returns the response if its status is a success, and otherwise the gateway's message.
@@ -116,12 +123,25 @@ impl GatewayClient {
         }
     }
 
-    /// [`Self::send_request`] for a route whose response is empty.
-    pub async fn send_change(&self, request: RequestBuilder) -> Result<()> {
+    /// [`Self::send_request`] for a route whose response is empty. A proxy can send such a response
+    /// too, so `is_applied` has to read the change back.
+    pub async fn send_change(
+        &self,
+        request: RequestBuilder,
+        is_applied: impl AsyncFnOnce() -> Result<bool>,
+    ) -> Result<()> {
         let body = self.send_request(request).await?.bytes().await;
         ensure!(
             body.is_ok_and(|body| body.is_empty()),
             "the response is not a gateway's, so the outcome is unknown; check the URL and any proxy"
+        );
+        let is_applied = is_applied().await.context(
+            "cannot confirm the change, so the outcome is unknown; check the URL and any proxy",
+        )?;
+        ensure!(
+            is_applied,
+            "the response was a success, but the cluster does not show the change; a proxy may have \
+             answered instead of a gateway, or another command has undone the change"
         );
         Ok(())
     }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clonesafe_protocol::access::{CredentialRequest, CredentialStatus, NewCredential, Scope};
+use clonesafe_protocol::api::ErrorBody;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use clonesafe_protocol::time::get_unix_time_ms;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 
-use crate::client::{ClusterOptions, OutputOptions};
+use crate::client::{ClusterOptions, GatewayClient, OutputOptions, read_error_response};
 use crate::output::{format_time, print_json, print_line, print_table};
 use crate::standard_error::print_diagnostic;
 
@@ -66,12 +67,38 @@ pub async fn run_command(command: Command) -> Result<()> {
                 "expected a credential's name; `clonesafe credentials list` prints them"
             );
             let client = cluster.connect_client().await?;
+            let mut credentials = fetch_credentials(&client).await?;
+            credentials.retain(|status| status.name == name);
             let request = client.build_request(Method::DELETE, &format!("{PATH}/{name}"));
-            client.send_change(request).await?;
+            let is_revoked = async || are_revoked(&client, &credentials).await;
+            client.send_change(request, is_revoked).await?;
             print_line!("Revoked credential {name}");
             Ok(())
         }
     }
+}
+
+async fn fetch_credentials(client: &GatewayClient) -> Result<Vec<CredentialStatus>> {
+    let request = client.build_request(Method::GET, PATH);
+    client.fetch_document(request).await
+}
+
+/// Compares access key IDs, because a new credential can take a revoked one's name at once.
+async fn are_revoked(client: &GatewayClient, targets: &[CredentialStatus]) -> Result<bool> {
+    let is_target = |key_id: &str| targets.iter().any(|status| status.access_key_id == key_id);
+    // A credential that has revoked itself cannot read the list.
+    if (client.api_token.split_once('.')).is_some_and(|(key_id, _)| is_target(key_id)) {
+        let response = client.build_request(Method::GET, PATH).send().await;
+        let response = response.map_err(|error| client.describe_connection_error(error))?;
+        return match response.status() {
+            StatusCode::UNAUTHORIZED => Ok(response.json::<ErrorBody>().await.is_ok()),
+            status if status.is_success() => Ok(false),
+            _ => Err(read_error_response(response).await),
+        };
+    }
+    let is_valid =
+        |status: &CredentialStatus| is_target(&status.access_key_id) && !status.is_revoked;
+    Ok(!targets.is_empty() && !fetch_credentials(client).await?.iter().any(is_valid))
 }
 
 async fn create_credential(arguments: CreateArguments) -> Result<()> {
@@ -100,9 +127,7 @@ async fn create_credential(arguments: CreateArguments) -> Result<()> {
 }
 
 async fn list_credentials(options: OutputOptions) -> Result<()> {
-    let client = options.cluster.connect_client().await?;
-    let request = client.build_request(Method::GET, PATH);
-    let credentials: Vec<CredentialStatus> = client.fetch_document(request).await?;
+    let credentials = fetch_credentials(&options.cluster.connect_client().await?).await?;
     if options.json {
         return print_json(&credentials);
     }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use clonesafe_protocol::access::{EVENT_PAGE_SIZE, LoggedEvent};
-use reqwest::Method;
+use clonesafe_protocol::access::EVENT_PAGE_SIZE;
 
 use crate::client::ClusterOptions;
 use crate::output::write_output;
@@ -30,8 +29,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.cluster.connect_client().await?;
     let mut last_id = arguments.after;
     loop {
-        let request = client.build_request(Method::GET, &format!("/v1/events?after={last_id}"));
-        let events: Vec<LoggedEvent> = client.fetch_document(request).await?;
+        let events = client.fetch_events(last_id).await?;
         for event in &events {
             if !write_output((serde_json::to_string(event)? + "\n").as_bytes()) {
                 return Ok(());

@@ -90,7 +90,12 @@ async fn set_state(options: HostOptions, state: HostState) -> Result<()> {
     let client = options.cluster.connect_client().await?;
     let request = client.build_request(Method::PUT, &format!("/v1/hosts/{name}/state"));
     let request = request.json(&HostStateRequest { state });
-    client.send_change(request).await?;
+    let has_state = async || {
+        let hosts = fetch_hosts(&client).await?;
+        let host = hosts.iter().find(|host| host.name == *name);
+        Ok(host.map_or(HostState::Removed, |host| host.state) == state)
+    };
+    client.send_change(request, has_state).await?;
     if state == HostState::Drained {
         let start_time = Instant::now();
         let is_serving = |host: &HostStatus| host.name == *name && host.has_lease;

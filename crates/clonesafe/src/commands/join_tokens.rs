@@ -6,7 +6,7 @@ use anyhow::Result;
 use clonesafe_protocol::api::{JoinTokenRequest, JoinTokenStatus, NewJoinToken};
 use reqwest::Method;
 
-use crate::client::{ClusterOptions, OutputOptions};
+use crate::client::{ClusterOptions, GatewayClient, OutputOptions};
 use crate::output::{format_time, print_json, print_line, print_table};
 use crate::standard_error::print_diagnostic;
 
@@ -43,7 +43,15 @@ pub async fn run_command(command: Command) -> Result<()> {
             let client = cluster.connect_client().await?;
             let path = format!("/v1/join-tokens/{token_id}");
             let request = client.build_request(Method::DELETE, &path);
-            client.send_change(request).await?;
+            // The list omits expired tokens, which admit no host either.
+            let is_revoked = async || {
+                let tokens = fetch_tokens(&client).await?;
+                let is_valid = |token: &JoinTokenStatus| {
+                    token.token_id.eq_ignore_ascii_case(&token_id) && !token.is_revoked
+                };
+                Ok(!tokens.iter().any(is_valid))
+            };
+            client.send_change(request, is_revoked).await?;
             print_line!("Revoked join token {token_id}");
             Ok(())
         }
@@ -71,10 +79,13 @@ async fn create_token(lifetime: Duration, options: OutputOptions) -> Result<()> 
     Ok(())
 }
 
-async fn list_tokens(options: OutputOptions) -> Result<()> {
-    let client = options.cluster.connect_client().await?;
+async fn fetch_tokens(client: &GatewayClient) -> Result<Vec<JoinTokenStatus>> {
     let request = client.build_request(Method::GET, "/v1/join-tokens");
-    let tokens: Vec<JoinTokenStatus> = client.fetch_document(request).await?;
+    client.fetch_document(request).await
+}
+
+async fn list_tokens(options: OutputOptions) -> Result<()> {
+    let tokens = fetch_tokens(&options.cluster.connect_client().await?).await?;
     if options.json {
         return print_json(&tokens);
     }
