@@ -56,39 +56,45 @@ async fn audit_finds_each_seeded_violation() -> TestResult {
     assert_eq!((report.violation_count, report.request_count), (0, 2500));
     assert_eq!((report.worker_count, report.entry_count), (1250, 5000));
 
-    type Change = fn(&mut CommittedRequest, &mut StoredResponse);
+    type Change<'a> = &'a dyn Fn(&mut CommittedRequest, &mut StoredResponse);
     let cases: [(Change, &str); 10] = [
         (
-            |_, response| {
+            &|_, response| {
                 response.body = format!(r#"{{"score": NaN, "\u0069d":4111{:030}}}"#, 3).into()
             },
             "have the same value at /id",
         ),
-        (|_, response| response.body = "{,}".into(), "not valid JSON"),
         (
-            |_, response| response.body = format!(r#"{{"id":4111{:030}}}"#, 3).into(),
+            &|_, response| response.body = "{,}".into(),
+            "not valid JSON",
+        ),
+        (
+            &|_, response| response.body = format!(r#"{{"id":4111{:030}}}"#, 3).into(),
             r#"requests "r3" and "r2499" of function echo have the same value at /id"#,
         ),
-        (|_, response| response.version_id = 1, "another version"),
         (
-            |_, response| response.is_cold_start = true,
+            &|_, response| response.version_id = version_ids[0],
+            "another version",
+        ),
+        (
+            &|_, response| response.is_cold_start = true,
             "another cold start",
         ),
         (
-            |request, _| request.function_name = "other".into(),
+            &|request, _| request.function_name = "other".into(),
             "not a version",
         ),
-        (|request, _| request.entry_count = 3, "count or index"),
+        (&|request, _| request.entry_count = 3, "count or index"),
         (
-            |request, _| request.entries[1].entry_index = 0,
+            &|request, _| request.entries[1].entry_index = 0,
             "count or index",
         ),
         (
-            |request, _| request.entries[1].generation = 7,
+            &|request, _| request.entries[1].generation = 7,
             "another generation",
         ),
         (
-            |request, response| {
+            &|request, response| {
                 (request.entry_count, request.entries, response.generation) = (0, vec![], 600)
             },
             "max_invocations_per_worker",

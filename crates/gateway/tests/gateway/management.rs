@@ -129,7 +129,9 @@ async fn paused_and_refusing_hosts_do_not_block_a_deployment() -> TestResult {
 #[tokio::test]
 async fn unconfirmed_traffic_change_is_reported_and_logged_as_unknown() -> TestResult {
     let cluster = Cluster::start_nodes(1).await?;
-    let sql = "ALTER TABLE clonesafe.functions ADD CHECK (traffic_ticket = 0) NOT VALID";
+    let versions = cluster.database.list_versions("echo").await?;
+    let ticket = versions[0].version.version_id;
+    let sql = &format!("ALTER TABLE clonesafe.functions ADD CHECK (traffic_ticket <= {ticket})");
     (cluster
         .database
         .query_rows(sql, parameters![], Duration::from_secs(30)))
