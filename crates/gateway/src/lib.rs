@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{CredentialDirectory, FailedLogins};
 use crate::health::Health;
-use crate::http::{Admission, FailedAttempts};
+use crate::http::{Admission, FailedAttempts, PayloadHasher};
 pub use crate::http::{TlsCertificate, TlsError};
 use crate::image_store::ImageStore;
 pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
@@ -103,6 +103,7 @@ struct Gateway {
     admission: Admission,
     /// For the bodies of signed management requests, until their signatures are verified.
     unverified_uploads: Admission,
+    payload_hasher: PayloadHasher,
     health: Health,
     routing: Arc<RoutingTable>,
     versions: VersionDirectory,
@@ -151,6 +152,7 @@ pub async fn run_gateway(
         failed_attempts: FailedAttempts::default(),
         admission: Admission::new(MAX_REQUEST_COUNT, MAX_BUFFERED_BYTES),
         unverified_uploads: Admission::new(MAX_REQUEST_COUNT, MAX_UNVERIFIED_BYTES),
+        payload_hasher: PayloadHasher::default(),
         health: Health::new(Arc::clone(&routing), ledger.clone()),
         routing,
         versions: VersionDirectory::default(),

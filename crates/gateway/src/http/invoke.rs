@@ -14,7 +14,6 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use clonesafe_protocol::canonical_json::hash_canonical_json;
 use clonesafe_protocol::identifiers::format_worker_id;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::{PhaseTiming, RequestKey};
@@ -25,6 +24,7 @@ use tokio::time::{Instant, timeout};
 use super::admission_deadline::limit_admission;
 use super::authorization::Caller;
 use super::error::ApiError;
+use super::payload_hasher::{MAX_INLINE_HASH_BYTES, compute_canonical_digest};
 use super::qualifier::{
     Destination, find_destination, find_version_number, parse_qualifier, split_function_reference,
 };
@@ -41,8 +41,6 @@ use crate::routing::Target;
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a refusal waits for the lookup that can replace it with a stored response.
 const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Hashing a larger payload would delay the other requests of the thread.
-const MAX_INLINE_HASH_BYTES: usize = 64 * 1024;
 
 const INVOCATION_TYPE: &str = "X-Amz-Invocation-Type";
 const LOG_TYPE: &str = "X-Amz-Log-Type";
@@ -200,23 +198,57 @@ fn parse_options(headers: &HeaderMap, request_id: ParsedRequestId) -> Result<Opt
     })
 }
 
-async fn create_request_key(target: Target<'_>, attempt_id: u64, payload: Bytes) -> RequestKey {
-    let is_large = payload.len() > MAX_INLINE_HASH_BYTES;
-    let hash_payload = move || {
-        let digests = [Some(blake3::hash(&payload)), hash_canonical_json(&payload)];
-        digests.map(|digest| digest.map_or_else(Bytes::new, |hash| hash.as_bytes().to_vec().into()))
-    };
-    let [payload_digest, canonical_digest] = match is_large {
-        true => (tokio::task::spawn_blocking(hash_payload).await).expect("hashing cannot panic"),
-        false => hash_payload(),
-    };
+/// The key of a large payload lacks its canonical digest, which is too expensive for a request that
+/// may yet be refused.
+fn create_request_key(target: Target<'_>, attempt_id: u64, payload: &[u8]) -> RequestKey {
     RequestKey {
         function_name: target.function_name.to_owned(),
         request_id: target.request_id.to_owned(),
-        payload_digest,
-        canonical_digest,
+        payload_digest: Bytes::copy_from_slice(blake3::hash(payload).as_bytes()),
+        canonical_digest: match payload.len() {
+            ..=MAX_INLINE_HASH_BYTES => compute_canonical_digest(payload),
+            _ => Bytes::new(),
+        },
         attempt_id,
     }
+}
+
+/// Adds the canonical digest that [`create_request_key`] has left out, if any.
+async fn complete_request_key(
+    gateway: &Gateway,
+    key: &mut RequestKey,
+    payload: &Bytes,
+    receipt_time: Instant,
+) -> Result<(), ApiError> {
+    if payload.len() > MAX_INLINE_HASH_BYTES {
+        let digest = (gateway.payload_hasher).hash_payload(&key.function_name, payload.clone());
+        key.canonical_digest = limit_admission(receipt_time, digest).await??;
+    }
+    Ok(())
+}
+
+/// Answers from the ledger alone. Returns `None` if the request ID is not committed.
+async fn find_replay(
+    gateway: &Gateway,
+    request_id: &RequestId,
+    mut key: RequestKey,
+    payload: &Bytes,
+    receipt_time: Instant,
+) -> Option<Outcome> {
+    let deadline = receipt_time + REPLAY_TIMEOUT;
+    let mut outcome = gateway.invoker.find_replay(key.clone(), deadline).await?;
+    if outcome == Outcome::Conflict && payload.len() > MAX_INLINE_HASH_BYTES {
+        outcome = match complete_request_key(gateway, &mut key, payload, receipt_time).await {
+            Ok(()) => gateway.invoker.find_replay(key, deadline).await?,
+            Err(_) => {
+                Outcome::Unavailable("the gateway cannot compare the payload in time".to_owned())
+            }
+        };
+    }
+    Some(match outcome {
+        Outcome::Acknowledged(_) if request_id.requires_own_response() => Outcome::ForeignCommit,
+        outcome => outcome,
+    })
 }
 
 async fn run_invocation(
@@ -232,14 +264,10 @@ async fn run_invocation(
     let requires_own_response = options.request_id.requires_own_response();
     let payload = (gateway.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
     let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
-    let key = create_request_key(target, options.request_id.attempt_id, payload.clone()).await;
+    let mut key = create_request_key(target, options.request_id.attempt_id, &payload);
     let destination = limit_admission(receipt_time, find_destination(gateway, target)).await?;
     caller.confirm_credential(gateway, receipt_time).await?;
-    let replay_deadline = receipt_time + REPLAY_TIMEOUT;
-    let find_replay = async |key| match gateway.invoker.find_replay(key, replay_deadline).await {
-        Some(Outcome::Acknowledged(_)) if requires_own_response => Some(Outcome::ForeignCommit),
-        outcome => outcome,
-    };
+    let find_replay = |key| find_replay(gateway, &options.request_id, key, &payload, receipt_time);
     let destination = match destination? {
         Destination::Route(_)
             if !options.is_dry_run
@@ -256,7 +284,11 @@ async fn run_invocation(
         }
         Destination::Route(route) => {
             observation.route = Some(Arc::clone(&route));
-            match admission_permit.start_invocation(route.get_max_concurrent_requests()) {
+            let admission = async {
+                admission_permit.start_invocation(route.get_max_concurrent_requests())?;
+                complete_request_key(gateway, &mut key, &payload, receipt_time).await
+            };
+            match admission.await {
                 Ok(()) => {
                     let invocation = Invocation {
                         key,

@@ -272,3 +272,18 @@ async fn known_issue_repeated_invocation_id_is_not_detected_on_a_retry() {
     let status = second_call.expect("a response").status();
     assert_ne!(status, 200, "a second call got the first call's response");
 }
+
+#[tokio::test]
+async fn large_payload_with_other_key_order_replays_while_new_requests_are_refused() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    let gateway = &cluster.gateway;
+    let padding = " ".repeat(100_000);
+    let invoke = |json: &str| gateway.invoke_function("a", format!("{json}{padding}"));
+    assert_replayed(&invoke(r#"{"a":1,"b":2}"#).await, "false");
+    let pause = gateway.create_request(Method::PUT, "/v1/functions/echo/pause");
+    pause.send().await?.error_for_status()?;
+    assert_replayed(&invoke(r#"{"a":1,"b":2}"#).await, "true");
+    assert_replayed(&invoke(r#"{"b":2,"a":1}"#).await, "true");
+    assert_error(invoke(r#"{"b":3,"a":1}"#).await, 422, "another payload").await;
+    Ok(())
+}
