@@ -8,4 +8,9 @@
 | A log stream delivered lines 30 s after its credential's revocation, on a gateway without the database. | A stream's check ignored the copy's age. | A named credential's stream ends after 15 s without a current copy. | `old_copy_neither_accepts_nor_refuses_a_credential_and_ends_its_streams` |
 | Each rotation of the credential key accepted all earlier versions again for 60 s. | The ring had only the time of the last rotation. | It records when each version was replaced. | `rotation_keeps_the_replacement_times_of_earlier_versions` |
 
-A client that knows an access key ID can still fill that key's own share, and so delay its signed requests. Bearer tokens, which the command line uses, are checked before the body.
+A client that knew an access key ID could still fill that key's own share with bodies that never end, so its signed requests got 429. A signature covers the body, so nothing tells
+such a client from the key's owner before the end. A body that does not fit now evicts the share's oldest incomplete one, which gets 429
+(`unverified_body_evicts_only_the_oldest_incomplete_one_of_its_key`). Evicting the largest was rejected: many small bodies would keep every large one out.
+
+To disturb a request, a client now has to send a whole share, 100 MiB or 800 MiB for invocations, during that request's upload. Each further key ID that it knows takes four fifths of
+the remaining memory. Bearer tokens, which the command line uses, are checked before the body.

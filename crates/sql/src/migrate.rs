@@ -16,6 +16,7 @@ use crate::{ServerError, SqlError};
 const MAX_IDENTIFIER_BYTES: usize = 63;
 /// How long a script is repeated while it cannot get its locks.
 const LOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const PERMISSION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Invocations queue behind a statement that waits for a table's lock, so that wait is short. It
@@ -60,16 +61,23 @@ pub enum MigrationError {
          those commands, since each file runs in one transaction"
     )]
     TransactionCommand(String),
+    #[error(
+        "the credential was revoked or has expired, so the migrations were stopped; those that had \
+         finished stay applied"
+    )]
+    NotPermitted,
     #[error(transparent)]
     Sql(#[from] SqlError),
 }
 
 /// Applies those of `migrations` that are new, in order and each in a transaction of its own.
-pub async fn apply_migrations(
+/// `is_permitted` is called before and during each script, which is rolled back once it returns false.
+pub async fn apply_migrations<Verdict: Future<Output = bool>>(
     database: &Database,
     ring: &KeyRing,
     function_name: &str,
     migrations: &[Migration],
+    is_permitted: impl Fn() -> Verdict,
 ) -> Result<MigrationReport, MigrationError> {
     create_role(database, ring, function_name).await?;
     let mut backend = Backend::open(database, ring, function_name, MIGRATION_OPTIONS).await?;
@@ -77,7 +85,15 @@ pub async fn apply_migrations(
         schema_name: backend.login.role_name.clone(),
         applied_names: Vec::new(),
     };
-    let result = apply_scripts(&mut backend, migrations, &mut report.applied_names).await;
+    let wait_for_refusal = async {
+        while is_permitted().await {
+            sleep(PERMISSION_POLL_INTERVAL).await;
+        }
+    };
+    let result = tokio::select! {
+        result = apply_scripts(&mut backend, migrations, &is_permitted, &mut report.applied_names) => result,
+        () = wait_for_refusal => Err(MigrationError::NotPermitted),
+    };
     backend.close_connection(database).await;
     result?;
     // This write follows the scripts' commits, so it returns once those are replicated too.
@@ -104,15 +120,19 @@ async fn create_role(
     }
 }
 
-async fn apply_scripts(
+async fn apply_scripts<Verdict: Future<Output = bool>>(
     backend: &mut Backend,
     migrations: &[Migration],
+    is_permitted: &impl Fn() -> Verdict,
     applied_names: &mut Vec<String>,
 ) -> Result<(), MigrationError> {
     let mut history = backend.run_query(HISTORY_SQL).await?;
     for script in list_new_scripts(migrations, &history)? {
         let retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
         while !history.contains(&script.format_record()) {
+            if !is_permitted().await {
+                return Err(MigrationError::NotPermitted);
+            }
             let text = format_transaction(script.name, &script.checksum, &script.text);
             let error = match backend.run_query(&text).await {
                 Ok(_) => {

@@ -78,7 +78,8 @@ impl Runner {
     async fn check_suspension(&self, source: &str, relation: &str) {
         let monitor_pid = self.wait_for_monitor().await;
         let (ring, function_name) = (self.keys.get_ring(), relation);
-        let migration = apply_migrations(&self.database, &ring, function_name, &[]);
+        let migration =
+            apply_migrations(&self.database, &ring, function_name, &[], || async { true });
         let role_name = migration.await.unwrap().schema_name;
         // Removes the role from the monitor's cache, in case a check has seen the migration.
         let script = format!("ALTER ROLE {role_name} CONNECTION LIMIT -1");
@@ -158,7 +159,7 @@ async fn monitor_releases_its_locks_for_an_administrator_and_takes_them_again() 
 async fn function_gets_no_backend_before_the_monitor_holds_its_locks() {
     let runner = Runner::start("SUPERUSER").await;
     let ring = runner.keys.get_ring();
-    let migration = apply_migrations(&runner.database, &ring, "orders", &[]);
+    let migration = apply_migrations(&runner.database, &ring, "orders", &[], || async { true });
     migration.await.unwrap();
     runner.wait_for_monitor().await;
     // The monitor yields its locks, and cannot take them again. A login needs no such catalog.

@@ -40,9 +40,11 @@ async fn timeout_is_the_functions_own_unless_the_server_clock_has_passed_the_dea
     set_clock_offset(&database, Duration::ZERO).await;
     let keys = Keys::follow(database.clone(), RootKeys::generate());
     let keys = keys.await.unwrap();
-    apply_migrations(&database, &keys.get_ring(), "orders", &[])
-        .await
-        .unwrap();
+    apply_migrations(&database, &keys.get_ring(), "orders", &[], || async {
+        true
+    })
+    .await
+    .unwrap();
     let pool = BackendPool::new(database.clone(), keys, NonZero::<usize>::MIN);
 
     for first_statement in ["SELECT", "SAVEPOINT frame"] {

@@ -82,7 +82,8 @@ async fn functions_commit_and_are_terminated_without_a_superuser() {
     let keys = Keys::follow(database.clone(), RootKeys::generate());
     let keys = keys.await.unwrap();
     let ring = keys.get_ring();
-    let migrate = async |name| apply_migrations(&database, &ring, name, &migrations).await;
+    let migrate =
+        async |name| apply_migrations(&database, &ring, name, &migrations, || async { true }).await;
 
     let error = migrate("created").await.unwrap_err().to_string();
     assert!(error.contains("needs CREATEROLE"), "{error}");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clonesafe_protocol::api::{Migration, MigrationRequest};
 use futures::future::join_all;
 use reqwest::Method;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -216,7 +217,8 @@ async fn unverified_uploads_do_not_take_the_memory_of_management_requests() {
         let _ = stream.write_all(&incomplete_request).await;
         streams.push(stream);
     }
-    let mut first_stream = streams.remove(0);
+    // A newer body evicts an older one, so the last one is held.
+    let mut last_stream = streams.pop().unwrap();
     let body = format!("{}{}", r#"{"object_ids": []}"#, " ".repeat(BODY_BYTES));
     let request = client
         .build_request(Method::POST, "/v1/objects/missing")
@@ -226,10 +228,53 @@ async fn unverified_uploads_do_not_take_the_memory_of_management_requests() {
         response.status, 200,
         "an authorized request was refused: {response:?}"
     );
-    first_stream.write_all(b" ").await.unwrap();
+    last_stream.write_all(b" ").await.unwrap();
     assert_eq!(
-        read_status(&mut first_stream).await,
+        read_status(&mut last_stream).await,
         403,
         "the uploads were not held as unverified"
+    );
+}
+
+#[tokio::test]
+async fn revocation_stops_a_running_migration_and_the_later_ones() {
+    let cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    let credential = create_credential(&cluster, "leaked --scope deploy --all-functions").await;
+    let client = Client::new(&cluster.get_client().gateway_url, &credential.token);
+    let create_migration = |name: &str, sql: &str| Migration {
+        name: name.to_owned(),
+        script: sql.to_owned(),
+    };
+    let migrations = vec![
+        create_migration("1_before.sql", "CREATE TABLE earlier ()"),
+        create_migration("2_running.sql", "SELECT pg_sleep(600)"),
+        create_migration("3_after.sql", "DROP TABLE earlier"),
+    ];
+    let request = client.build_request(Method::POST, "/v1/functions/app/migrations");
+    let migration = Response::send_request(request.json(&MigrationRequest { migrations }));
+    let (response, ()) = tokio::join!(migration, async {
+        let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        wait_until("the migration runs", async || {
+            cluster.query_count(query).await == 1
+        })
+        .await;
+        let output = cluster
+            .run_client(&["credentials", "revoke", "leaked"])
+            .await;
+        output.assert_success();
+    });
+    let query = "SELECT count(*) FROM fn_app.clonesafe_migrations";
+    assert_eq!(
+        cluster.query_count(query).await,
+        1,
+        "a migration committed after the revocation"
+    );
+    assert_eq!(
+        response.unwrap().status,
+        403,
+        "the migration was not refused"
     );
 }

@@ -7,16 +7,18 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use clonesafe_faults::is_injected;
+use futures::future::OptionFuture;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::error::ApiError;
+use super::incomplete_bodies::{IncompleteBodies, IncompleteBody};
 
 /// Shorter than the timeout of an attempt, which it is part of.
-const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// For management requests. A deploy sends 16 objects of 2 MiB at once, which takes 268 s at 1 Mbit/s.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// Management requests are counted under this name, which no function can have.
 const MANAGEMENT_NAME: &str = "";
 
@@ -121,14 +123,17 @@ impl AsRef<[u8]> for CountedBytes {
     }
 }
 
-pub struct Admission(Arc<Mutex<Usage>>);
+pub struct Admission(Arc<Mutex<Usage>>, IncompleteBodies);
 
 impl Admission {
     pub fn new(max_request_count: usize, max_buffered_bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(Usage {
-            free: [max_request_count, max_buffered_bytes, usize::MAX],
-            by_function: HashMap::new(),
-        })))
+        Self(
+            Arc::new(Mutex::new(Usage {
+                free: [max_request_count, max_buffered_bytes, usize::MAX],
+                by_function: HashMap::new(),
+            })),
+            IncompleteBodies::default(),
+        )
     }
 
     /// Reads a payload of at most `max_bytes`, and refuses a larger declared length without reading.
@@ -139,7 +144,7 @@ impl Admission {
         max_bytes: usize,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
         let permit = self.create_permit(function_name);
-        read_body(permit, body, max_bytes, PAYLOAD_TIMEOUT).await
+        read_body(permit, body, max_bytes, PAYLOAD_TIMEOUT, None).await
     }
 
     /// [`Self::read_payload`] for a management request.
@@ -148,18 +153,27 @@ impl Admission {
         body: Body,
         max_bytes: usize,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
-        self.read_upload_in_share(MANAGEMENT_NAME, body, max_bytes)
-            .await
+        let permit = self.create_permit(MANAGEMENT_NAME);
+        read_body(permit, body, max_bytes, UPLOAD_TIMEOUT, None).await
     }
 
-    pub async fn read_upload_in_share(
+    /// Reads the body of a request whose signature with `access_key_id` is not verified yet.
+    pub async fn read_unverified_body(
         &self,
-        share_name: &str,
+        access_key_id: &str,
         body: Body,
         max_bytes: usize,
+        body_timeout: Duration,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
-        let permit = self.create_permit(share_name);
-        read_body(permit, body, max_bytes, UPLOAD_TIMEOUT).await
+        // No function has this name, so unverified bodies use no function's share.
+        let share_name = format!("/{access_key_id}");
+        let incomplete = self.1.register_body(&share_name);
+        let permit = self.create_permit(&share_name);
+        tokio::select! {
+            biased;
+            result = read_body(permit, body, max_bytes, body_timeout, Some(&incomplete)) => result,
+            () = incomplete.wait_for_eviction() => Err(ApiError::Refused(describe_limit("buffered bytes"))),
+        }
     }
 
     /// Counts `content` as buffered until it has been sent.
@@ -187,13 +201,17 @@ async fn read_body(
     body: Body,
     max_bytes: usize,
     body_timeout: Duration,
+    incomplete: Option<&IncompleteBody<'_>>,
 ) -> Result<(Bytes, AdmissionPermit), ApiError> {
-    let bytes = timeout(body_timeout, collect_frames(&mut permit, body, max_bytes))
-        .await
-        .map_err(|_| {
-            // The cause can be the network or a pause of this gateway, so the client must retry.
-            ApiError::Refused(format!("the body did not arrive within {body_timeout:?}"))
-        })??;
+    let bytes = timeout(
+        body_timeout,
+        collect_frames(&mut permit, body, max_bytes, incomplete),
+    )
+    .await
+    .map_err(|_| {
+        // The cause can be the network or a pause of this gateway, so the client must retry.
+        ApiError::Refused(format!("the body did not arrive within {body_timeout:?}"))
+    })??;
     // A refusal after the body has been read leaves the connection reusable.
     if !permit.acquire_resource(Resource::Requests, 1, usize::MAX) {
         return Err(ApiError::Refused(describe_limit("concurrent requests")));
@@ -206,6 +224,7 @@ async fn collect_frames(
     permit: &mut AdmissionPermit,
     mut body: Body,
     max_bytes: usize,
+    incomplete: Option<&IncompleteBody<'_>>,
 ) -> Result<Bytes, ApiError> {
     if body.size_hint().lower() > max_bytes as u64 {
         return Err(ApiError::TooLarge { max_bytes });
@@ -219,9 +238,12 @@ async fn collect_frames(
         if content.len() + data.len() > max_bytes {
             return Err(ApiError::TooLarge { max_bytes });
         }
-        permit
-            .acquire_bytes(data.len())
-            .map_err(ApiError::Refused)?;
+        while let Err(cause) = permit.acquire_bytes(data.len()) {
+            let eviction = OptionFuture::from(incomplete.map(IncompleteBody::evict_oldest));
+            if eviction.await != Some(true) {
+                return Err(ApiError::Refused(cause));
+            }
+        }
         if content.is_empty() && data.len() >= MIN_SHARED_FRAME_BYTES && body.is_end_stream() {
             return Ok(data);
         }
@@ -236,6 +258,9 @@ fn describe_limit(resource_name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use futures::StreamExt;
+    use futures::future::join_all;
+
     use super::*;
 
     /// Admits requests until one is refused, and checks that `resource_name` is the cause.
@@ -289,6 +314,31 @@ mod tests {
         }));
         let result = Admission::new(1, 100).read_upload(body, 100).await;
         assert_eq!(result.unwrap().0, "content");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unverified_body_evicts_only_the_oldest_incomplete_one_of_its_key() {
+        let admission = Admission::new(100, 1000);
+        let read_body =
+            |key_id, body| admission.read_unverified_body(key_id, body, 100, UPLOAD_TIMEOUT);
+        let create_incomplete_body = || {
+            let frames = [Ok::<_, std::io::Error>(vec![0; 100])];
+            Body::from_stream(futures::stream::iter(frames).chain(futures::stream::pending()))
+        };
+        let key_ids = ["other"].into_iter().chain(["known"; 8]);
+        let incomplete_reads = join_all(key_ids.map(|id| read_body(id, create_incomplete_body())));
+        let (results, result) = tokio::join!(incomplete_reads, async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            read_body("known", vec![0; 100].into()).await
+        });
+        assert!(result.is_ok(), "incomplete bodies kept a complete one out");
+        let is_evicted = |result: &Result<_, _>| matches!(result, Err(ApiError::Refused(cause)) if cause.ends_with("bytes"));
+        let evicted_indexes = (0..results.len()).filter(|&index| is_evicted(&results[index]));
+        assert_eq!(
+            Vec::from_iter(evicted_indexes),
+            [1],
+            "the wrong bodies were evicted"
+        );
     }
 
     #[test]

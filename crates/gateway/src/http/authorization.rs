@@ -21,6 +21,7 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::admission::{PAYLOAD_TIMEOUT, UPLOAD_TIMEOUT};
 use super::admission_deadline::limit_admission;
 use super::document::MAX_DOCUMENT_BYTES;
 use super::error::ApiError;
@@ -60,6 +61,17 @@ impl Caller {
         };
         let key_id = &self.credential.status.access_key_id;
         login.check_validity(&*login.find_credential(key_id).await?)
+    }
+
+    /// Returns whether the credential is still valid. It waits for a current copy without a timeout,
+    /// because the caller's own writes can delay that copy's replication barrier.
+    pub async fn wait_for_verdict(&self, gateway: &Gateway) -> bool {
+        loop {
+            match self.confirm_credential(gateway, Instant::now()).await {
+                Err(ApiError::Unavailable(_)) => {}
+                result => return result.is_ok(),
+            }
+        }
     }
 }
 
@@ -225,16 +237,20 @@ impl Login<'_> {
                 .lock()
                 .update(frame.data_ref().map_or(&[], |data| data));
         }));
-        // No function has this name, so unverified bodies use no function's share.
-        let share_name = format!("/{}", signature.access_key_id);
+        let key_id = signature.access_key_id;
         let (payload, _permit) = if access == Access::Function(Scope::Invoke) {
             let admission = &self.gateway.admission;
-            let payload = admission.read_payload(&share_name, unread_body, MAX_PAYLOAD_BYTES);
+            let payload = admission.read_unverified_body(
+                key_id,
+                unread_body,
+                MAX_PAYLOAD_BYTES,
+                PAYLOAD_TIMEOUT,
+            );
             let ReceiptTime(time) = *parts.extensions.get().expect("the server adds the time");
             limit_admission(time, payload).await??
         } else {
             (self.gateway.unverified_uploads)
-                .read_upload_in_share(&share_name, unread_body, MAX_DOCUMENT_BYTES)
+                .read_unverified_body(key_id, unread_body, MAX_DOCUMENT_BYTES, UPLOAD_TIMEOUT)
                 .await?
         };
         let payload_hash = hasher.lock().clone().finish();

@@ -1,12 +1,14 @@
 //! Creating a function's database role and applying its migrations.
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::{Extension, Json};
 use clonesafe_protocol::api::{MigrationReport, MigrationRequest};
 use clonesafe_sql::{MigrationError, SqlError, apply_migrations};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+use super::authorization::Caller;
 use super::database::{get_database, get_keys};
 use super::document::read_document;
 use super::error::ApiError;
@@ -17,6 +19,7 @@ static RUN_PERMITS: Semaphore = Semaphore::const_new(2);
 
 pub(super) async fn migrate_function(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     FunctionName(function_name): FunctionName,
     body: Body,
 ) -> Result<Json<MigrationReport>, ApiError> {
@@ -24,11 +27,21 @@ pub(super) async fn migrate_function(
     let database = get_database(&gateway)?;
     let _permit = RUN_PERMITS.acquire().await;
     let ring = get_keys(&gateway)?.get_ring();
-    let result = apply_migrations(&database, &ring, &function_name, &request.migrations).await;
+    caller.confirm_credential(&gateway, Instant::now()).await?;
+    let is_permitted = || caller.wait_for_verdict(&gateway);
+    let result = apply_migrations(
+        &database,
+        &ring,
+        &function_name,
+        &request.migrations,
+        is_permitted,
+    )
+    .await;
     result.map(Json).map_err(|error| match error {
         MigrationError::Sql(SqlError::PrivilegedRole(_) | SqlError::Suspended) => {
             ApiError::InvalidRequest(error.to_string())
         }
+        MigrationError::NotPermitted => ApiError::Forbidden(error.to_string()),
         MigrationError::Sql(_) => ApiError::Unavailable(error.to_string()),
         _ => ApiError::InvalidRequest(error.to_string()),
     })
