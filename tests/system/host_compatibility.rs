@@ -9,7 +9,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, CommandOutput, ExtraNode, Signal, wait_until};
+use crate::harness::{Cluster, CommandOutput, ExtraNode, Pause, Signal, wait_until};
 
 const AT_RSEQ_FEATURE_SIZE: u64 = 27;
 const AT_MINSIGSTKSZ: u64 = 51;
@@ -163,4 +163,59 @@ async fn what_a_builder_cannot_make_portable_is_refused_by_name() {
         )
         .await;
     }
+}
+
+#[tokio::test]
+async fn host_keeps_its_version_if_it_cannot_run_the_replacement() {
+    let cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    cluster.allow_error("refused an image");
+    let start_small_host = |name, faults| {
+        cluster.start_extra_node("host", name, move |command| {
+            command
+                .env("CLONESAFE_FAULTS", faults)
+                .arg("--image-cache-mib=64");
+        })
+    };
+    let deploy_model = async |traffic_options: &[&str]| {
+        let options = [&["--env=MODEL_MIB=32"], traffic_options].concat();
+        cluster
+            .deploy_directory("examples/tokenize", &options)
+            .await
+    };
+    let wait_for_loads = async |host_count| {
+        let query = "SELECT count(*) FROM clonesafe.hosts WHERE expires_at > now() AND ready_version_ids <> '{}'";
+        wait_until("the hosts hold a version", async || {
+            cluster.query_count(query).await == host_count
+        })
+        .await;
+    };
+    let checked_host = start_small_host("checked", "hide_popcnt").await;
+    let unchecked_host = start_small_host("unchecked", "hide_popcnt,replace_before_check").await;
+    deploy_model(&[]).await;
+    let _newer_host = start_host(&cluster, "builder", "").await;
+    wait_for_loads(3).await;
+
+    // Only the newer host can build version 2, which then needs its CPU features.
+    let pauses = [&checked_host, &unchecked_host].map(|host| Pause::stop_process(host.get_pid()));
+    deploy_model(&["--no-traffic"]).await;
+    drop(pauses);
+    wait_for_loads(3).await;
+    wait_until("the rollout reaches both older hosts", async || {
+        // Half of the hosts, in the order of their names, keep the outgoing version.
+        let output = cluster.run_client(&["canary", "tokenize", "2", "5"]).await;
+        output.stderr.matches("CPU lacks features").count() == 2
+    })
+    .await;
+    let has_dropped = |name| cluster.read_log(name).contains("dropped an image");
+    assert!(
+        !has_dropped("extra-checked"),
+        "the host dropped its version for one that it refuses"
+    );
+    assert!(
+        has_dropped("extra-unchecked"),
+        "the negative control kept its version"
+    );
 }

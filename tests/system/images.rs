@@ -422,3 +422,26 @@ async fn deploy_replaces_the_canary_after_the_current_version_is_revoked() {
     deploy_model(&cluster, 32, &[]).await;
     assert_function_serves(&cluster, "after-the-deploy").await;
 }
+
+#[tokio::test]
+async fn canary_replaces_a_current_version_that_still_waits_for_memory() {
+    let builder = Cluster::create_builder().set_host_count(2);
+    let cluster = builder
+        .add_arguments(&["--image-cache-mib=64"])
+        .start_cluster()
+        .await;
+    deploy_model(&cluster, 32, &[]).await;
+    wait_for_hosts(&cluster, 1, 2).await;
+    // One host then keeps version 1, as it does for 10 s after any deploy.
+    let database = cluster.connect_database().await;
+    let retention = "UPDATE clonesafe.function_versions SET retained_until = now() + '1 hour'";
+    database.execute(retention, &[]).await.unwrap();
+    deploy_model(&cluster, 32, &[]).await;
+    deploy_model(&cluster, 32, &["--canary=5"]).await;
+    for version in [2, 3] {
+        wait_for_hosts(&cluster, version, 1).await;
+    }
+    let output = cluster.run_client(&["rollback", "tokenize"]).await;
+    output.assert_success();
+    assert_function_serves(&cluster, "after-the-canary").await;
+}

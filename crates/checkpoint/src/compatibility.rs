@@ -84,6 +84,11 @@ impl VectorCapacity {
     }
 }
 
+/// Fails if this host refuses the image whose [`crate::MANIFEST_FILE_NAME`] contains `manifest`.
+pub fn check_manifest(manifest: &[u8]) -> Result<(), crate::CheckpointError> {
+    Ok(check_this_host(&ProcessImage::decode_manifest(manifest)?)?)
+}
+
 pub(crate) fn check_this_host(image: &ProcessImage) -> Result<(), Incompatibility> {
     check_host(image, &detect_cpu_profile(), RseqLimits::detect())
 }

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::CheckpointError;
 
 pub const MANIFEST_FILE_NAME: &str = "process.manifest";
+/// A manifest has a few hundred bytes for each mapping, and the unread messages of pipes.
+pub const MAX_MANIFEST_BYTES: u64 = 256 * 1024 * 1024;
 pub(crate) const DATA_FILE_NAME: &str = "process.data";
 const MAGIC: &str = "clonesafe-process";
 /// The version that this build writes. It reads all versions from 1 up to it.

@@ -21,11 +21,11 @@ mod validation;
 mod vdso;
 mod vector_state;
 
-pub use compatibility::Incompatibility;
+pub use compatibility::{Incompatibility, check_manifest};
 pub use dump::{
     DumpReport, DumpTarget, ForeignRuntime, Generators, InitTracer, SaveConnection, dump_process,
 };
 pub use error::CheckpointError;
-pub use format::MANIFEST_FILE_NAME;
+pub use format::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES};
 pub use restore::{GenerationFiles, Image, MemoryCallServer, WorkingSet};
 pub use summary::{ProcessSummary, summarize_process};

@@ -65,6 +65,7 @@ impl From<LoadFailure> for Status {
 type LoadStatus = Option<Result<Arc<Version>, LoadFailure>>;
 
 struct Entry {
+    function_name: String,
     status: watch::Sender<LoadStatus>,
     retained_until: Instant,
     priority: Priority,
@@ -147,7 +148,8 @@ impl ImageCache {
         wait_for_load(status).await
     }
 
-    /// Like [`Self::load_version`], but drops the function's other versions if that makes room.
+    /// Like [`Self::load_version`], but drops the function's other versions, loaded or not, if that
+    /// makes room for an image that this host can run.
     pub async fn replace_versions(
         self: &Arc<Self>,
         version: FunctionVersion,
@@ -160,23 +162,37 @@ impl ImageCache {
         else {
             return result;
         };
+        let has_room = || {
+            let freed_bytes = self.budget.get_function_bytes(&version.function_name);
+            self.budget.has_room_after(needed_bytes, freed_bytes)
+        };
+        if !has_room() {
+            return result;
+        }
+        if !is_injected("replace_before_check") {
+            self.check_compatibility(&version).await?;
+        }
         let status = {
             let mut entries = self.entries.write();
-            let others: Vec<_> = (entries.values_mut())
-                .filter_map(|entry| Some((entry.get_version()?, entry)))
-                .filter(|(other, _)| {
-                    other.function_name == version.function_name && other.id != version.version_id
-                })
-                .collect();
-            let trees = others
-                .iter()
-                .filter_map(|(other, _)| other.cached_tree.get());
-            let freed_bytes = trees.map(|tree| tree.memory.get_size()).sum();
-            if !self.budget.has_room_after(needed_bytes, freed_bytes) {
+            // The host may have found room meanwhile.
+            if (entries.get(&version.version_id))
+                .is_some_and(|entry| entry.replaced_by.is_none() && entry.get_version().is_some())
+            {
+                return Ok(());
+            }
+            if !has_room() {
                 return result;
             }
-            for (other, entry) in others {
+            let others = entries.iter_mut().filter(|(version_id, entry)| {
+                entry.function_name == version.function_name && **version_id != version.version_id
+            });
+            for (_, entry) in others {
                 entry.replaced_by = Some(version.version_id);
+                let Some(other) = entry.get_version() else {
+                    // Its loader would take the memory first. A result that it still sends is dropped.
+                    (entry.status, entry.task) = (watch::Sender::new(None), None);
+                    continue;
+                };
                 let (cache, status) = (Arc::clone(self), entry.status.clone());
                 entry.task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
                     tokio::time::sleep(REPLACEMENT_DELAY).await;
@@ -246,6 +262,7 @@ impl ImageCache {
     fn insert_version(&self, version: Arc<Version>) {
         let version_id = version.id;
         let entry = Entry {
+            function_name: version.function_name.clone(),
             status: watch::Sender::new(Some(Ok(version))),
             retained_until: Instant::now() + UNPUBLISHED_RETENTION,
             priority: Priority::default(),
@@ -264,6 +281,7 @@ impl ImageCache {
         let status = watch::Sender::new(None);
         let loader = Arc::clone(self).run_loader(version.clone(), status.clone(), memory_timeout);
         Entry {
+            function_name: version.function_name.clone(),
             status,
             retained_until: Instant::now() + UNPUBLISHED_RETENTION,
             priority: Priority::default(),

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use clonesafe_checkpoint::{MANIFEST_FILE_NAME, summarize_process};
+use clonesafe_checkpoint::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, summarize_process};
 use clonesafe_image::{TreeError, TreeIndex};
 use clonesafe_protocol::images::ImageReport;
 use schemars::JsonSchema;
@@ -13,9 +13,6 @@ use super::database::get_database;
 use super::error::ApiError;
 use super::{FunctionName, GatewayState};
 use crate::versions::{FunctionState, VersionError};
-
-/// A manifest has a few hundred bytes for each mapping, and the unread messages of pipes.
-const MAX_MANIFEST_BYTES: u64 = 256 * 1024 * 1024;
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

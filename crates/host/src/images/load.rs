@@ -4,8 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_engine::EngineError;
-use clonesafe_image::{FormatError, LocalTree, ObjectId, ParseObjectIdError, TreeError};
+use clonesafe_engine::{EngineError, MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, check_manifest};
+use clonesafe_image::{
+    FormatError, LocalTree, ObjectId, ParseObjectIdError, StoreError, TreeError, TreeIndex,
+};
 use clonesafe_protocol::rpc::FunctionVersion;
 use clonesafe_transport::Backoff;
 use tokio::sync::watch;
@@ -68,7 +70,7 @@ impl LoadError {
 /// Keeps an image available to peers, and counted against the host's memory.
 pub struct CachedTree {
     _tree: Arc<LocalTree>,
-    pub(super) memory: Reservation,
+    _memory: Reservation,
 }
 
 impl ImageCache {
@@ -83,14 +85,42 @@ impl ImageCache {
             .distributor
             .share_directory(image_id, directory)
             .await?;
-        if let Ok(memory) = self.budget.adopt_memory(tree.count_content_bytes()) {
+        if let Ok(memory) = self
+            .budget
+            .adopt_memory(&version.function_name, tree.count_content_bytes())
+        {
             let _ = version.cached_tree.set(CachedTree {
                 _tree: tree,
-                memory,
+                _memory: memory,
             });
             self.insert_version(version);
         }
         Ok(())
+    }
+
+    /// Fetches only the manifest of `version`, and fails unless this host can run what it describes.
+    /// It waits for the end of an outage of the store.
+    pub(super) async fn check_compatibility(
+        &self,
+        version: &FunctionVersion,
+    ) -> Result<(), LoadFailure> {
+        loop {
+            match self.check_stored_manifest(version).await {
+                Err(LoadError::Download(TreeError::Store(StoreError::Unavailable(_)))) => {}
+                result => return result.map_err(|error| error.describe_failure()),
+            }
+        }
+    }
+
+    async fn check_stored_manifest(&self, version: &FunctionVersion) -> Result<(), LoadError> {
+        let store = self.distributor.get_store();
+        let index = TreeIndex::fetch_metadata(store, version.image_id.parse()?).await?;
+        let manifest = index
+            .read_file(store, MANIFEST_FILE_NAME.as_ref(), MAX_MANIFEST_BYTES)
+            .await?;
+        let result = tokio::task::spawn_blocking(move || check_manifest(&manifest)).await;
+        let result = result.map_err(|_| EngineError::Stopped)?;
+        Ok(result.map_err(EngineError::from)?)
     }
 
     /// Retries until the image is loaded or refused for good. A lack of memory is reported only
@@ -117,7 +147,7 @@ impl ImageCache {
             }
             tracing::warn!(%function, version_id, %error, "cannot load an image");
             if let Some(needed_bytes) = failure.needed_bytes {
-                while self.budget.reserve_memory(needed_bytes).is_err() {
+                while self.budget.reserve_memory(function, needed_bytes).is_err() {
                     if Instant::now() >= memory_deadline {
                         status.send_replace(Some(Err(failure.clone())));
                     }
@@ -145,7 +175,9 @@ impl ImageCache {
         let transfer = async move {
             let index = download.fetch_index().await?;
             let image_bytes = index.count_content_bytes();
-            let memory = self.budget.reserve_memory(image_bytes)?;
+            let memory = self
+                .budget
+                .reserve_memory(&version.function_name, image_bytes)?;
             tokio::select! {
                 result = download.fetch_content(index) => Ok::<_, LoadError>((result?, memory)),
                 () = super::wait_for_memory_shortage() => Err(MemoryError::Unavailable(image_bytes).into()),
@@ -170,7 +202,7 @@ impl ImageCache {
         .await?;
         let _ = loaded.cached_tree.set(CachedTree {
             _tree: tree,
-            memory,
+            _memory: memory,
         });
         tracing::info!(
             %function,

@@ -1,5 +1,6 @@
 //! The memory that a host gives to images.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -45,6 +46,8 @@ struct Usage {
     reserved_bytes: u64,
     /// The part of `reserved_bytes` that the kernel may not have allocated yet.
     loading_bytes: u64,
+    /// Has no entry for a function without a reservation.
+    bytes_by_function: HashMap<String, u64>,
 }
 
 pub struct MemoryBudget {
@@ -55,6 +58,7 @@ pub struct MemoryBudget {
 /// One image's share of the budget, until it is dropped.
 pub struct Reservation {
     usage: Arc<Mutex<Usage>>,
+    function_name: String,
     byte_count: u64,
     loading_bytes: u64,
 }
@@ -75,9 +79,23 @@ impl MemoryBudget {
             && byte_count + MIN_AVAILABLE_BYTES <= available_bytes
     }
 
+    /// Returns the size of the function's images, including those that are being loaded or dropped.
+    pub fn get_function_bytes(&self, function_name: &str) -> u64 {
+        let usage = self.usage.lock();
+        usage
+            .bytes_by_function
+            .get(function_name)
+            .copied()
+            .unwrap_or(0)
+    }
+
     /// Accounts for an image that is about to be loaded.
-    pub fn reserve_memory(&self, byte_count: u64) -> Result<Reservation, MemoryError> {
-        let mut reservation = self.adopt_memory(byte_count)?;
+    pub fn reserve_memory(
+        &self,
+        function_name: &str,
+        byte_count: u64,
+    ) -> Result<Reservation, MemoryError> {
+        let mut reservation = self.adopt_memory(function_name, byte_count)?;
         let available_bytes = get_available_memory();
         let mut usage = self.usage.lock();
         usage.loading_bytes += byte_count;
@@ -90,7 +108,11 @@ impl MemoryBudget {
     }
 
     /// Accounts for an image that is in memory already.
-    pub fn adopt_memory(&self, byte_count: u64) -> Result<Reservation, MemoryError> {
+    pub fn adopt_memory(
+        &self,
+        function_name: &str,
+        byte_count: u64,
+    ) -> Result<Reservation, MemoryError> {
         let mut usage = self.usage.lock();
         if usage.reserved_bytes + byte_count > self.limit_bytes {
             return Err(MemoryError::CacheFull {
@@ -100,8 +122,13 @@ impl MemoryBudget {
             });
         }
         usage.reserved_bytes += byte_count;
+        *usage
+            .bytes_by_function
+            .entry(function_name.to_owned())
+            .or_default() += byte_count;
         Ok(Reservation {
             usage: Arc::clone(&self.usage),
+            function_name: function_name.to_owned(),
             byte_count,
             loading_bytes: 0,
         })
@@ -121,7 +148,14 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.finish_loading();
-        self.usage.lock().reserved_bytes -= self.byte_count;
+        let mut usage = self.usage.lock();
+        usage.reserved_bytes -= self.byte_count;
+        usage.bytes_by_function.retain(|name, byte_count| {
+            if *name == self.function_name {
+                *byte_count -= self.byte_count;
+            }
+            *byte_count > 0
+        });
     }
 }
 
@@ -243,13 +277,14 @@ mod tests {
     #[test]
     fn a_reservation_needs_room_in_the_limit_and_in_the_machine() {
         let budget = MemoryBudget::new(Some(10));
-        let reservation = budget.reserve_memory(6 * MIB).unwrap();
-        let result = budget.reserve_memory(5 * MIB);
+        let reservation = budget.reserve_memory("f", 6 * MIB).unwrap();
+        let result = budget.reserve_memory("f", 5 * MIB);
         assert!(matches!(result, Err(MemoryError::CacheFull { .. })));
         drop(reservation);
-        assert!(budget.reserve_memory(10 * MIB).is_ok());
+        assert!(budget.reserve_memory("f", 10 * MIB).is_ok());
 
-        let result = MemoryBudget::new(Some(u32::MAX)).reserve_memory(read_memory().total_bytes);
+        let result =
+            MemoryBudget::new(Some(u32::MAX)).reserve_memory("f", read_memory().total_bytes);
         assert!(matches!(result, Err(MemoryError::Unavailable(_))));
     }
 }
