@@ -9,6 +9,7 @@
 | A waiting attempt polls, looks up and dispatches for seconds, so a starved gateway's lag grows with their number, beyond any margin | After three stalls it keeps at most 128 attempts open, and widens its margin. Further requests get one lookup, and then 429. | `gateway::deadlines`, `response_margin` |
 | Tasks that overflow the runtime's local queue waited for seconds while newer ones ran | The gateway alternates between the two queues | None |
 | The payload's timeout of 5 s started when the gateway read the request, and so added to a late read | Reading and routing end 5.5 s after the kernel's receipt | `payload_timeout_does_not_add_to_a_late_read` |
+| The wait for a TLS handshake did not count, so a pause of 3 s gave an answer after up to 10.5 s | It counts if the request follows within 1 s | `tls_handshake_counts_toward_the_deadline_of_an_invocation` |
 | A gateway that had just started answered 503 after waiting 2 s for its pool | The waits for routes and credentials now last 5 s, since they also have to outlast a failover | None |
 
 The limit needs three stalls because refusing on any lag would also refuse the backlog after one pause, which the gateway can serve.
@@ -31,7 +32,11 @@ This build, a test build on 4 shared cores, ran with its lease node paused and i
 
 **The limit of 8 s holds only while a gateway can still refuse what arrives.** In the last row it cannot, and requests wait in their sockets, where no
 deadline helps. Closing the listener would leave refusing to the kernel, but gives clients no status. A higher priority needs a privilege, and does not help against steal.
-The 11.6 s of a starting gateway were not reproduced.
+The 11.6 s of a starting gateway were not reproduced. No program can answer while it gets no CPU time, and the kernel accepts connections for it meanwhile.
+`known_issue_gateway_that_gets_no_cpu_time_answers_late` forces that with SIGSTOP.
+
+The gateway's tests run with the production limit of 128, and `gateway::deadlines` holds exactly that many attempts open while it stalls the gateway. Only the tests that
+open 300 attempts at once turn the limit off, since their own clients can stall the gateway's thread.
 
 With these fixes, the whole test suite ran beside other builds, at a load average of about 300 on 32 cores. Three history runs had 4 late responses of 120,675,
 1 of 36,643 and 1 of 36,975, the slowest after 9.3 s. Restores missed their 2 s in the same runs, and three of those responses, in two separate clusters, ended within 0.1 s.

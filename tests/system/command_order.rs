@@ -7,7 +7,7 @@ use clonesafe_protocol::rpc::FunctionTraffic;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{Cluster, Pause, wait_until};
+use crate::harness::{Cluster, CommandOutput, ExtraNode, Pause, wait_until};
 
 const SOURCE: &str = "def handler(event, context):\n    return {}\n";
 const PROBE: &str = "[[probes]]\npayload = '{}'";
@@ -103,40 +103,55 @@ async fn commands_that_waited_at_a_paused_gateway_yield_to_later_ones() {
     assert_eq!(list_current_versions(&cluster).await, [(Some(1), true)]);
 }
 
-#[tokio::test]
-async fn deploy_that_waited_for_a_tls_handshake_yields_to_a_later_rollback() {
-    let cluster = start_cluster_with_two_versions().await;
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let [chain_path, key_path] = ["chain.pem", "key.pem"].map(|name| cluster.get_path().join(name));
-    fs::write(&chain_path, certified.cert.pem()).unwrap();
-    fs::write(&key_path, certified.signing_key.serialize_pem()).unwrap();
-    let gateway = cluster.start_extra_node("gateway", "paused", |command| {
-        command
-            .arg("--tls-certificate-file")
-            .arg(&chain_path)
-            .arg("--tls-key-file")
-            .arg(&key_path);
-    });
-    let gateway = gateway.await;
-    let run_client = |arguments: &[&str]| {
-        let mut command = cluster.create_client_command(arguments);
-        command.arg(format!("--gateway-url=https://{}", gateway.get_address()));
-        command.arg("--ca-file").arg(&chain_path);
-        command.env("CLONESAFE_API_TOKEN", &cluster.get_client().api_token);
-        crate::harness::run_command(command)
-    };
-    wait_until("the gateway is ready", async || {
-        run_client(&["functions"]).await.exit_code == Some(0)
-    })
-    .await;
+/// A gateway with a certificate of its own.
+struct TlsGateway<'a> {
+    cluster: &'a Cluster,
+    node: ExtraNode,
+}
 
-    let pause = Pause::stop_process(gateway.get_pid());
-    let port = gateway
-        .get_address()
-        .parse::<std::net::SocketAddr>()
-        .unwrap()
-        .port();
-    let overtake_deploy = async {
+impl<'a> TlsGateway<'a> {
+    async fn start_node(cluster: &'a Cluster) -> Self {
+        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        let [chain_path, key_path] =
+            ["chain.pem", "key.pem"].map(|name| cluster.get_path().join(name));
+        fs::write(&chain_path, certified.cert.pem()).unwrap();
+        fs::write(&key_path, certified.signing_key.serialize_pem()).unwrap();
+        let node = cluster.start_extra_node("gateway", "paused", |command| {
+            command
+                .arg("--tls-certificate-file")
+                .arg(&chain_path)
+                .arg("--tls-key-file")
+                .arg(&key_path);
+        });
+        let gateway = Self {
+            cluster,
+            node: node.await,
+        };
+        wait_until("the gateway is ready", async || {
+            gateway.run_client(&["functions"]).await.exit_code == Some(0)
+        })
+        .await;
+        gateway
+    }
+
+    async fn run_client(&self, arguments: &[&str]) -> CommandOutput {
+        let mut command = self.cluster.create_client_command(arguments);
+        command.arg(format!("--gateway-url=https://{}", self.node.get_address()));
+        command
+            .arg("--ca-file")
+            .arg(self.cluster.get_path().join("chain.pem"));
+        command.env("CLONESAFE_API_TOKEN", &self.cluster.get_client().api_token);
+        crate::harness::run_command(command).await
+    }
+
+    /// Returns once the paused gateway has unread bytes.
+    async fn wait_for_handshake(&self) {
+        let port = self
+            .node
+            .get_address()
+            .parse::<std::net::SocketAddr>()
+            .unwrap()
+            .port();
         // State 01 is an established connection, and the last field has its unread bytes.
         let is_waiting = |line: &str| {
             let fields = Vec::from_iter(line.split_whitespace());
@@ -151,6 +166,16 @@ async fn deploy_that_waited_for_a_tls_handshake_yields_to_a_later_rollback() {
                 .any(is_waiting)
         })
         .await;
+    }
+}
+
+#[tokio::test]
+async fn deploy_that_waited_for_a_tls_handshake_yields_to_a_later_rollback() {
+    let cluster = start_cluster_with_two_versions().await;
+    let gateway = TlsGateway::start_node(&cluster).await;
+    let pause = Pause::stop_process(gateway.node.get_pid());
+    let overtake_deploy = async {
+        gateway.wait_for_handshake().await;
         tokio::time::sleep(Duration::from_millis(1100)).await;
         let request = cluster
             .get_client()
@@ -165,14 +190,45 @@ async fn deploy_that_waited_for_a_tls_handshake_yields_to_a_later_rollback() {
         response.text().await.unwrap();
     };
     let directory = cluster.get_path().join("app");
-    let (output, ()) = tokio::join!(
-        run_client(&["deploy", directory.to_str().unwrap()]),
-        overtake_deploy
-    );
+    let arguments = ["deploy", directory.to_str().unwrap()];
+    let (output, ()) = tokio::join!(gateway.run_client(&arguments), overtake_deploy);
     assert_eq!(
         output.exit_code,
         Some(1),
         "the deploy did not yield: {output:?}"
     );
     assert_eq!(list_current_versions(&cluster).await, [(Some(1), false)]);
+}
+
+#[tokio::test]
+async fn tls_handshake_counts_toward_the_deadline_of_an_invocation() {
+    let cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    let gateway = TlsGateway::start_node(&cluster).await;
+    let certificate = fs::read(cluster.get_path().join("chain.pem")).unwrap();
+    let builder = reqwest::Client::builder().no_proxy();
+    let builder = builder.tls_certs_only([reqwest::Certificate::from_pem(&certificate).unwrap()]);
+    let client = builder.build().unwrap();
+    let url = format!(
+        "https://{}/2015-03-31/functions/app/invocations",
+        gateway.node.get_address()
+    );
+    // A request that follows its handshake after a long delay does not count as having waited for it.
+    wait_until(
+        "a request is refused for its handshake's delay",
+        async || {
+            let request = client.post(&url).header("connection", "close");
+            let request = request.bearer_auth(&cluster.get_client().api_token);
+            let pause = Pause::stop_process(gateway.node.get_pid());
+            let (response, ()) = tokio::join!(request.send(), async {
+                gateway.wait_for_handshake().await;
+                tokio::time::sleep(Duration::from_secs(6)).await;
+                drop(pause);
+            });
+            response.is_ok_and(|response| response.status() == 429)
+        },
+    )
+    .await;
 }

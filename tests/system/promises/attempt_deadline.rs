@@ -67,6 +67,21 @@ async fn deadline_counts_the_time_before_the_gateway_reads_a_request() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "late answer")]
+async fn known_issue_gateway_that_gets_no_cpu_time_answers_late() {
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "warm", &[]).await;
+    let history = History::new(&cluster);
+    let pause = Pause::stop_process(cluster.get_node("gateway-0").pid);
+    tokio::join!(history.send_attempt("warm", "new", ""), async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        drop(pause);
+    });
+    history.retry_until_acknowledged("warm", "new", "").await;
+    history.check_record(&cluster).await.unwrap();
+}
+
+#[tokio::test]
 async fn payload_timeout_does_not_add_to_a_late_read() {
     let cluster = Cluster::start_default().await;
     let token = cluster.read_cluster_file().api_token;

@@ -43,6 +43,8 @@ const MAX_BUFFER_BYTES: usize = 128 * 1024;
 /// Closes the connection of a client that has stopped reading, and so frees its response.
 const WRITE_TIMEOUT_MS: u32 = 30_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A later first request has not waited for the handshake: its connection was opened in advance.
+const MAX_FIRST_REQUEST_DELAY: Duration = Duration::from_secs(1);
 /// The resolution of a receipt time, with `CONFIG_HZ=100`.
 const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,13 +56,12 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(16 * 60);
 #[derive(Clone, Copy)]
 pub(super) struct PeerAddress(pub IpAddr);
 
-/// The extension of every request: when the kernel received it. A gateway that is short of CPU time
-/// reads it much later.
+/// The extension of every request: when the kernel received it, less any TLS handshake that it has
+/// waited for. A gateway that is short of CPU time reads it much later.
 #[derive(Clone, Copy)]
 pub(super) struct ReceiptTime(pub Instant);
 
-/// The extension of every request: its receipt time, less any TLS handshake that it has waited for
-/// and the age that its client reports.
+/// The extension of every request: its receipt time, less the age that its client reports.
 #[derive(Clone, Copy)]
 pub(super) struct CommandStart(pub Instant);
 
@@ -189,16 +190,19 @@ impl Connection {
             shutdown,
         } = self;
         let router = TowerToHyperService::new(router);
-        let handshake_duration = Mutex::new(handshake_duration);
+        let handshake = Mutex::new(Some((Instant::now(), handshake_duration)));
         let service = service_fn(|mut request: Request<Incoming>| {
-            request.extensions_mut().insert(address);
-            let receipt_time = ReceiptTime::read_from_socket(socket_fd);
-            request.extensions_mut().insert(receipt_time);
-            let delay = std::mem::take(&mut *handshake_duration.lock())
-                + read_command_age(&request).unwrap_or_default();
-            request
-                .extensions_mut()
-                .insert(CommandStart(receipt_time.get_upper_bound() - delay));
+            let ReceiptTime(mut time) = ReceiptTime::read_from_socket(socket_fd);
+            if let Some((end_time, duration)) = handshake.lock().take()
+                && time < end_time + MAX_FIRST_REQUEST_DELAY
+            {
+                time -= duration;
+            }
+            let age = read_command_age(&request).unwrap_or_default();
+            let extensions = request.extensions_mut();
+            extensions.insert(address);
+            extensions.insert(ReceiptTime(time));
+            extensions.insert(CommandStart(ReceiptTime(time).get_upper_bound() - age));
             router.call(request)
         });
         {

@@ -252,6 +252,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn delayed_attempt_allows_for_a_steeper_rise_of_the_lag() {
+        // The task runs 240 ms after each tick, and then once only after 1.6 s.
+        for lagging_count in 1..10 {
+            let intervals_ms = repeat_n(740, lagging_count).chain([1600]);
+            let duration = measure_wait(&ResponseMargin::default(), true, intervals_ms).await;
+            assert!(duration <= Duration::from_secs(8), "late: {duration:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_repeated_stalls_limit_open_attempts() {
         let margin = ResponseMargin::default();
         for is_limit_expected in [false, false, true] {

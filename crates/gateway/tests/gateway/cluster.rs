@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use clonesafe_database::{Database, parameters};
-use clonesafe_gateway::GatewayConfig;
+use clonesafe_gateway::{DEFAULT_MAX_STARVED_ATTEMPT_COUNT, GatewayConfig};
 use clonesafe_image::ObjectId;
 use clonesafe_postgres::TemporaryServer;
 use clonesafe_protocol::api::{DeployEvent, DeployRequest, ErrorBody};
@@ -50,6 +50,19 @@ pub struct Gateway {
 impl Cluster {
     /// Also deploys the function `echo`.
     pub async fn start_nodes(host_count: usize) -> TestResult<Self> {
+        Self::start_with_limit(host_count, DEFAULT_MAX_STARVED_ATTEMPT_COUNT).await
+    }
+
+    /// For a test with more open attempts than a starved gateway admits. Its clients share the
+    /// gateway's thread, and stall it on a busy machine.
+    pub async fn start_without_limit(host_count: usize) -> TestResult<Self> {
+        Self::start_with_limit(host_count, usize::MAX).await
+    }
+
+    async fn start_with_limit(
+        host_count: usize,
+        max_starved_attempt_count: usize,
+    ) -> TestResult<Self> {
         let postgres = TemporaryServer::start().await?;
         let database = Database::connect(postgres.get_url()).await?;
         let authority = CertificateAuthority::generate()?;
@@ -74,13 +87,12 @@ impl Cluster {
         }
         let store_directory = TempDir::new()?;
         let cluster = Self {
-            // The clients share the gateway's thread, and stall it on a busy machine.
             gateway: Gateway::start_node(
                 &authority,
                 &postgres,
                 &ledger_node,
                 &store_directory,
-                usize::MAX,
+                max_starved_attempt_count,
             )
             .await?,
             hosts,
@@ -97,17 +109,12 @@ impl Cluster {
     }
 
     pub async fn add_gateway(&self) -> TestResult<Gateway> {
-        self.add_limited_gateway(usize::MAX).await
-    }
-
-    /// `max_count` is its `max_starved_attempt_count`.
-    pub async fn add_limited_gateway(&self, max_count: usize) -> TestResult<Gateway> {
         Gateway::start_node(
             &self.authority,
             &self.postgres,
             &self.ledger_node,
             &self.store_directory,
-            max_count,
+            DEFAULT_MAX_STARVED_ATTEMPT_COUNT,
         )
         .await
     }

@@ -4,9 +4,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use clonesafe_database::parameters;
+use clonesafe_gateway::DEFAULT_MAX_STARVED_ATTEMPT_COUNT;
 use clonesafe_protocol::time::get_unix_time_ms;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
-use crate::cluster::{Cluster, INVOKE_PATH, POLLER, TestResult, create_deploy_request};
+use crate::cluster::{API_TOKEN, Cluster, INVOKE_PATH, POLLER, TestResult, create_deploy_request};
 
 #[tokio::test]
 async fn dispatch_has_its_deadline_by_the_databases_clock() -> TestResult {
@@ -38,19 +43,22 @@ async fn dispatch_has_its_deadline_by_the_databases_clock() -> TestResult {
 async fn starved_gateway_refuses_new_requests_and_replays_others() -> TestResult {
     let cluster = Cluster::start_nodes(1).await?;
     let mut request = create_deploy_request();
-    request.config.handler_timeout_ms = 120_000;
-    cluster.gateway.deploy_function("echo", &request).await?;
-    let gateway = cluster.add_limited_gateway(1).await?;
-    gateway.wait_until_healthy().await;
+    (
+        request.config.allows_hedging,
+        request.config.handler_timeout_ms,
+    ) = (false, 120_000);
+    let gateway = &cluster.gateway;
+    gateway.deploy_function("echo", &request).await?;
     assert_eq!(gateway.invoke_function("paid", "1").await.status(), 200);
 
     cluster.set_handlers_blocked(true);
+    let dispatch_count = cluster.get_dispatch_count();
     let stall_until_refused = async {
         cluster
-            .wait_for_dispatches(cluster.get_dispatch_count() + 1)
+            .wait_for_dispatches(dispatch_count + DEFAULT_MAX_STARVED_ATTEMPT_COUNT)
             .await;
         let is_refused = async || {
-            // This stalls the gateway, whose open attempt measures the lag.
+            // This stalls the gateway, whose open attempts measure the lag.
             std::thread::sleep(Duration::from_millis(900));
             tokio::time::sleep(Duration::from_millis(10)).await;
             // A host would refuse this payload at once, so it is not left open.
@@ -62,10 +70,39 @@ async fn starved_gateway_refuses_new_requests_and_replays_others() -> TestResult
         let is_replayed = async || gateway.invoke_function("paid", "1").await.status() == 200;
         POLLER.wait_until("a retry is replayed", is_replayed).await;
     };
-    let open_request = gateway.create_post_request(INVOKE_PATH);
-    let open_request = open_request.timeout(Duration::from_secs(120)).send();
+    let open_requests = (0..DEFAULT_MAX_STARVED_ATTEMPT_COUNT).map(|_| {
+        let request = gateway.create_post_request(INVOKE_PATH);
+        request.timeout(Duration::from_secs(120)).send()
+    });
+    // The limit admits all of them, however often the gateway stalls meanwhile.
+    let mut open_requests = FuturesUnordered::from_iter(open_requests);
     tokio::select! {
-        result = open_request => panic!("the open attempt ended: {result:?}"),
+        result = open_requests.next() => panic!("an open attempt ended: {result:?}"),
         () = stall_until_refused => Ok(()),
     }
+}
+
+#[tokio::test]
+async fn wait_for_a_route_does_not_add_to_a_slow_payload() -> TestResult {
+    let mut cluster = Cluster::start_nodes(1).await?;
+    cluster.postgres.kill_server();
+    let mut stream = TcpStream::connect(&cluster.gateway.address).await?;
+    let head = format!(
+        "POST {INVOKE_PATH} HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {API_TOKEN}\r\n\
+         Expect: 100-continue\r\nContent-Length: 2\r\nConnection: close\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await?;
+    stream
+        .read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()])
+        .await?;
+    // The route's own timeout of 5 s would now end after the promised 8 s, with 503.
+    tokio::time::sleep(Duration::from_millis(3100)).await;
+    stream.write_all(b"{}").await?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await?;
+    assert!(
+        response.starts_with("HTTP/1.1 429"),
+        "routing had its own timeout: {response}"
+    );
+    Ok(())
 }

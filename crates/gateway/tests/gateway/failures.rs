@@ -7,7 +7,7 @@ use crate::cluster::{Cluster, INVOKE_PATH, POLLER, TestResult, assert_error, get
 
 #[tokio::test]
 async fn requests_leave_a_host_that_dies() -> TestResult {
-    let cluster = Cluster::start_nodes(2).await?;
+    let cluster = Cluster::start_without_limit(2).await?;
     cluster.set_handlers_blocked(true);
     let (statuses, ()) = tokio::join!(cluster.gateway.invoke_many("a", 300, "1"), async {
         cluster.wait_for_dispatches(300).await;
@@ -32,7 +32,7 @@ async fn dead_host_does_not_hide_a_function_error() -> TestResult {
 
 #[tokio::test]
 async fn paused_host_loses_traffic_until_it_continues() -> TestResult {
-    let cluster = Cluster::start_nodes(2).await?;
+    let cluster = Cluster::start_without_limit(2).await?;
     let (host, node) = &cluster.hosts[0];
     let pause = node.pause_server();
     assert_eq!(cluster.gateway.invoke_many("a", 300, "1").await, [200; 300]);
@@ -51,7 +51,7 @@ async fn paused_host_loses_traffic_until_it_continues() -> TestResult {
 
 #[tokio::test]
 async fn many_paused_workers_are_routed_around() -> TestResult {
-    let cluster = Cluster::start_nodes(1).await?;
+    let cluster = Cluster::start_without_limit(1).await?;
     let state = &cluster.hosts[0].0.state;
     state.are_idle_workers_paused.store(true, SeqCst);
     assert_eq!(cluster.gateway.invoke_many("a", 400, "1").await, [200; 400]);
@@ -60,7 +60,7 @@ async fn many_paused_workers_are_routed_around() -> TestResult {
 
 #[tokio::test]
 async fn stalled_handlers_time_out_without_multiplying_work() -> TestResult {
-    let cluster = Cluster::start_nodes(2).await?;
+    let cluster = Cluster::start_without_limit(2).await?;
     cluster.set_handlers_blocked(true);
     assert_eq!(cluster.gateway.invoke_many("a", 300, "1").await, [504; 300]);
     let dispatch_count = cluster.get_dispatch_count();
@@ -70,7 +70,7 @@ async fn stalled_handlers_time_out_without_multiplying_work() -> TestResult {
 
 #[tokio::test]
 async fn refusals_and_crashes_cause_no_retry_storm() -> TestResult {
-    let cluster = Cluster::start_nodes(2).await?;
+    let cluster = Cluster::start_without_limit(2).await?;
     let refusal = cluster.gateway.invoke_function("a", "refuse").await;
     assert_eq!(get_header(&refusal, "retry-after"), "1");
     assert_error(refusal, 429, "the queue is full").await;
@@ -171,7 +171,7 @@ async fn health_check_names_the_unreachable_dependency() -> TestResult {
 
 #[tokio::test]
 async fn host_that_reaches_no_ledger_node_loses_traffic_until_it_does() -> TestResult {
-    let cluster = Cluster::start_nodes(2).await?;
+    let cluster = Cluster::start_without_limit(2).await?;
     let state = &cluster.hosts[0].0.state;
     state.is_ledger_unreachable.store(true, SeqCst);
     state.is_blocked.send_replace(true);
@@ -191,7 +191,7 @@ async fn host_that_reaches_no_ledger_node_loses_traffic_until_it_does() -> TestR
 
 #[tokio::test]
 async fn backlog_is_paced_and_new_requests_pass_it() -> TestResult {
-    let cluster = Cluster::start_nodes(1).await?;
+    let cluster = Cluster::start_without_limit(1).await?;
     let state = &cluster.hosts[0].0.state;
     state.is_ledger_unreachable.store(true, SeqCst);
     cluster.gateway.invoke_function("a", "1").await;
