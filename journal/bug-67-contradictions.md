@@ -9,4 +9,4 @@
 | Formats could change without a migration | The changelog no longer says so, and `tests/system/upgrade.rs` checks it |
 | A write is "saved only once acknowledged" | No protocol makes a commit and its acknowledgement atomic. The README lists it. |
 | The 8 s limit | Bug 55 |
-| `up` admits a revoked host again at its next start | Unchanged, and documented: `up` owns the names and keys of its hosts |
+| `up` admits a revoked host again at its next start | Fixed: `up` leaves it stopped until `hosts remove`, as on separate machines (`revoked_host_is_fenced_and_refused_by_every_role`) |

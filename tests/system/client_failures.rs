@@ -130,3 +130,11 @@ async fn prompt_stores_one_line_and_refuses_a_paste_with_several() {
         );
     }
 }
+
+#[tokio::test]
+async fn long_audit_shows_that_it_is_running() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let output = run_command(create_mock_command(&url, &["audit"])).await;
+    output.assert_failure("The audit is running");
+}

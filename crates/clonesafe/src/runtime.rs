@@ -2,16 +2,18 @@
 
 use std::cell::LazyCell;
 use std::num::NonZeroUsize;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::available_parallelism;
 
+use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_sandbox::{bind_to_cpus, is_cpu_affinity_enabled, list_process_cpus, unbind_thread};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::commands::Command;
 
 /// A node shares its machine with workers, and its idle threads only add wakeups.
-const MAX_THREAD_COUNT: usize = 8;
+pub const MAX_THREAD_COUNT: usize = 8;
 
 pub fn build_runtime(command: &Command) -> std::io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
@@ -47,8 +49,11 @@ fn get_cpu_offset(command: &Command) -> Option<usize> {
     }
 }
 
-/// The threads of a node wake on different CPUs, and so do not wait for each other.
+/// The threads of a node wake on different CPUs, and so do not wait for each other. So do the first
+/// threads of several nodes with one role.
 fn bind_parked_thread(offset: usize) {
+    static FIRST_INDEX: LazyLock<usize> =
+        LazyLock::new(|| usize::from(u16::from_ne_bytes(generate_random_bytes())));
     static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
     thread_local! {
         static THREAD_INDEX: LazyCell<usize> =
@@ -56,7 +61,7 @@ fn bind_parked_thread(offset: usize) {
     }
     let cpus = list_process_cpus();
     let stride = (cpus.len() / MAX_THREAD_COUNT).max(1);
-    let index = offset + stride * THREAD_INDEX.with(|index| **index);
+    let index = offset + stride * (*FIRST_INDEX + THREAD_INDEX.with(|index| **index));
     if let Some(index) = index.checked_rem(cpus.len()) {
         bind_to_cpus(None, &cpus[index..=index]);
     }

@@ -131,6 +131,16 @@ async fn revoked_host_is_fenced_and_refused_by_every_role() {
 
     let mut cluster = scenario.cluster;
     cluster.restart_nodes().await;
+    let host = list_hosts(&cluster).await.remove(0);
+    let is_revoked =
+        host.name == "host-0" && host.state == clonesafe_protocol::api::HostState::Revoked;
+    assert!(
+        is_revoked && !host.has_lease,
+        "`up` admitted the revoked host"
+    );
+    let output = cluster.run_client(&["hosts", "remove", "host-0"]).await;
+    output.assert_success();
+    cluster.restart_nodes().await;
     assert!(list_hosts(&cluster).await[0].has_lease);
 }
 

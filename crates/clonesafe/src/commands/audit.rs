@@ -1,16 +1,33 @@
 //! `clonesafe audit`
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use clonesafe_protocol::api::AuditReport;
 use reqwest::Method;
 
+use super::deploy::progress::ProgressReporter;
 use crate::client::OutputOptions;
 use crate::output::{print_json, print_line};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+async fn report_progress() -> Infallible {
+    let reporter = ProgressReporter::new();
+    loop {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        reporter.report_step("The audit is running; it reads every stored response");
+    }
+}
 
 pub async fn run_command(arguments: OutputOptions) -> Result<()> {
     let client = arguments.cluster.connect_client().await?;
     let request = client.build_long_request(Method::POST, "/v1/audit");
-    let report: AuditReport = client.fetch_document(request).await?;
+    let report: AuditReport = tokio::select! {
+        report = client.fetch_document(request) => report?,
+        never = report_progress() => match never {},
+    };
     if arguments.json {
         print_json(&report)?;
     } else {

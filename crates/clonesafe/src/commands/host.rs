@@ -71,7 +71,7 @@ pub struct WorkerOptions {
     max_queued_requests: usize,
     /// The empty sandboxes that one host keeps ready for bursts [default: 8 for each core]
     #[arg(long, value_name = "N")]
-    spare_slots: Option<NonZero<usize>>,
+    pub spare_slots: Option<NonZero<usize>>,
     /// The memory for images on one host [default: 70% of its memory]
     #[arg(long, value_name = "MIB")]
     image_cache_mib: Option<u32>,

@@ -110,10 +110,13 @@ impl LocalCluster {
         }
         let token = membership.prepare_hosts(services, directory).await?;
         let readiness = ReadinessCheck::prepare(database).await?;
-        supervisor.start_nodes(services.build_specs(&[Role::Host], directory, &token.token)?);
+        let hosts = membership.list_admitted_hosts(services).await?;
+        let mut specs = services.build_specs(&[Role::Host], directory, &token.token)?;
+        specs.retain(|spec| hosts.iter().any(|host| host.name == spec.name));
+        supervisor.start_nodes(specs);
         let identity = membership.issue_gateway_identity().await?;
         readiness
-            .wait_for_services(services, &identity, &self.api_token)
+            .wait_for_services(services, &hosts, &identity, &self.api_token)
             .await?;
         membership.revoke_token(&token).await
     }

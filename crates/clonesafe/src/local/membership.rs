@@ -13,7 +13,7 @@ use clonesafe_transport::{NodeIdentity, Role};
 
 use super::data_directory::DataDirectory;
 use super::readiness::wait_until_ready;
-use super::services::Services;
+use super::services::{ServiceNode, Services};
 use crate::commands::IDENTITY_FILE_NAME;
 
 /// The token is revoked once the hosts have joined, so this matters only after a crash.
@@ -41,8 +41,8 @@ impl LocalMembership {
         .await
     }
 
-    /// Lets every local host serve, also one that was drained or revoked or has lost its identity
-    /// file, and returns their token.
+    /// Lets every local host serve, also one that was drained or removed or has lost its identity
+    /// file, and returns their token. A revoked host stays revoked.
     pub async fn prepare_hosts(
         &self,
         services: &Services,
@@ -55,7 +55,8 @@ impl LocalMembership {
             let path = directory.get_path(&format!("hosts/{name}/{IDENTITY_FILE_NAME}"));
             let known_host = known_hosts.iter().find(|host| host.name == *name);
             match (known_host.map(|host| host.state), path.exists()) {
-                (Some(HostState::Active), true) | (None, false) => {}
+                (Some(HostState::Active), true) | (Some(HostState::Revoked), _) | (None, false) => {
+                }
                 (Some(HostState::Drained), true) => {
                     registry.set_host_state(name, HostState::Active).await?;
                 }
@@ -71,6 +72,23 @@ impl LocalMembership {
             }
         }
         Ok(registry.create_token(TOKEN_LIFETIME).await?)
+    }
+
+    /// Returns the local hosts that are not revoked.
+    pub async fn list_admitted_hosts<'a>(
+        &self,
+        services: &'a Services,
+    ) -> Result<Vec<&'a ServiceNode>> {
+        let mut revoked_hosts = self.registry.list_hosts().await?;
+        revoked_hosts.retain(|host| host.state == HostState::Revoked);
+        let (revoked_nodes, nodes): (Vec<_>, _) = (services.list_nodes(Role::Host))
+            .partition(|node| revoked_hosts.iter().any(|host| host.name == node.name));
+        for ServiceNode { name, .. } in revoked_nodes {
+            tracing::warn!(
+                "{name} is revoked and stays stopped; after `clonesafe hosts remove {name}`, the next `up` admits it"
+            );
+        }
+        Ok(nodes)
     }
 
     pub async fn revoke_token(&self, token: &NewJoinToken) -> Result<()> {

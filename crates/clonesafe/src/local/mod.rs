@@ -3,6 +3,7 @@
 pub mod cluster;
 pub mod data_directory;
 pub mod database;
+mod host_share;
 mod log_rotation;
 mod membership;
 pub mod ports;

@@ -60,11 +60,11 @@ impl ReadinessCheck {
     pub async fn wait_for_services(
         self,
         services: &Services,
+        hosts: &[&ServiceNode],
         identity: &NodeIdentity,
         api_token: &str,
     ) -> Result<()> {
-        let hosts = services.list_nodes(Role::Host);
-        let host_checks = try_join_all(hosts.map(|host| self.wait_for_host(identity, host)));
+        let host_checks = try_join_all(hosts.iter().map(|host| self.wait_for_host(identity, host)));
         let client = GatewayClient::new(&services.list_gateway_urls(), api_token.to_owned(), None)?;
         let host_count = tokio::select! {
             result = host_checks => result?.len(),

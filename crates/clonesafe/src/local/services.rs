@@ -10,6 +10,7 @@ use clonesafe_transport::Role;
 use rustix::process::Signal;
 
 use super::data_directory::DataDirectory;
+use super::host_share::HostShare;
 use super::ports::PortTable;
 use super::supervisor::{NodeSpec, Tier};
 use crate::commands::WorkerOptions;
@@ -32,6 +33,7 @@ pub struct ServiceNode {
 
 pub struct Services {
     nodes: Vec<ServiceNode>,
+    host_share: Option<HostShare>,
     worker_options: WorkerOptions,
     certificate_options: CertificateOptions,
     s3_options: S3Options,
@@ -45,7 +47,7 @@ impl Services {
         node_ip: IpAddr,
         host_count: u16,
         replica_count: u16,
-        worker_options: WorkerOptions,
+        mut worker_options: WorkerOptions,
         certificate_options: CertificateOptions,
         s3_options: S3Options,
     ) -> Result<Self> {
@@ -71,8 +73,13 @@ impl Services {
                 });
             }
         }
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let host_share = HostShare::divide_machine(core_count, host_count.into());
+        let spare_slot_count = host_share.as_ref().map(|share| share.spare_slot_count);
+        worker_options.spare_slots = worker_options.spare_slots.or(spare_slot_count);
         Ok(Self {
             nodes,
+            host_share,
             worker_options,
             certificate_options,
             s3_options,
@@ -117,6 +124,8 @@ impl Services {
                 let path = directory.create_subdirectory(&format!("state/{}", node.name))?;
                 variables.push((STATE_DIRECTORY_VARIABLE, path.into()));
             }
+            let host_share = self.host_share.iter().filter(|_| role == Role::Host);
+            variables.extend(host_share.flat_map(HostShare::list_variables));
             specs.push(NodeSpec {
                 name: node.name.clone(),
                 role: role.as_str(),

@@ -153,7 +153,9 @@ async fn supervise_node(
                 states.send_modify(|states| drop(states.records.insert(name.clone(), record)));
                 match stop.run_until_cancelled(child.wait()).await {
                     Some(Ok(status)) if status.code() == Some(REFUSED_EXIT_CODE.into()) => {
-                        tracing::warn!("the cluster refuses {name}; the next `up` admits it again");
+                        tracing::warn!(
+                            "the cluster refuses {name}; the next `up` admits it again, unless it is revoked"
+                        );
                         return states.send_modify(|states| {
                             (states.exit_counts).insert(name.clone(), MAX_STARTUP_EXIT_COUNT);
                         });
