@@ -13,11 +13,21 @@ request, and 10 of 10 credits committed. The host sees only idle connections the
 no backend does not count, or an overloaded pool would cause a resume for each refusal.
 
 That caused an outage, which another model tester found: with a reset connection in the image, each new worker failed its first request and was terminated, so 0 of 30 succeeded.
-A worker now survives one error for each such connection. The two bugs above remain for those errors.
+A worker then survived one error for each such connection. The model tester of the final history check saw 5 of 10 declined transfers store their credit, because a
+hook had replaced the connection and the allowance went to another error. And a handler that failed once in each new worker for any other reason failed every request.
 
-**Test.** `sql::session_state::worker_terminates_if_its_handler_fails_or_its_writes_are_rolled_back`.
+Both decisions now rest on evidence. The host polls the image's sockets in the worker, and excuses only an error of the invocation that has read or closed a reset one. Python's runtime compares the
+threads, asyncio tasks and thread pool jobs before and after each handler, and reports the result with `invocation/next`. New ones terminate the worker after any outcome. If there are none at all, it survives an error.
 
-**Cost.** A resume after each function error of a function with `[sql]`, and after each lost hedge. A call of any function beyond a short list of built-in ones counts as a write.
+| Option | Result |
+|---|---|
+| Tag each statement with its invocation | libpq writes to its socket from C, and a pooled connection serves both the leftover task and the next handler. |
+| Count Tokio's tasks | tokio-postgres spawns one for each connection, and sqlx one for each return to the pool, so every request would end its worker. |
+| Terminate whenever any other thread exists | Every function with a metrics thread would resume for each request. |
 
-**Still open.** A reset connection excuses an error even if a restore hook has replaced it: the model tester of the final history check saw 5 of 10
-declined transfers store the credit of a task that they had left running. Counting only the connections that are still open after the hooks is the next step.
+**Test.** `sql::background_work` and `sql::session_state::worker_terminates_if_its_writes_are_rolled_back`.
+
+**Cost.** A resume after each function error of a function with `[sql]` unless its runtime reports no work, after each lost hedge, and after each handler that starts a lasting thread. Python images with `[sql]` import asyncio. A call of any function beyond a short list of built-in ones counts as a write.
+
+**Still open.** A job that a handler hands to a thread or task that existed before, and any task of another runtime, is not seen if the handler succeeds or
+meets a reset connection. `sql::background_work` has the test. A Rust handler that fails once in each new worker, without a reset connection, fails every request.

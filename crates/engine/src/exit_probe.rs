@@ -20,6 +20,12 @@ impl ExitProbe {
         copy_guest_fds(self.launcher_pid, &["socket:"]).map(TcpStream::from)
     }
 
+    /// The launcher's child is the init process, whose first child is the worker.
+    pub(crate) fn find_worker_pid(self) -> Option<u32> {
+        let find_first_child = |pid| list_children(pid).first().copied();
+        find_first_child(self.launcher_pid).and_then(find_first_child)
+    }
+
     /// The kernel closes a process's sockets after it has set the flag of every thread. So this is
     /// true once the worker's death has closed one.
     pub fn is_exiting(self) -> bool {
@@ -27,9 +33,7 @@ impl ExitProbe {
             let stat = std::fs::read_to_string(format!("/proc/{tid}/stat")).unwrap_or_default();
             read_stat_field(&stat, FLAGS_FIELD).is_none_or(|flags| flags & EXITING_FLAG != 0)
         };
-        // The launcher's child is the init process, whose first child is the worker.
-        let find_first_child = |pid| list_children(pid).first().copied();
-        let worker_pid = find_first_child(self.launcher_pid).and_then(find_first_child);
+        let worker_pid = self.find_worker_pid();
         worker_pid.is_none_or(|pid| list_threads(pid).into_iter().all(is_thread_exiting))
     }
 }

@@ -162,6 +162,12 @@ impl Worker {
         crate::ExitProbe { launcher_pid }
     }
 
+    /// Returns how many of the image's connections have a reset that the guest has not read.
+    pub fn count_unread_resets(&self) -> usize {
+        let pid = self.create_exit_probe().find_worker_pid();
+        pid.map_or(0, |pid| self.pool.image.count_unread_resets(pid))
+    }
+
     /// Returns the limit for which the worker was killed, even before its exit is reported.
     pub fn find_violation(&mut self) -> Option<LimitViolation> {
         self.get_handle_mut()

@@ -54,10 +54,13 @@ pub(crate) struct WorkerState {
     invocation: Mutex<Option<Invocation>>,
     /// See [`SqlEndpoint::is_worker_inconsistent`].
     pub(crate) is_inconsistent: AtomicBool,
-    /// Each reset connection of the image can cause one error, in a new worker too. So that many
-    /// errors must not terminate the worker, or the function would fail every request.
+    /// The image's connections that the endpoint has reset.
     reset_connection_count: AtomicUsize,
-    /// The handler's last result is one of those errors.
+    /// The handler has failed, which can leave one of its tasks behind, to resume in the next request.
+    pub(crate) may_have_task: AtomicBool,
+    /// The runtime has become ready without a report on its threads and tasks.
+    lacks_report: AtomicBool,
+    /// The handler has failed on a reset connection of the image. Every new worker would fail alike.
     pub(crate) is_error_expected: AtomicBool,
     /// The backend closes these portals before its next statement.
     pub(crate) closed_portal_names: Mutex<Vec<Bytes>>,
@@ -134,6 +137,8 @@ impl SqlEndpoint {
             invocation: Mutex::new(None),
             is_inconsistent: AtomicBool::new(false),
             reset_connection_count: AtomicUsize::new(0),
+            may_have_task: AtomicBool::new(false),
+            lacks_report: AtomicBool::new(false),
             is_error_expected: AtomicBool::new(false),
             closed_portal_names: Mutex::default(),
             recording: Mutex::new(None),
@@ -152,11 +157,9 @@ impl SqlEndpoint {
         Arc::new(SessionCollector::new(self.state.clone()))
     }
 
-    /// Counts connections of the image, to any destination, that the guest finds reset.
-    pub fn add_reset_connections(&self, count: usize) {
-        self.state
-            .reset_connection_count
-            .fetch_add(count, Ordering::Relaxed);
+    /// Returns how many of the image's sessions were outdated, so that their connections are reset.
+    pub fn count_reset_connections(&self) -> usize {
+        self.state.reset_connection_count.load(Ordering::Relaxed)
     }
 
     /// Keeps the start of what each invocation executes, for the clone check.
@@ -184,27 +187,27 @@ impl SqlEndpoint {
     }
 
     /// Call it before the guest learns that its result has arrived. Later statements are read-only.
-    pub fn record_handler_return(&self, is_error: bool) {
-        let count = &self.state.reset_connection_count;
-        let is_expected = is_error && count.load(Ordering::Relaxed) > 0;
-        count.fetch_sub(is_expected.into(), Ordering::Relaxed);
-        self.state
+    pub fn record_handler_return(&self, is_error: bool, has_read_reset: bool) {
+        let state = &self.state;
+        state
             .is_error_expected
-            .store(is_expected, Ordering::Relaxed);
-        // A task of the handler may not have reached its first statement. A transaction decides later.
-        let has_transaction = |invocation: &Invocation| invocation.transaction.is_some();
-        if is_error
-            && !is_expected
-            && !self
-                .state
-                .invocation
-                .lock()
-                .as_ref()
-                .is_some_and(has_transaction)
-        {
-            self.state.is_inconsistent.store(true, Ordering::Relaxed);
-        }
-        self.state.membership.start_draining();
+            .store(is_error && has_read_reset, Ordering::Relaxed);
+        state
+            .may_have_task
+            .store(is_error && !has_read_reset, Ordering::Relaxed);
+        state.lacks_report.store(false, Ordering::Relaxed);
+        state.membership.start_draining();
+    }
+
+    /// Takes the runtime's report on the last handler's threads and tasks, or `None` if it has none.
+    pub fn record_background_work(&self, has_background_work: Option<bool>) {
+        let state = &self.state;
+        state
+            .lacks_report
+            .store(has_background_work.is_none(), Ordering::Relaxed);
+        state
+            .is_inconsistent
+            .fetch_or(has_background_work == Some(true), Ordering::Relaxed);
     }
 
     /// Waits until the messages that the handler has sent are processed. Returns `None` if they had
@@ -213,11 +216,14 @@ impl SqlEndpoint {
         self.state.drain_invocation().await
     }
 
-    /// Returns whether the worker must not get another request. Either a handler has failed or
+    /// Returns whether the worker must not get another request. Either a handler may have left a task or
     /// has not waited for its statements, and the guest may send more of them at any time. Or
     /// writes that the driver saw committed were rolled back, and the guest may remember them.
     pub fn is_worker_inconsistent(&self) -> bool {
-        self.state.is_inconsistent.load(Ordering::Relaxed)
+        let state = &self.state;
+        state.is_inconsistent.load(Ordering::Relaxed)
+            || state.may_have_task.load(Ordering::Relaxed)
+                && state.lacks_report.load(Ordering::Relaxed)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The SQL endpoint, through drivers inside real sandboxes.
 
+mod background_work;
 mod boundaries;
 mod comparison;
 mod credentials;

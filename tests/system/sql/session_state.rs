@@ -224,13 +224,12 @@ async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migrati
 }
 
 #[tokio::test]
-async fn worker_terminates_if_its_handler_fails_or_its_writes_are_rolled_back() {
+async fn worker_terminates_if_its_writes_are_rolled_back() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let unbalanced = "SET app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (1, 'x')";
     for (text, raises, is_terminated) in [
         (insert_item("a").as_str(), false, false),
-        ("", true, true),
-        ("SELECT 1", true, true),
+        (insert_item("b").as_str(), true, true),
         (unbalanced, false, true),
     ] {
         let payload = json!({"steps": [["a", "query", text]], "raises": raises});

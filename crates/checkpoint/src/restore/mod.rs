@@ -9,6 +9,7 @@ mod generation_files;
 mod locks;
 mod memory;
 mod memory_calls;
+mod resets;
 mod root_files;
 mod stored_values;
 mod threads;
@@ -85,6 +86,11 @@ impl Image {
         let is_reset = |kind| matches!(kind, &crate::format::OpenFileKind::ResetConnection);
         let files = self.process.files.open_files.iter();
         files.filter(|file| is_reset(&file.kind)).count()
+    }
+
+    /// Returns how many of the image's connections have an error that the worker with `pid` has not read.
+    pub fn count_unread_resets(&self, pid: u32) -> usize {
+        resets::count_unread_resets(&self.process.files, pid).unwrap_or(0)
     }
 
     pub fn has_thread_id(&self, id: u32) -> bool {

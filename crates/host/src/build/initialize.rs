@@ -157,7 +157,7 @@ async fn wait_for_pending_call(
         };
         let (route, reseed_thread_id) = match call {
             Call::NextRestore { reseed_thread_id } => (PendingRoute::NextRestore, reseed_thread_id),
-            Call::NextInvocation => (PendingRoute::NextInvocation, None),
+            Call::NextInvocation { .. } => (PendingRoute::NextInvocation, None),
             Call::Failed(message) => return Err(InitializationError::Reported(message)),
             Call::Closed => continue,
             Call::GetSecret(name) => {

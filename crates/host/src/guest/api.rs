@@ -32,7 +32,9 @@ pub enum Call {
     NextRestore {
         reseed_thread_id: Option<u32>,
     },
-    NextInvocation,
+    NextInvocation {
+        has_background_work: Option<bool>,
+    },
     Reseeded,
     GetSecret(String),
     /// `init/error` or `restore/error`, with the sanitized message. It is already answered.
@@ -108,7 +110,9 @@ impl Session {
             .count();
         const RUNTIME: &str = "2018-06-01";
         match (request.method.as_str(), &segments[..count]) {
-            ("GET", [RUNTIME, "runtime", "invocation", "next"]) => Ok(Call::NextInvocation),
+            ("GET", [RUNTIME, "runtime", "invocation", "next"]) => Ok(Call::NextInvocation {
+                has_background_work: request.has_background_work,
+            }),
             (
                 "POST",
                 [

@@ -340,10 +340,15 @@ impl WorkerTask {
 
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
-        self.worker
-            .take_if(|worker| worker.sql.iter().any(SqlEndpoint::is_worker_inconsistent));
+        let is_inconsistent =
+            |worker: &mut Worker| worker.sql.iter().any(SqlEndpoint::is_worker_inconsistent);
+        self.worker.take_if(is_inconsistent);
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
+            return None;
+        }
+        // The guest reports its background work when it becomes ready.
+        if self.worker.take_if(is_inconsistent).is_some() {
             return None;
         }
         let (sender, receiver) = oneshot::channel();

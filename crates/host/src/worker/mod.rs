@@ -83,6 +83,8 @@ pub struct Worker {
     /// The connection that waits in `invocation/next`.
     pending_poll: Option<ConnectionId>,
     execution: Option<Execution>,
+    /// With `[sql]`, how many of the image's connections had an unread reset at the last check.
+    unread_reset_count: usize,
     are_threads_held: bool,
     /// Fires no later than the lifecycle's deadline. A warm invocation does not have to move it.
     timer: Pin<Box<Sleep>>,
@@ -126,11 +128,13 @@ impl Worker {
             lifecycle,
             pending_poll: None,
             execution: None,
+            unread_reset_count: 0,
             are_threads_held: version.image.holds_threads(),
         };
         worker.outbound.exit_probe = Some(worker.process.create_exit_probe());
         if let Some(sql) = &worker.sql {
-            sql.add_reset_connections(version.image.count_reset_connections());
+            worker.unread_reset_count =
+                version.image.count_reset_connections() + sql.count_reset_connections();
         }
         let started_at = Instant::now();
         let pending_call = worker
@@ -184,6 +188,7 @@ impl Worker {
                 format_args!("arn:aws:lambda:local:000000000000:function:{name}"),
             )
             .add_header("Clonesafe-Request-Id", request_id);
+        self.update_reset_count();
         if let Some(sql) = &self.sql {
             sql.begin_invocation(request_id, deadline, self.lifecycle.get_deadline());
         }
@@ -232,6 +237,15 @@ impl Worker {
         &self.session.credentials.grant
     }
 
+    /// Returns whether the guest has read or closed a reset connection since the last call.
+    fn update_reset_count(&mut self) -> bool {
+        let previous_count = self.unread_reset_count;
+        if previous_count > 0 {
+            self.unread_reset_count = self.process.count_unread_resets();
+        }
+        self.unread_reset_count < previous_count
+    }
+
     fn start_guest(&mut self, pending_call: ConnectionId) -> Result<(), WorkerError> {
         self.check_lease()?;
         self.apply_input(Input::Started)?;
@@ -252,7 +266,10 @@ impl Worker {
         let identity = self.get_grant().create_identity();
         self.process.start_guest(&identity)?;
         if self.version.guest.pending_route == PendingRoute::NextInvocation {
-            self.handle_call(pending_call, Call::NextInvocation)?;
+            let call = Call::NextInvocation {
+                has_background_work: None,
+            };
+            self.handle_call(pending_call, call)?;
         }
         Ok(())
     }
@@ -286,8 +303,13 @@ impl Worker {
     ) -> Result<Option<HandlerOutput>, WorkerError> {
         let mut output = None;
         let response = match call {
-            Call::NextInvocation => {
+            Call::NextInvocation {
+                has_background_work,
+            } => {
                 self.apply_input(Input::Polled)?;
+                if let Some(sql) = &self.sql {
+                    sql.record_background_work(has_background_work);
+                }
                 self.finish_reseeding();
                 self.pending_poll = Some(connection);
                 return Ok(None);
@@ -327,8 +349,10 @@ impl Worker {
                     } else {
                         self.process.release_cpus();
                     }
+                    let is_error = matches!(result, HandlerResult::Error(_));
+                    let has_read_reset = is_error && self.update_reset_count();
                     if let Some(sql) = &self.sql {
-                        sql.record_handler_return(matches!(result, HandlerResult::Error(_)));
+                        sql.record_handler_return(is_error, has_read_reset);
                     }
                     output = Some(HandlerOutput {
                         result,

@@ -72,11 +72,14 @@ impl UsedTransaction {
             let has_time_left = Instant::now() < transaction.remote.begin.deadline;
             transaction.fail_invocation(message, has_time_left);
         }
-        // An error can leave a task of the handler between two statements, to resume in the next request.
-        let may_have_task = matches!(end, End::Rollback(_)) && transaction.has_run_statement;
+        // The handler's error is then the runner's, and an overloaded pool must not cause resumes.
+        if !transaction.has_run_statement {
+            self.worker.may_have_task.store(false, Ordering::Relaxed);
+        }
         let conclusion = transaction.send_end(end).await;
         let is_committed = matches!(&conclusion, Conclusion::Decided(result) if result.status() == CommitStatus::Committed);
-        if (may_have_task || transaction.has_committed_writes && !is_committed)
+        if transaction.has_committed_writes
+            && !is_committed
             && !self.worker.is_error_expected.load(Ordering::Relaxed)
         {
             self.worker.is_inconsistent.store(true, Ordering::Relaxed);

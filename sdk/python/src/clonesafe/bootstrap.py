@@ -24,6 +24,7 @@ from ._json import encode_json
 Handler = Callable[[Any, Context], object]
 
 _RUNTIME_PATH = "/2018-06-01/runtime"
+_NEXT_INVOCATION_PATH = f"{_RUNTIME_PATH}/invocation/next"
 _DEFAULT_THREAD_EXCEPTHOOK = threading.excepthook
 
 
@@ -35,6 +36,7 @@ def run_function(handler_name: str) -> NoReturn:
     with _exit_on_failure("init", "Runtime.InitError"):
         map_page()
         _hooks.declare_sdk_runtime()
+        serve = _create_sql_loop() if os.environ.get("PGUSER") == "function" else _serve_invocations
         handler = _import_handler(handler_name)
     with _exit_on_failure("init", "Runtime.BeforeSnapshotError"):
         _hooks.run_before_checkpoint_hooks()
@@ -44,8 +46,29 @@ def run_function(handler_name: str) -> NoReturn:
     with _exit_on_failure("restore", "Runtime.AfterRestoreError"):
         headers = _wait_for_restore(connection).headers
         _hooks.run_after_restore_hooks(reports_hooks="clonesafe-report-hooks" in headers)
+    serve(handler)
+
+
+def _serve_invocations(handler: Handler) -> NoReturn:
     while True:
-        _serve_invocation(handler)
+        _serve_invocation(handler, call_host(_NEXT_INVOCATION_PATH))
+
+
+def _create_sql_loop() -> Callable[[Handler], NoReturn]:
+    """Return the loop of a function with `[sql]`, which reports what each handler leaves running."""
+    # It imports asyncio, which other functions need not have in their images.
+    from . import _background
+
+    def serve_invocations(handler: Handler) -> NoReturn:
+        report = ""
+        while True:
+            request = call_host(_NEXT_INVOCATION_PATH, None, report)
+            earlier_work = _background.list_work()
+            outcome = _serve_invocation(handler, request)
+            report = _background.create_report(earlier_work, has_failed=outcome == "error")
+
+    _background.track_work()
+    return serve_invocations
 
 
 def _import_handler(handler_name: str) -> Handler:
@@ -101,8 +124,8 @@ def _wait_for_restore(connection: Connection) -> Response:
     return response
 
 
-def _serve_invocation(handler: Handler) -> None:
-    request = call_host(f"{_RUNTIME_PATH}/invocation/next")
+def _serve_invocation(handler: Handler, request: Response) -> str:
+    """Return the outcome: `response` or `error`."""
     accept_credential(request)
     context = Context(request.headers)
     request_epoch = read_epoch()
@@ -120,6 +143,7 @@ def _serve_invocation(handler: Handler) -> None:
         call_host(f"{_RUNTIME_PATH}/invocation/{context.aws_request_id}/{outcome}", body)
     except HostRefusedError as error:
         print(error, file=sys.stderr)
+    return outcome
 
 
 def _log_exception(origin: str, error: BaseException) -> list[str]:

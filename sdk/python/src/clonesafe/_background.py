@@ -1,0 +1,103 @@
+"""Finds the threads and tasks that outlive a handler, whose SQL would join the next request."""
+
+from __future__ import annotations
+
+import asyncio
+import concurrent.futures
+import functools
+import os
+import sys
+import threading
+import time
+import weakref
+from typing import Any
+
+_COMPLETION_TIMEOUT_S = 1.0
+# Their threads and tasks run no statement of a handler. An executor's work counts as futures.
+_POOL_MODULES = ("concurrent.futures.thread", "psycopg_pool.")
+# Their tasks cannot be listed.
+_SCHEDULER_MODULES = frozenset(["eventlet", "gevent", "trio", "twisted", "uvloop"])
+
+# Plain sets, which another thread can change while `list` copies them.
+_loop_references: set[weakref.ref[Any]] = set()
+_futures: set[concurrent.futures.Future[Any]] = set()
+
+
+def track_work() -> None:
+    """Record each event loop and each future of a thread pool from now on."""
+    initialize_loop = asyncio.BaseEventLoop.__init__
+    submit = concurrent.futures.ThreadPoolExecutor.submit
+
+    @functools.wraps(initialize_loop)
+    def initialize_tracked_loop(loop: Any) -> None:
+        initialize_loop(loop)
+        _loop_references.add(weakref.ref(loop, _loop_references.discard))
+
+    @functools.wraps(submit)
+    def submit_tracked(*args: Any, **kwargs: Any) -> concurrent.futures.Future[Any]:
+        future = submit(*args, **kwargs)
+        _futures.add(future)
+        future.add_done_callback(_futures.discard)
+        return future
+
+    asyncio.BaseEventLoop.__init__ = initialize_tracked_loop  # type: ignore[method-assign,assignment]
+    concurrent.futures.ThreadPoolExecutor.submit = submit_tracked  # type: ignore[method-assign]
+
+
+def list_work() -> set[object]:
+    """Return the unfinished threads, futures and tasks, except those of pools."""
+    work: set[object] = {future for future in list(_futures) if not future.done()}
+    for thread in threading.enumerate():
+        target = getattr(thread, "_target", None)
+        is_pool_thread = str(getattr(target, "__module__", "")).startswith(_POOL_MODULES)
+        if thread is not threading.current_thread() and not is_pool_thread:
+            work.add(thread)
+    for loop in _list_open_loops():
+        for task in asyncio.all_tasks(loop):
+            frame = getattr(task.get_coro(), "cr_frame", None)
+            if not (frame and frame.f_globals.get("__name__", "").startswith(_POOL_MODULES)):
+                work.add(task)
+    return work
+
+
+def create_report(earlier_work: set[object], has_failed: bool) -> str:
+    """Return the header for `invocation/next`. `earlier_work` existed before the handler began."""
+    work = list_work()
+    if work - earlier_work and not has_failed:
+        _wait_for_threads(work - earlier_work)
+        work = list_work()
+    if work - earlier_work:
+        return "Clonesafe-Background-Work: running\r\n"
+    if has_failed and not work and not _may_have_unlisted_work():
+        return "Clonesafe-Background-Work: none\r\n"
+    return ""
+
+
+def _wait_for_threads(work: set[object]) -> None:
+    """Wait for what the interpreter would wait for at its exit. Its SQL is read-only meanwhile."""
+    deadline = time.monotonic() + _COMPLETION_TIMEOUT_S
+    futures = [item for item in work if isinstance(item, concurrent.futures.Future)]
+    concurrent.futures.wait(futures, _COMPLETION_TIMEOUT_S)
+    for item in work:
+        if isinstance(item, threading.Thread) and not item.daemon and item.is_alive():
+            item.join(deadline - time.monotonic())
+
+
+def _list_open_loops() -> list[Any]:
+    loops = [reference() for reference in list(_loop_references)]
+    return [loop for loop in loops if loop and not loop.is_closed()]
+
+
+def _may_have_unlisted_work() -> bool:
+    """Return whether a callback, another scheduler's task or a child process may still run."""
+    for loop in _list_open_loops():
+        # asyncio's own callbacks complete futures, and asyncpg's close idle connections.
+        for handle in [*loop._ready, *loop._scheduled]:
+            module_name = str(getattr(handle._callback, "__module__", ""))
+            if not handle.cancelled() and not module_name.startswith(("asyncio.", "asyncpg.")):
+                return True
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return not _SCHEDULER_MODULES.isdisjoint(sys.modules)
+    return True

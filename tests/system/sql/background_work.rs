@@ -1,0 +1,117 @@
+//! Threads and tasks that outlive their handler.
+
+use super::*;
+
+/// A request with `starts` leaves work behind, which writes once a later request wakes it.
+const SOURCE: &str = r#"
+import asyncio, concurrent.futures, queue, threading
+
+import clonesafe
+
+loop, executor = asyncio.new_event_loop(), concurrent.futures.ThreadPoolExecutor(1)
+is_awake, is_done, jobs = threading.Event(), threading.Event(), queue.Queue()
+started_kinds = []
+# Their handshakes are incomplete, so each worker finds them reset.
+replaced, reset = (socket.create_connection(("127.0.0.1", 5432)) for _ in range(2))
+
+
+@clonesafe.register_after_restore
+def prepare_worker():
+    replaced.close()
+    if HAS_CONSUMER:
+        threading.Thread(target=lambda: jobs.get()(), daemon=True).start()
+
+
+def write_table():
+    is_awake.wait()
+    run_step(["a", "query", "CREATE TABLE leftover ()"])
+    is_done.set()
+
+
+async def write_in_task():
+    write_table()
+
+
+STARTERS = {
+    "thread": lambda: threading.Thread(target=write_table).start(),
+    "future": lambda: executor.submit(write_table),
+    "task": lambda: loop.create_task(write_in_task()),
+    "callback": lambda: loop.call_soon(write_table),
+    "job": lambda: jobs.put(write_table),
+}
+
+
+def handler(event, context):
+    if not started_kinds:
+        executor.submit(int).result()
+    if kind := event.get("starts"):
+        started_kinds.append(kind)
+        STARTERS[kind]()
+    elif started_kinds:
+        is_awake.set()
+        loop.run_until_complete(asyncio.sleep(0))
+        is_done.wait()
+    if event.get("uses_reset"):
+        reset.send(b"S")
+    if event.get("raises"):
+        raise ValueError
+"#;
+
+async fn start_leftover_cluster(has_consumer: bool) -> Cluster {
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
+    let path = crate::harness::find_repository_path("tests/functions/sql-programs/app.py");
+    let source = std::fs::read_to_string(path).unwrap()
+        + &format!("HAS_CONSUMER = {}{SOURCE}", u8::from(has_consumer));
+    let settings = "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n[sql]";
+    let directory = cluster.write_python_function("leftover", &source, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    cluster
+}
+
+/// Sends `payload` and an empty request, and returns whether the second one got the same worker.
+async fn check_next_request(cluster: &Cluster, payload: Value) -> bool {
+    invoke_until_answered(cluster, "leftover", payload.clone()).await;
+    let next = invoke_until_answered(cluster, "leftover", json!({})).await;
+    let query = "SELECT count(*) FROM pg_class WHERE relname = 'leftover'";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "an earlier request's work has written in a later request: {payload}"
+    );
+    !next.is_cold_start()
+}
+
+#[tokio::test]
+async fn work_that_a_handler_leaves_behind_does_not_write_in_the_next_request() {
+    let cluster = start_leftover_cluster(false).await;
+    for kind in ["thread", "future", "task"] {
+        for ending in ["raises", "uses_reset", "returns"] {
+            check_next_request(&cluster, json!({"starts": kind, ending: true})).await;
+        }
+    }
+    check_next_request(&cluster, json!({"starts": "callback", "raises": true})).await;
+}
+
+#[tokio::test]
+async fn worker_survives_an_error_that_leaves_no_work_behind() {
+    let cluster = start_leftover_cluster(false).await;
+    for _ in 0..3 {
+        let is_kept = check_next_request(&cluster, json!({"raises": true})).await;
+        assert!(is_kept, "the worker was terminated");
+    }
+}
+
+#[tokio::test]
+async fn worker_with_an_earlier_thread_survives_only_the_error_of_a_reset() {
+    let cluster = start_leftover_cluster(true).await;
+    check_next_request(&cluster, json!({"starts": "job", "raises": true})).await;
+    let is_kept = check_next_request(&cluster, json!({"uses_reset": true})).await;
+    assert!(is_kept, "the worker was terminated");
+}
+
+#[tokio::test]
+#[should_panic(expected = "an earlier request's work has written in a later request")]
+async fn known_issue_earlier_thread_runs_a_successful_handlers_job_in_the_next_request() {
+    let cluster = start_leftover_cluster(true).await;
+    check_next_request(&cluster, json!({"starts": "job"})).await;
+}
