@@ -11,7 +11,7 @@ the attempt gets 503. Without synchronous standbys the marker would prove nothin
 
 A time limit since the last replicated marker would be cheaper, but its safety would depend on the election's timers.
 
-**Tests.** `ledger::attempts::deposed_primary_reports_no_request_as_absent`, with the control `trust_lookup_miss`.
+**Tests.** `ledger::attempts::deposed_primary_reports_no_request_as_absent` and `system::sql::deposed_primary`, with the control `trust_lookup_miss`.
 
 **Cost.** On a replicated database, a request with a client's key waits for two replicated commits instead of one. Lookups stay batched. While no standby is reachable,
 no handler starts for such a request. The cheaper probe query before the procedure is gone. None of this was measured.

@@ -29,15 +29,27 @@ A model tester then found five gaps in the first version: a function with two ad
 
 The fix for cursors then repeated a fetch after its rollback, which skipped rows. Such a fetch now fails the invocation.
 
-**Limits.** Queries still see uncommitted writes, also of a block that is then rolled back. Making them wait would hang a handler that reads through its pool inside a block, and the manual and the tests
-of the last release promise that such a read prevents no rollback. A locking clause in a view is not noticed: the query's text shows a read, and locking a row again leaves no trace. `sql::known_issues` shows both. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
+Further testers found that a deferred trigger, a fetch that calls a writing function and a view with `FOR UPDATE` ignored locks, and that queries saw uncommitted writes. All four had one cause: only
+a statement whose text showed a lock was measured. Now every statement that can use a table beside an open block is.
+
+- A `COMMIT` runs its triggers at once, in a savepoint between two snapshots, and waits on a conflict.
+- A fetch has the effects of its cursor's query (`cursors.rs`).
+- `pg_locks` shows whether the backend has opened a view or a policy that locks. From then on, every query counts as a function that writes.
+- A query waits if it selects a row with the other block's `xmin` (`reads.rs`). No query shows a row that was deleted, or that a join or a function has read. Such a statement waits for 1.5 s, and its
+  result is then compared before and after each later write and the rollback of that block.
+
+| Option for queries | Result |
+|---|---|
+| Always wait | A thread that reads other rows through its pool inside a block would hang. |
+| Fail whenever the block writes a scanned table again | The seeded programs on separate rows do that. |
+| Read on a second backend | It lacks the invocation's committed blocks. |
+
+The rollback of a block that had only read failed the invocation once another connection had written, as with every SQLAlchemy session that is closed late. Its savepoints are now released.
+
+**Limits.** If a block stays open for 1.5 s and then commits unchanged, a join, a function or a write's subquery has seen its rows early. One transaction has no snapshot without them. `sql::known_issues` shows it. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
 waits for every block on its tables, so a single thread that overlaps those now gets an error.
 
 **Tests.** `sql::overlap`, with the fault `skip_overlap_check`, and `sql::comparison`, which runs fixed and seeded programs on a plain server too.
 
 **Cost.** A handler that overlaps blocks in one thread waits up to three times 100 ms. Each overlapping write takes two to five round trips. An explicit block that follows
-a committed one reads `pg_locks` once.
-
-**Also open**, from the model tester of the final history check. A deferred trigger waits for another connection's block only if that has a literal `FOR UPDATE`, and not for an
-`UPDATE`, an advisory lock or a lock inside a function (`can_run_triggers` in `block_end.rs`). A `FETCH` from a declared cursor that calls a writing function waits for no lock.
-Neither has a test yet.
+a committed one reads `pg_locks` once. A query beside a block that has written takes two to four, and a dependent adds 1.5 s once for each invocation. One thread that reads its own open block's rows through another connection now gets an error.

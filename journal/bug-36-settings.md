@@ -13,11 +13,17 @@ the backend's, which knows nothing of an emulated `COMMIT`.
 source of called functions, since no catalog lists custom settings. Only differences are applied. Each ReadyForQuery follows the changes of the connection's own values. A handshake with
 another reported value has the server normalize it first.
 
-**Limit.** A computed name, or one that a trigger sets, is still shared until the invocation ends. See `sql::known_issues`.
+Later testers found six more ways to a wrong tenant: a computed name, a trigger, `is_local` as a parameter, a standard function body, `RESET` or `SET LOCAL` in code, and a session value equal to the local one. PostgreSQL neither lists
+custom settings nor shows a value's scope. So where the sources leave either open, `watch_settings` puts a recording `set_config` ahead of `pg_catalog` for that statement. Where even that is bypassed, the change counts as unknown:
+`RESET ALL` keeps it from other connections and later blocks, and a connection that would need the value fails the invocation. A built-in setting counts only if `pg_settings` shows that the session has set it.
+
+Refusing every such function was rejected, since `set_tenant(id, is_local)` on one connection is ordinary SQL. A wrapper function with a `SET` clause would show the scope, but only a superuser can name a custom setting there.
+
+**Limit.** A setting that a view, a policy or a default changes is not followed.
 
 **Mistake.** The first version stored every name in a called function's source. A model tester showed that a `set_config(..., false)` that had not run then made a `SET LOCAL` tenant the session's.
 Such a name is now stored only if its value has changed. The sources also included functions of the same name in other functions' schemas.
 
 **Tests.** `sql::session_state::settings_last_as_on_a_server_and_are_reported`, and `sql::comparison`.
 
-**Cost.** One catalog query in each statement that calls a function. A value from `set_config()` no longer reaches other connections, and now outlives its invocation, as on a server.
+**Cost.** Two catalog queries in an invocation's first write or call, and in each later one if any function of the database changes a setting. A value from `set_config()` no longer reaches other connections, and now outlives its invocation, as on a server.

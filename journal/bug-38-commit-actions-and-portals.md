@@ -8,7 +8,7 @@
 | `fetchval` paid out 10 rows instead of 1. | Every portal ran to completion. | A query that calls a function or locks gets a portal on the backend. Others are still buffered, so another connection's rollback cannot close them. |
 | A cursor saw rows written after it was opened, and survived `ROLLBACK TO`. | It ran at its first Execute. | It runs or is bound before any other statement. |
 | A cancelled insert committed under the answer "declined". | Cancel requests were dropped. | The statement is rolled back when it ends, and fails with 57014. |
-| Another connection's rollback discarded a `NOTIFY`. | It takes no lock, so it did not count as a write. | It counts, by its text. |
+| Another connection's rollback discarded a `NOTIFY`. | It takes no lock, so it did not count as a write. | It counts, by its text or by the source of a called function. |
 | XX000 became a function error. | Some invalid input causes it too, so it did not abort the invocation. | As after a deadlock, the handler sees it, and its error is retried. |
 | `BEGIN; INSERT; COMMIT; SELEC` kept the insert. | Statements were parsed one by one. | The server parses such a script first. |
 | `BEGIN READ ONLY` in a block was ignored, and `SET TRANSACTION` survived `ROLLBACK TO`. | Savepoints did not keep the mode. | They do. |
@@ -16,7 +16,15 @@
 The first version had no owners, and applied the source of every function to every temporary table. A model tester showed that any other connection's `COMMIT` or close then
 dropped a staged payout. New tables are now found by OID after each statement that can create one.
 
-Another connection's rollback can still close a declared cursor, which then fails with 34000. `txid_current()` is the same in all blocks.
+Another connection's rollback can still close a declared cursor, which then fails with 34000. A block's end closes its declared cursors, which a released savepoint had left open.
+
+`txid_current()` and `now()` are the same in all blocks, and no fix is possible: the server computes them for its one transaction, also in defaults and triggers, where no call can be replaced or observed.
+Replacing only the calls in a statement's text would make them differ from a default within one block. Refusing them would refuse nearly every handler with two blocks.
+
+A cancel request that arrived as its statement ended failed the next one. It now applies only to the input that had arrived before it.
+
+The model tester for the clients also found a deadlock on the lock of a committed block, which a server would have released, and which the handler answered with "failed". Such an invocation is now aborted and retried
+(`sql::overlap::deadlock_on_the_lock_of_a_committed_block_is_not_answered_by_the_handler`).
 
 **Tests.** `sql::comparison::programs_have_the_results_of_a_server`, `sql::session_state`, `sql::overlap` and `sql::operations`.
 

@@ -47,6 +47,7 @@ pub(crate) enum Command {
     Reset(Option<String>),
     Deallocate(Option<String>),
     DiscardAll,
+    CloseAll,
     /// Has no effect beyond what the invocation's end has. It holds the command tag.
     Ignored(&'static str),
     Unsupported(&'static str),
@@ -99,7 +100,7 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             Command::Deallocate((name != "all").then(|| name.to_owned()))
         }
         ["discard", "all"] => Command::DiscardAll,
-        ["close", "all"] => Command::Ignored("CLOSE CURSOR ALL"),
+        ["close", "all"] => Command::CloseAll,
         ["listen", ..] => Command::Unsupported(
             "LISTEN is not supported, because a database session ends with its invocation",
         ),

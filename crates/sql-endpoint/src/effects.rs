@@ -12,6 +12,7 @@ const MAX_CALL_COUNT: usize = 64;
 /// Enough for the three arguments of `set_config`, with casts.
 const MAX_ARGUMENT_TOKEN_COUNT: usize = 256;
 const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_NAME_COUNT: usize = 256;
 
 /// Keywords and built-in functions that precede a parenthesis and take no lock. Any other name only
 /// costs a question to the database.
@@ -75,6 +76,16 @@ pub(crate) struct Effects {
     /// An expression can be evaluated for several rows.
     pub(crate) has_from_clause: bool,
     pub(crate) cursor_use: Option<CursorUse>,
+    pub(crate) cursor_name: String,
+    /// It has a query besides the statement itself.
+    pub(crate) has_subquery: bool,
+    /// The one table that a query without a locking clause reads.
+    pub(crate) source: Option<Target>,
+    /// The names in the `SET` clause of an `UPDATE` that has a `target`.
+    pub(crate) assigned_names: Option<BTreeSet<String>>,
+    /// Its text may change a setting in a way that `setting_calls` does not describe.
+    pub(crate) has_setting_code: bool,
+    pub(crate) reads_setting: bool,
 }
 
 impl Effects {
@@ -87,6 +98,15 @@ impl Effects {
         self.takes_locks() || !self.called_names.is_empty()
     }
 
+    pub(crate) fn may_use_tables(&self) -> bool {
+        self.may_take_locks() || self.has_from_clause || self.has_subquery
+    }
+
+    /// Returns whether a function, a trigger or a `DO` block may run.
+    pub(crate) fn may_run_code(&self) -> bool {
+        self.kind >= Kind::Write || !self.called_names.is_empty() || self.has_setting_code
+    }
+
     /// Visits each token with the two before it. A `DO` block's body is scanned too.
     fn scan_tokens(&mut self, text: &[u8], is_body: bool) -> usize {
         let (mut lexer, mut write_count) = (Lexer::new(text), 0);
@@ -95,7 +115,12 @@ impl Effects {
         while let Some(token) = lexer.next() {
             let follows = |keywords: &[&str]| is_any_keyword(previous[1], keywords);
             match token {
-                Token::Literal(body) if is_block => drop(self.scan_tokens(body, true)),
+                Token::Literal(body) if is_block => {
+                    self.scan_tokens(body, true);
+                    // A call in the body may not run.
+                    self.setting_calls.clear();
+                    self.has_setting_code = true;
+                }
                 Token::Symbol(b'(') if !previous[0].is_keyword("into") => {
                     self.record_call(previous[1], &lexer)
                 }
@@ -112,7 +137,15 @@ impl Effects {
                         self.kind = Kind::Other;
                     }
                 }
-                _ if token.is_keyword("from") => self.has_from_clause = true,
+                _ if is_any_keyword(token, &["from", "copy"]) => self.has_from_clause = true,
+                _ if is_any_keyword(token, &["select", "table"]) => {
+                    self.has_from_clause |= token.is_keyword("table");
+                    self.has_subquery |= previous[1] != Token::Symbol(b';');
+                }
+                _ if is_any_keyword(token, &["show", "current_setting"]) => {
+                    self.reads_setting = true
+                }
+                _ if is_body && token.is_keyword("notify") => self.is_notifying = true,
                 _ => {}
             }
             previous = [previous[1], token];
@@ -129,8 +162,9 @@ impl Effects {
         if self.called_names.len().max(self.setting_calls.len()) == MAX_CALL_COUNT {
             self.kind = Kind::Other;
         } else if name == "set_config" {
-            self.setting_calls
-                .extend(parse_setting_call(arguments.clone()));
+            let call = parse_setting_call(arguments.clone());
+            self.has_setting_code |= call.is_none();
+            self.setting_calls.extend(call);
         } else if name.starts_with("pg_") && name.contains("advisory_xact_lock") {
             self.advisory_call_count += 1;
         } else if !PLAIN_NAMES.split(' ').any(|plain| plain == name) {
@@ -173,11 +207,63 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
         "fetch" | "move" => Some(CursorUse::Fetch),
         _ => None,
     };
+    let mut tokens = Lexer::new(text).take_while(|token| *token != Token::Symbol(b';'));
+    let cursor_token = match effects.cursor_use {
+        Some(CursorUse::Declare) => tokens.nth(1),
+        Some(CursorUse::Fetch) => tokens.last(),
+        None => None,
+    };
+    effects.cursor_name = cursor_token.map(convert_token).unwrap_or_default();
     effects.is_table_lock = first_word == "lock";
     if (write_count, effects.has_locking_clause) == (1, false) || effects.kind == Kind::Lock {
         effects.target = parse_target(text, effects.has_locking_clause);
+    } else if effects.kind == Kind::Read && !effects.has_subquery {
+        effects.source = parse_target(text, false);
+    }
+    if let Some(Target {
+        rows: TargetRows::Selected([table, condition]),
+        ..
+    }) = &effects.target
+        && first_word == "update"
+    {
+        let end = if condition.is_empty() {
+            text.len()
+        } else {
+            condition.start
+        };
+        effects.assigned_names = list_names(&text[table.end..end]);
     }
     effects
+}
+
+/// Returns the keywords and identifiers in `text` without their qualifiers, or `None` if they are too many.
+pub(crate) fn list_names(text: &[u8]) -> Option<BTreeSet<String>> {
+    let is_name = |token: &Token| match token {
+        Token::Word(word) => !word[0].is_ascii_digit(),
+        token => matches!(token, Token::QuotedIdentifier(_)),
+    };
+    let mut names = BTreeSet::new();
+    let mut tokens = Lexer::new(text).peekable();
+    while let Some(token) = tokens.next() {
+        if is_name(&token) && tokens.peek() != Some(&Token::Symbol(b'.')) {
+            names.insert(convert_token(token));
+        }
+        if names.len() > MAX_NAME_COUNT {
+            return None;
+        }
+    }
+    Some(names)
+}
+
+/// Returns the query that `text` runs or declares a cursor for, without a semicolon.
+pub(crate) fn find_query(text: &[u8]) -> &[u8] {
+    let mut tokens = list_outer_tokens(Lexer::new(text));
+    let start = match starts_with(text, &["declare"]) {
+        true => tokens.find(|(token, _)| token.is_keyword("for")),
+        false => None,
+    };
+    let start = start.map_or(0, |(_, range)| range.end);
+    &text[start..tokens.last().map_or(start, |(_, range)| range.end)]
 }
 
 fn is_any_keyword(token: Token, keywords: &[&str]) -> bool {
@@ -234,13 +320,23 @@ fn parse_setting_call(lexer: Lexer) -> Option<[Argument; 2]> {
 
 /// Recognizes the statements that name one table, without a join.
 fn parse_target(text: &[u8], has_locking_clause: bool) -> Option<Target> {
-    const END_KEYWORDS: [&str; 6] = ["returning", "order", "limit", "offset", "fetch", "for"];
+    const END_KEYWORDS: [&str; 9] = [
+        "returning",
+        "group",
+        "having",
+        "window",
+        "order",
+        "limit",
+        "offset",
+        "fetch",
+        "for",
+    ];
     let mut tokens = list_outer_tokens(Lexer::new(text)).peekable();
     let verb = convert_token(tokens.next()?.0);
     match verb.as_str() {
         "update" => {}
         "insert" | "delete" => _ = tokens.next()?,
-        "select" if has_locking_clause => _ = tokens.find(|(token, _)| token.is_keyword("from"))?,
+        "select" => _ = tokens.find(|(token, _)| token.is_keyword("from"))?,
         _ => return None,
     }
     let table_start = tokens.peek()?.1.start;

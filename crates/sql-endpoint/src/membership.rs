@@ -37,8 +37,8 @@ pub(crate) struct Member {
     pub(crate) has_sent_statement: bool,
     /// It runs a statement, or waits to run one.
     pub(crate) is_in_statement: bool,
-    /// The driver has asked to cancel the messages that are being processed.
-    is_cancelled: bool,
+    /// The driver has asked to cancel the messages that start before this offset.
+    cancel_offset: u64,
 }
 
 impl Member {
@@ -47,6 +47,11 @@ impl Member {
         let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
         self.activity == Activity::AwaitingInput
             && recv(&*self.socket, &mut [0], flags) == Err(Errno::WOULDBLOCK)
+    }
+
+    fn count_received_bytes(&self) -> u64 {
+        // The call fails only for a listening socket.
+        self.read_byte_count + ioctl_fionread(&*self.socket).unwrap_or(0)
     }
 
     fn is_in_invocation(&self) -> bool {
@@ -112,7 +117,7 @@ impl Membership {
             read_byte_count: 0,
             has_sent_statement: false,
             is_in_statement: false,
-            is_cancelled: false,
+            cancel_offset: 0,
             message_offset: 0,
             invocation_offset: (state.phase == Phase::Running).then_some(0),
         };
@@ -152,21 +157,23 @@ impl Membership {
     /// A server ignores the request if the connection is idle.
     pub(crate) fn request_cancel(&self, id: ConnectionId) {
         let mut state = self.state.lock();
-        if let Some(member) = state.members.get_mut(&id)
-            && !member.has_processed_input()
-        {
-            member.is_cancelled = true;
+        if let Some(member) = state.members.get_mut(&id) {
+            member.cancel_offset = member.count_received_bytes();
             self.changed.notify_waiters();
         }
     }
 
     pub(crate) fn take_cancel_request(&self, id: ConnectionId) -> bool {
-        self.update_member(id, |member, _| std::mem::take(&mut member.is_cancelled))
+        self.update_member(id, |member, _| {
+            member.message_offset < std::mem::take(&mut member.cancel_offset)
+        })
     }
 
     pub(crate) async fn wait_for_cancel(&self, id: ConnectionId) {
-        self.wait_for_members(|other, member| other != id || member.is_cancelled)
-            .await;
+        self.wait_for_members(|other, member| {
+            other != id || member.message_offset < member.cancel_offset
+        })
+        .await;
     }
 
     /// Waits until the connections have processed what they have received, up to their next
@@ -197,9 +204,7 @@ impl Membership {
         let mut state = self.state.lock();
         (state.phase, state.remainder) = (Phase::Running, Remainder::default());
         for member in state.members.values_mut() {
-            // The call fails only for a listening socket.
-            let unread_byte_count = ioctl_fionread(&*member.socket).unwrap_or(0);
-            member.invocation_offset = Some(member.read_byte_count + unread_byte_count);
+            member.invocation_offset = Some(member.count_received_bytes());
         }
     }
 

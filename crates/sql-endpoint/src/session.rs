@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use clonesafe_protocol::postgres::{create_command, write_message, write_report};
 use clonesafe_protocol::rpc::SqlStatement;
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use crate::command::Command;
 use crate::effects::{CursorUse, Effects, Kind};
@@ -48,8 +48,6 @@ pub(crate) struct Session {
     transaction: Option<SharedTransaction>,
     /// The block has a statement whose text shows a write.
     has_written: bool,
-    /// A cursor with `FOR UPDATE` locks its rows as they are fetched.
-    has_locking_cursor: bool,
     /// What the driver was last told.
     reported_settings: Settings,
     /// The last transaction in which a statement may have created a temporary table.
@@ -70,7 +68,6 @@ impl Session {
             settings,
             transaction: None,
             has_written: false,
-            has_locking_cursor: false,
             reported_settings: Settings::default(),
             table_transaction: Weak::new(),
         }
@@ -187,24 +184,19 @@ impl Session {
                 self.worker.record_statement(&statement);
                 let names = list_set_config_names(effects, &statement)?;
                 self.has_written |= effects.kind >= Kind::Write;
-                self.has_locking_cursor |=
-                    effects.cursor_use == Some(CursorUse::Declare) && effects.has_locking_clause;
-                let locking_fetch = Effects {
-                    kind: Kind::Lock,
-                    has_locking_clause: true,
-                    cursor_use: Some(CursorUse::Fetch),
-                    ..Effects::default()
-                };
-                let effects = match effects.cursor_use {
-                    Some(CursorUse::Fetch) if self.has_locking_cursor => &locking_fetch,
-                    _ => effects,
-                };
                 return self.run_statement(statement, effects, &names).await;
             }
             Command::Other => {
-                return self
-                    .run_statement(statement, &Effects::default(), &[])
-                    .await;
+                // A portal on the backend takes its snapshot here, as a cursor does.
+                let is_opened = !statement.portal_name.is_empty()
+                    && !statement.is_continued
+                    && effects.kind == Kind::Read;
+                let effects = Effects {
+                    cursor_use: is_opened.then_some(CursorUse::Declare),
+                    has_from_clause: is_opened,
+                    ..Effects::default()
+                };
+                return self.run_statement(statement, &effects, &[]).await;
             }
             _ if statement.binding.is_empty() => write_message(&mut output, b't', &[&[0, 0]]),
             _ => {}
@@ -295,7 +287,7 @@ impl Session {
             Command::RollbackTo(name) => {
                 let index = self.find_savepoint(name)?;
                 if let Some(mut transaction) = self.lock_transaction().await? {
-                    transaction.roll_back_frames(self.id, index)?;
+                    transaction.roll_back_block(self.id, index).await?;
                 }
                 self.levels.truncate(index + 1);
                 let level = &self.levels[index];
@@ -344,6 +336,12 @@ impl Session {
                 self.discard_tables().await;
                 "DISCARD ALL"
             }
+            Command::CloseAll => {
+                if let Some(mut transaction) = self.lock_transaction().await? {
+                    transaction.close_cursors(self.id);
+                }
+                "CLOSE CURSOR ALL"
+            }
             Command::Deallocate(None) => "DEALLOCATE ALL",
             Command::Deallocate(Some(_)) => "DEALLOCATE",
             Command::Ignored(tag) => tag,
@@ -368,13 +366,13 @@ impl Session {
 
     pub(crate) async fn end_block(&mut self, is_commit: bool) -> Result<(), GuestError> {
         let result = match (self.lock_transaction().await, is_commit) {
-            (Ok(Some(mut transaction)), true) => transaction.commit_block(self.id, &self.settings),
-            (Ok(Some(mut transaction)), false) => transaction.roll_back_frames(self.id, 0),
+            (Ok(Some(transaction)), true) => self.commit_block(transaction).await,
+            (Ok(Some(mut transaction)), false) => transaction.roll_back_block(self.id, 0).await,
             (Err(error), true) => Err(error),
             _ => Ok(()),
         };
         self.levels.truncate(1);
-        (self.has_written, self.has_locking_cursor) = (false, false);
+        self.has_written = false;
         if is_commit && result.is_ok() {
             self.settings.remove_settings(Scope::Block, None);
             self.levels[0].settings.clone_from(&self.settings);
@@ -383,6 +381,62 @@ impl Session {
         }
         (self.state, self.is_read_only, self.transaction) = (BlockState::Implicit, false, None);
         result
+    }
+
+    /// Commits the block once its deferred triggers need no lock of another one.
+    async fn commit_block(
+        &mut self,
+        mut transaction: OwnedMutexGuard<Transaction>,
+    ) -> Result<(), GuestError> {
+        let started_at = Instant::now();
+        let effects = Effects {
+            kind: Kind::Other,
+            ..Effects::default()
+        };
+        loop {
+            let caller = self.create_caller(&effects, &[], started_at);
+            let retry_time = match transaction.prepare_commit(&caller).await {
+                Ok(Some(time)) => time,
+                Ok(None) => return transaction.commit_block(self.id, &self.settings),
+                Err(error) => {
+                    return transaction
+                        .roll_back_block(self.id, 0)
+                        .await
+                        .and(Err(error));
+                }
+            };
+            self.set_in_statement(true);
+            wait_for_block_end(transaction, retry_time).await;
+            self.set_in_statement(false);
+            match self.lock_transaction().await? {
+                Some(locked) => transaction = locked,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn create_caller<'a>(
+        &'a self,
+        effects: &'a Effects,
+        setting_names: &'a [(Scope, String)],
+        started_at: Instant,
+    ) -> Caller<'a> {
+        Caller {
+            id: self.id,
+            depth: self.levels.len(),
+            is_read_only: self.is_read_only,
+            is_implicit: self.state == BlockState::Implicit,
+            settings: &self.settings,
+            worker: &self.worker,
+            effects,
+            setting_names,
+            started_at,
+        }
+    }
+
+    fn set_in_statement(&self, value: bool) {
+        let membership = &self.worker.membership;
+        membership.update_member(self.id, |member, _| member.is_in_statement = value);
     }
 
     pub(crate) async fn discard_tables(&mut self) {
@@ -408,18 +462,12 @@ impl Session {
         effects: &Effects,
         setting_names: &[(Scope, String)],
     ) -> Result<Bytes, GuestError> {
-        let (worker, id) = (self.worker.clone(), self.id);
-        let set_in_statement = |value| {
-            worker
-                .membership
-                .update_member(id, |member, _| member.is_in_statement = value)
-        };
-        set_in_statement(true);
+        self.set_in_statement(true);
         let result = self
             .repeat_statement(statement, effects, setting_names)
             .await;
-        set_in_statement(false);
-        worker.membership.record_statement_end(id);
+        self.set_in_statement(false);
+        self.worker.membership.record_statement_end(self.id);
         result
     }
 
@@ -433,17 +481,13 @@ impl Session {
         let (started_at, mut has_waited_for_input) = (Instant::now(), false);
         let output = loop {
             let transaction = self.join_transaction().await?;
-            let caller = Caller {
-                id: self.id,
-                depth: self.levels.len(),
-                is_read_only: self.is_read_only,
-                is_implicit: self.state == BlockState::Implicit,
-                settings: &self.settings,
-                worker: &self.worker,
-                effects,
+            let fetch_effects = (transaction.as_ref())
+                .and_then(|locked| locked.find_fetch_effects(self.id, effects));
+            let caller = self.create_caller(
+                fetch_effects.as_ref().unwrap_or(effects),
                 setting_names,
                 started_at,
-            };
+            );
             let Some(mut transaction) = transaction else {
                 // The portal would end with this statement's own transaction.
                 if !statement.is_continued {
@@ -465,11 +509,8 @@ impl Session {
                 Attempt::Finished(output) => break output,
                 Attempt::Blocked(time) => time,
             };
-            let mut block_end = transaction.block_end_signal.subscribe();
-            drop(transaction);
             tokio::select! {
-                _ = block_end.changed() => {}
-                () = sleep_until(retry_time) => {}
+                () = wait_for_block_end(transaction, retry_time) => {}
                 () = membership.wait_for_cancel(self.id) => {}
             }
         };
@@ -531,4 +572,11 @@ impl Session {
         let message = || format!("savepoint \"{name}\" does not exist");
         Ok(1 + index.ok_or_else(|| GuestError::new("3B001", &message()))?)
     }
+}
+
+/// Unlocks `transaction`, and returns when one of its blocks ends or at `deadline`.
+async fn wait_for_block_end(transaction: OwnedMutexGuard<Transaction>, deadline: Instant) {
+    let mut block_end = transaction.block_end_signal.subscribe();
+    drop(transaction);
+    let _ = timeout_at(deadline, block_end.changed()).await;
 }

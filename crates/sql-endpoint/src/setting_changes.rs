@@ -1,17 +1,22 @@
 //! Finds the settings that a statement has changed, so that they stay with its connection.
 //!
 //! No catalog lists custom settings. So their names come from the statement's text or from the
-//! source of the functions that it calls, and the backend is asked for their values.
+//! source of the functions and triggers that it runs, and the backend is asked for their values. Where
+//! those leave a name or a scope open, the backend records the calls of `set_config`.
 
 use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
 use clonesafe_protocol::rpc::SqlStatement;
 
 use crate::binding::Binding;
 use crate::budget::Budget;
-use crate::effects::{Argument, Effects};
+use crate::effects::{Argument, Effects, Kind};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
-use crate::literals::{list_values, quote_texts};
-use crate::settings::{REPORTED_SETTINGS, Scope, Settings};
+use crate::frames::ConnectionId;
+use crate::literals::{list_values, quote_text, quote_texts};
+use crate::settings::{REPORTED_SETTINGS, Scope, Settings, UNLISTED_NAME};
+use crate::transaction::Caller;
+
+const MAX_SOURCE_BYTES: usize = 1 << 20;
 
 /// Returns the settings that the `set_config` calls of `statement` name.
 pub(crate) fn list_set_config_names(
@@ -44,24 +49,43 @@ pub(crate) fn list_set_config_names(
     Ok(names)
 }
 
-pub(crate) fn has_setting_query(names: &[(Scope, String)], effects: &Effects) -> bool {
-    !names.is_empty() || !effects.called_names.is_empty()
+/// The statements around a guest's statement that find its changes of settings.
+pub(crate) struct SettingQueries {
+    pub(crate) watch: Option<SqlStatement>,
+    pub(crate) reads: Vec<SqlStatement>,
 }
 
-/// Returns the query for the values of `names`, and of those that the called functions set.
-pub(crate) fn create_setting_query(
-    names: &[(Scope, String)],
-    effects: &Effects,
-) -> Option<SqlStatement> {
-    if !has_setting_query(names, effects) {
-        return None;
+impl SettingQueries {
+    /// `has_setting_code` is false if no function of the database changes a setting.
+    pub(crate) fn new(caller: &Caller, statement: &SqlStatement, has_setting_code: bool) -> Self {
+        let (effects, names) = (caller.effects, caller.setting_names);
+        let (mut watch, mut reads) = (None, Vec::new());
+        if effects.has_setting_code || has_setting_code && effects.may_run_code() {
+            let length =
+                usize::from(effects.has_setting_code) * statement.text.len().min(MAX_SOURCE_BYTES);
+            let arguments = format!(
+                "{}, {}, {}",
+                quote_text(&String::from_utf8_lossy(&statement.text[..length])),
+                quote_texts(&effects.called_names),
+                effects.kind >= Kind::Write,
+            );
+            let local_names = quote_texts(caller.settings.list_local_names());
+            watch = Some(create_command(format!(
+                "SELECT clonesafe_api.watch_settings({arguments}, {local_names})"
+            )));
+            reads.push(create_command(format!(
+                "SELECT clonesafe_api.list_setting_changes({arguments})"
+            )));
+        }
+        if !names.is_empty() {
+            let scopes = quote_texts(names.iter().map(|(scope, _)| format_scope(*scope)));
+            let names = quote_texts(names.iter().map(|(_, name)| name));
+            reads.push(create_command(format!(
+                "SELECT clonesafe_api.read_settings({scopes}, {names}, '{{}}')"
+            )));
+        }
+        Self { watch, reads }
     }
-    let scopes = quote_texts(names.iter().map(|(scope, _)| format_scope(*scope)));
-    let names = quote_texts(names.iter().map(|(_, name)| name));
-    let function_names = quote_texts(&effects.called_names);
-    Some(create_command(format!(
-        "SELECT clonesafe_api.read_settings({scopes}, {names}, {function_names})"
-    )))
 }
 
 fn format_scope(scope: Scope) -> &'static str {
@@ -72,10 +96,11 @@ fn format_scope(scope: Scope) -> &'static str {
     }
 }
 
-/// Adds the rows of that query to `settings`.
+/// Adds the rows of one of those queries to `settings`, which are those of the connection `id`.
 pub(crate) fn add_queried_settings(
     settings: &mut Settings,
     output: &[u8],
+    id: ConnectionId,
     budget: &Budget,
 ) -> Result<(), GuestError> {
     let decode = |digits: &str| String::from_utf8(hex::decode(digits).ok()?).ok();
@@ -88,11 +113,22 @@ pub(crate) fn add_queried_settings(
         let scope = scopes
             .into_iter()
             .find(|known| format_scope(*known) == scope);
-        if let (Some(scope), Some(name), Some(value)) = (scope, decode(name), decode(value))
-            // A command in a function's source may not have run.
-            && (origin.is_empty() || settings.get_value(&name) != Some(&value))
-        {
-            settings.add_setting(scope, &name, &value, budget)?;
+        let (Some(name), Some(mut value)) = (decode(name), decode(value)) else {
+            continue;
+        };
+        if name == UNLISTED_NAME {
+            value = format!("{id} {}", scope.map_or("unknown", format_scope));
+        }
+        // A command in a source may not have run. Only a local value can hide that it has.
+        let is_unchanged =
+            !origin.is_empty() && settings.get_value(&name).unwrap_or_default() == value;
+        let is_hidden = scope != Some(Scope::Block)
+            && settings.list_local_names().any(|local| local == name)
+            && settings.get_session_value(&name).unwrap_or_default() != value;
+        match scope {
+            _ if is_unchanged && !is_hidden => {}
+            Some(scope) if !is_unchanged => settings.add_setting(scope, &name, &value, budget)?,
+            _ => settings.add_unscoped_setting(&name, &value, budget)?,
         }
     }
     Ok(())

@@ -15,6 +15,11 @@ use crate::image_sessions::SavedSetting;
 use crate::literals::quote_text;
 
 const MAX_SETTING_COUNT: usize = 64;
+/// Stands for the settings whose names are unknown, which exist only on the backend. Its value tells
+/// whose they are.
+pub(crate) const UNLISTED_NAME: &str = "";
+/// The session value of a setting that was changed in an unknown scope.
+const LOST_VALUE: &str = "\0";
 
 /// The settings whose changes a server reports, with the values with which every backend starts.
 pub(crate) const REPORTED_SETTINGS: [(&str, &str); 5] = [
@@ -37,7 +42,13 @@ struct Setting {
     /// In lower case.
     name: String,
     value: String,
-    _charge: Charge,
+    _charge: Option<Charge>,
+}
+
+impl Setting {
+    fn is_unknown(&self) -> bool {
+        self.name == UNLISTED_NAME || self.value == LOST_VALUE
+    }
 }
 
 /// The last setting with a name is in effect.
@@ -83,12 +94,69 @@ impl Settings {
             return Err(GuestError::new(LIMIT_EXCEEDED, &message));
         }
         self.0.push(Arc::new(Setting {
-            _charge: budget.charge_bytes(name.len() + value.len())?,
+            _charge: Some(budget.charge_bytes(name.len() + value.len())?),
             scope,
             name,
             value,
         }));
         Ok(())
+    }
+
+    /// Adds a value that is certain only until the block ends.
+    pub(crate) fn add_unscoped_setting(
+        &mut self,
+        name: &str,
+        value: &str,
+        budget: &Budget,
+    ) -> Result<(), GuestError> {
+        self.add_setting(Scope::Session, name, LOST_VALUE, budget)?;
+        self.add_setting(Scope::Block, name, value, budget)
+    }
+
+    /// Records that the backend may have further values, which the next change discards.
+    pub(crate) fn record_unlisted_change(&mut self) {
+        if self.get_value(UNLISTED_NAME).is_none() {
+            self.0.push(Arc::new(Setting {
+                scope: Scope::Block,
+                name: UNLISTED_NAME.to_owned(),
+                value: "trigger".to_owned(),
+                _charge: None,
+            }));
+        }
+    }
+
+    pub(crate) fn has_unknown_values(&self, scope: Scope) -> bool {
+        (self.0.iter()).any(|setting| setting.scope == scope && setting.is_unknown())
+    }
+
+    pub(crate) fn remove_unknown_values(&mut self) {
+        self.0.retain(|setting| !setting.is_unknown());
+    }
+
+    /// Returns whether a value in effect is unknown.
+    pub(crate) fn has_lost_value(&self) -> bool {
+        (self.0.iter()).any(|setting| self.get_value(&setting.name).is_none())
+    }
+
+    /// Returns whether `create_change` can lead from `applied` to these settings.
+    pub(crate) fn can_follow(&self, applied: &Self) -> bool {
+        let owner = self.get_value(UNLISTED_NAME);
+        owner.is_none() || owner == applied.get_value(UNLISTED_NAME)
+    }
+
+    pub(crate) fn list_local_names(&self) -> impl Iterator<Item = &str> {
+        let settings = self
+            .0
+            .iter()
+            .filter(|setting| setting.scope == Scope::Block);
+        settings.map(|setting| setting.name.as_str())
+    }
+
+    /// Returns the value that the end of the block restores.
+    pub(crate) fn get_session_value(&self, name: &str) -> Option<&str> {
+        let is_match =
+            |setting: &&Arc<Setting>| setting.scope != Scope::Block && setting.name == name;
+        Some(&self.0.iter().rfind(is_match)?.value)
     }
 
     /// Removes all settings of `scope` if `name` is `None`.
@@ -102,7 +170,7 @@ impl Settings {
     pub(crate) fn get_value(&self, name: &str) -> Option<&str> {
         let mut settings = self.0.iter().rev();
         let setting = settings.find(|setting| setting.name.eq_ignore_ascii_case(name))?;
-        Some(&setting.value)
+        Some(setting.value.as_str()).filter(|value| *value != LOST_VALUE)
     }
 
     pub(crate) fn get_startup_value(&self, name: &str) -> Option<&str> {
@@ -115,10 +183,19 @@ impl Settings {
     pub(crate) fn create_change(&self, applied: &Self) -> Option<SqlStatement> {
         let settings = self.0.iter().chain(&applied.0);
         let names = BTreeSet::from_iter(settings.map(|setting| &setting.name));
-        let calls = names.into_iter().filter_map(|name| {
-            let value = self.get_value(name);
-            (value != applied.get_value(name)).then(|| format_set_config(name, value))
-        });
+        let is_reset = !applied.can_follow(self);
+        let calls = names
+            .into_iter()
+            .filter(|name| *name != UNLISTED_NAME)
+            .filter_map(|name| {
+                let (value, old_value) = (
+                    self.get_value(name),
+                    applied.get_value(name).filter(|_| !is_reset),
+                );
+                (value != old_value).then(|| format_set_config(name, value))
+            });
+        let reset = is_reset.then(|| "clonesafe_api.reset_settings()".to_owned());
+        let calls = reset.into_iter().chain(calls);
         let calls = Vec::from_iter(calls).join(", ");
         (!calls.is_empty()).then(|| create_command(format!("SELECT {calls}")))
     }

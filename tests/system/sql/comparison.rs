@@ -11,7 +11,8 @@ const SCHEMA_SQL: &str = include_str!("../../functions/sql-programs/migrations/1
 /// Another schema's function, whose source must not affect the one of the same name.
 const HOMONYM_SQL: &str = "CREATE SCHEMA other; CREATE FUNCTION other.set_tenant() RETURNS text
     LANGUAGE sql AS $$ SELECT set_config('app.tenant', '', true) $$";
-const RESET_SQL: &str = "TRUNCATE items, postings, audits; UPDATE accounts SET balance = 100";
+const RESET_SQL: &str =
+    "TRUNCATE items, postings, audits RESTART IDENTITY; UPDATE accounts SET balance = 100";
 const CONTENT_SQL: &str = "SELECT concat_ws(' ', ARRAY(SELECT name FROM items ORDER BY 1),
     ARRAY(SELECT balance FROM accounts ORDER BY id), ARRAY(SELECT (amount, tenant) FROM postings ORDER BY 1),
     ARRAY(SELECT note FROM audits ORDER BY 1))";
@@ -91,7 +92,7 @@ async fn compare_program(cluster: &Cluster, program: &str) -> bool {
     true
 }
 
-const PROGRAMS: [&str; 18] = [
+const PROGRAMS: &[&str] = &[
     // A reader's rollback does not undo the triggers of a block that has committed meanwhile.
     "a BEGIN; INSERT INTO postings (amount) VALUES (0)
      b BEGIN; SELECT 1
@@ -179,7 +180,92 @@ const PROGRAMS: [&str; 18] = [
      a BEGIN; INSERT INTO items VALUES ('b')
      b INSERT INTO items VALUES ('a')
      a ROLLBACK",
+    // Names and scopes that are computed, also in a trigger.
+    "a SET app.tenant = 'a'; SELECT set_config('app.' || 'tenant', 'x', false)
+     b SET app.tenant = 'b'
+     a BEGIN; SELECT set_context('tenant', 'local', true); SHOW app.tenant; COMMIT; SHOW app.tenant
+     a SELECT set_context('tenant', 'session', false)
+     b SHOW app.tenant; BEGIN; INSERT INTO logins VALUES ('trigger', true); SHOW app.tenant
+     a SHOW app.tenant
+     b COMMIT; SHOW app.tenant; INSERT INTO logins VALUES ('kept', false)
+     a SHOW app.tenant; SELECT reset_tenant()
+     b SHOW app.tenant
+     a SHOW app.tenant",
+    "a BEGIN; SET LOCAL app.tenant = 'x'; SELECT set_tenant('x'); COMMIT
+     a SHOW app.tenant
+     a BEGIN; DO $$BEGIN SET LOCAL app.tenant = 'y'; END$$; SHOW app.tenant; COMMIT
+     a SHOW app.tenant",
+    "a SET app.tenant = 'x'
+     a BEGIN; SELECT set_local_context('tenant', 'y'); SHOW app.tenant; COMMIT
+     a SHOW app.tenant
+     a BEGIN; SELECT set_scoped_tenant('y', true); SHOW app.tenant; COMMIT
+     a BEGIN; SELECT set_scoped_tenant('z', true); SHOW app.tenant; COMMIT",
+    "a SELECT set_port('servers')
+     b SELECT 1
+     a SELECT port FROM servers",
+    "a INSERT INTO audits DEFAULT VALUES
+     b SELECT lower('A'), get_balance(1)
+     a SELECT currval('audits_id_seq')",
+    "a BEGIN; UPDATE servers SET port = 1 WHERE id = 1
+     b UPDATE servers SET port = 2 WHERE id IN (2, 3)
+     a COMMIT",
+    // A reader's rollback keeps what others have written meanwhile.
+    "a SET app.tenant = 'x'
+     a BEGIN; SET app.tenant = 'y'; SELECT get_balance(1); SAVEPOINT s; SELECT 1
+     b INSERT INTO items VALUES ('b')
+     a ROLLBACK TO s; SELECT 1; ROLLBACK; SHOW app.tenant",
+    // A block's end closes its cursors.
+    "a BEGIN; SELECT stage_amount(1); DECLARE rows CURSOR FOR TABLE staged; FETCH rows; COMMIT
+     a BEGIN; DECLARE rows CURSOR FOR SELECT 1; CLOSE ALL; DECLARE rows CURSOR FOR SELECT 2
+     b INSERT INTO deposits VALUES (1)
+     b SELECT 1
+     a ROLLBACK; FETCH rows",
+    // Queries of other rows, and a cursor that is older than the writes.
+    "b BEGIN; DECLARE rows CURSOR FOR SELECT balance FROM accounts ORDER BY id
+     a BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1
+     b FETCH rows; SELECT balance FROM accounts WHERE id = 2; SELECT get_balance(3)
+     a UPDATE accounts SET balance = 2 WHERE id = 2; ROLLBACK
+     b COMMIT",
 ];
+
+/// A server runs each without a wait, and the endpoint cannot give its results.
+const REFUSED_PROGRAMS: &[&str] = &[
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b SELECT balance FROM accounts WHERE id = 1
+     a COMMIT",
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b SELECT get_balance(1)
+     a ROLLBACK",
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b SELECT count(*) FROM accounts WHERE balance > 0
+     a UPDATE accounts SET balance = 200 WHERE id = 1; COMMIT",
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b BEGIN; DECLARE rows CURSOR FOR SELECT sum(balance) FROM accounts
+     a UPDATE accounts SET balance = 200 WHERE id = 2; COMMIT
+     b FETCH rows; COMMIT",
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b INSERT INTO audits (note) SELECT sum(balance) FROM accounts
+     a UPDATE accounts SET balance = 200 WHERE id = 2; COMMIT",
+    "a BEGIN; DECLARE rows CURSOR FOR SELECT id FROM accounts ORDER BY id FOR UPDATE; FETCH rows
+     b UPDATE accounts SET balance = 0 WHERE id = 3
+     a FETCH ALL rows; COMMIT",
+    "a BEGIN; SELECT set_local_context('tenant', 'x')
+     b INSERT INTO audits (note) VALUES (nullif(current_setting('app.tenant', true), ''))
+     a SHOW app.tenant; COMMIT",
+    "a BEGIN; SELECT set_scoped_tenant('x', true); COMMIT
+     a INSERT INTO audits (note) VALUES (current_setting('app.tenant'))",
+];
+
+#[tokio::test]
+async fn programs_whose_results_would_differ_are_refused() {
+    let cluster = start_comparison_cluster().await;
+    for program in REFUSED_PROGRAMS {
+        assert!(
+            !compare_program(&cluster, program).await,
+            "the program was accepted:\n{program}"
+        );
+    }
+}
 
 #[tokio::test]
 async fn programs_have_the_results_of_a_server() {
@@ -233,4 +319,74 @@ async fn random_programs_on_separate_rows_have_the_results_of_a_server() {
         );
         compare_program(&cluster, &generate_program(seed, true)).await;
     }
+}
+
+/// Changes a setting in every way that the endpoint can follow, and stores what each connection has.
+fn generate_setting_program(seed: u64) -> Program {
+    let mut generator = fastrand::Rng::with_seed(seed);
+    let mut program = "0 SET app.tenant = 'none'\n1 SET app.tenant = 'none'\n".to_owned();
+    for number in 0..30 {
+        let (index, value, is_local) =
+            (generator.usize(..2), generator.usize(..2), generator.bool());
+        let text = match generator.usize(..14) {
+            0 | 1 => "BEGIN".to_owned(),
+            2 | 3 => "COMMIT".to_owned(),
+            4 => format!("SET LOCAL app.tenant = '{value}'"),
+            5 => format!("SELECT set_tenant('{value}')"),
+            6 => format!("SELECT set_context('tenant', '{value}', {is_local})"),
+            7 => format!("SELECT set_config('app.' || 'tenant', '{value}', {is_local})"),
+            8 => format!("INSERT INTO logins VALUES ('{value}', {is_local})"),
+            9 => {
+                format!("DO $$BEGIN PERFORM set_config('app.tenant', '{value}', {is_local}); END$$")
+            }
+            10 => "SELECT ensure_tenant()".to_owned(),
+            _ => format!("INSERT INTO items VALUES ('{number} ' || current_setting('app.tenant'))"),
+        };
+        program += &format!("{index} {text}\n");
+    }
+    program + "0 COMMIT; SHOW app.tenant\n1 COMMIT; SHOW app.tenant"
+}
+
+#[tokio::test]
+async fn random_settings_have_the_values_of_a_server() {
+    let cluster = start_comparison_cluster().await;
+    for program in (0..12).map(generate_setting_program) {
+        assert!(
+            compare_program(&cluster, &program).await,
+            "the program was refused:\n{program}"
+        );
+    }
+}
+
+/// Another connection reads in some way while a block is open, which then rolls back.
+fn generate_reading_program(seed: u64) -> Program {
+    let mut generator = fastrand::Rng::with_seed(seed);
+    let (id, other_id) = (generator.usize(1..=3), generator.usize(1..=3));
+    let writes = [
+        format!("UPDATE accounts SET balance = 0 WHERE id = {id}"),
+        format!("DELETE FROM accounts WHERE id = {id}"),
+        format!("SELECT add_amount({id}, -100)"),
+        format!("INSERT INTO accounts VALUES (-{id}, 1)"),
+    ];
+    let reads = [
+        format!("SELECT balance FROM accounts WHERE id = {other_id}"),
+        format!("SELECT count(*) FROM accounts WHERE balance > 0 AND id <= {other_id}"),
+        format!("SELECT get_balance({other_id})"),
+        format!("SELECT (SELECT sum(balance) FROM accounts WHERE id <= {other_id})"),
+        format!(
+            "BEGIN; DECLARE rows CURSOR FOR SELECT get_balance({other_id}); FETCH rows; COMMIT"
+        ),
+    ];
+    let [write, read] = [&writes[..], &reads].map(|texts| generator.choice(texts).unwrap());
+    format!("a BEGIN; {write}\nb {read}\na ROLLBACK\nb {read}")
+}
+
+#[tokio::test]
+async fn random_queries_beside_an_open_block_have_the_results_of_a_server_or_are_refused() {
+    let cluster = start_comparison_cluster().await;
+    let mut accepted_count = 0;
+    for program in (0..16).map(generate_reading_program) {
+        accepted_count += usize::from(compare_program(&cluster, &program).await);
+    }
+    assert!(accepted_count > 0, "every program was refused");
 }

@@ -4,6 +4,7 @@ mod background_work;
 mod boundaries;
 mod comparison;
 mod credentials;
+mod deposed_primary;
 mod drivers;
 mod failures;
 mod image_connections;

@@ -42,7 +42,8 @@ async fn read_balance_after(
 
 #[tokio::test]
 async fn statement_waits_for_the_lock_of_another_connection() {
-    let mut cluster = start_program_cluster(Cluster::create_builder()).await;
+    let builder = Cluster::create_builder().inject_faults(&["extend_sql_grace_period"]);
+    let mut cluster = start_program_cluster(builder).await;
     let advisory_lock = "SELECT pg_advisory_xact_lock(5)";
     for (lock, statement) in [
         (ROW_LOCK, ROW_LOCK),
@@ -64,6 +65,25 @@ async fn statement_waits_for_the_lock_of_another_connection() {
             "SELECT FROM accounts, generate_series(1, 1) FOR UPDATE OF accounts",
         ),
         (ROW_LOCK, "LOCK accounts"),
+        (ROW_LOCK, "TABLE locked_accounts"),
+        ("TABLE locked_accounts", ROW_LOCK),
+        ("TABLE locked_accounts", "TABLE locked_accounts"),
+        (
+            ROW_LOCK,
+            "BEGIN; DECLARE rows CURSOR FOR SELECT add_amount(1, 0); FETCH rows; COMMIT",
+        ),
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "SELECT sum(balance) FROM accounts",
+        ),
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "SELECT count(*) FROM accounts WHERE balance > 0",
+        ),
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "INSERT INTO audits (note) VALUES (get_balance(1))",
+        ),
         ("SELECT add_amount(1, 0)", ROW_LOCK),
         (
             "LOCK items IN SHARE MODE",
@@ -96,6 +116,26 @@ async fn statement_waits_for_the_lock_of_another_connection() {
 }
 
 #[tokio::test]
+async fn deferred_trigger_waits_for_the_lock_of_another_connection() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    for lock in [
+        ROW_LOCK,
+        "UPDATE accounts SET balance = balance WHERE id = 1",
+        "SELECT add_amount(1, 0)",
+        "SELECT pg_advisory_xact_lock(8)",
+    ] {
+        let balance = read_balance_after(
+            &cluster,
+            "",
+            lock,
+            "INSERT INTO deposits VALUES (50); COMMIT",
+        )
+        .await;
+        assert_eq!(balance, "57", "the deposit did not wait for {lock}");
+    }
+}
+
+#[tokio::test]
 async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let insert = insert_item("a");
@@ -116,7 +156,7 @@ async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
         ),
         (
             posting,
-            &format!("BEGIN; {posting}; COMMIT; SELECT 1"),
+            &format!("BEGIN; {posting}; COMMIT; TABLE audits"),
             "deferred trigger that writes",
         ),
         (
@@ -153,12 +193,31 @@ async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
         ["a", "query", "ROLLBACK"]
     ]);
     run_program(&cluster, steps).await;
+    for notification in ["NOTIFY events", "SELECT send_event()"] {
+        let steps = json!([
+            ["a", "query", format!("BEGIN; {insert}")],
+            ["b", "query", notification],
+            ["a", "query", "ROLLBACK"]
+        ]);
+        assert_program_fails(&cluster, steps, "do not overlap").await;
+    }
+}
+
+#[tokio::test]
+async fn lastval_is_not_that_of_another_connection_in_autocommit() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let insert = "INSERT INTO audits DEFAULT VALUES";
     let steps = json!([
-        ["a", "query", "BEGIN; SELECT 1"],
-        ["b", "query", "NOTIFY events"],
-        ["a", "query", "ROLLBACK"]
+        ["b", "query", insert],
+        ["c", "query", format!("{insert}; SELECT lastval()")],
+        ["b", "query", "SELECT lastval()"],
     ]);
-    assert_program_fails(&cluster, steps, "do not overlap").await;
+    let results = run_program(&cluster, steps).await;
+    assert_eq!(
+        results,
+        json!(["", "2", "error 55000"]),
+        "lastval is another connection's"
+    );
 }
 
 #[tokio::test]
@@ -196,5 +255,20 @@ async fn connection_sees_nothing_of_a_closed_one_and_no_sequence_value_of_anothe
         [&results[8], &results[9]],
         ["2", "error 55000"],
         "lastval is another connection's"
+    );
+}
+
+#[tokio::test]
+async fn deadlock_on_the_lock_of_a_committed_block_is_not_answered_by_the_handler() {
+    let cluster = start_cluster(Cluster::create_builder()).await;
+    let deadlock = "DO $$BEGIN RAISE deadlock_detected; END$$";
+    let payload = json!({"steps": [insert_item("a"), deadlock]});
+    let client = cluster.get_client();
+    let response = client
+        .invoke_function(FUNCTION_NAME, "deadlock", payload)
+        .await;
+    assert_eq!(
+        response.status, 503,
+        "the request was answered: {response:?}"
     );
 }

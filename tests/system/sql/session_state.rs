@@ -247,13 +247,13 @@ async fn worker_terminates_if_its_writes_are_rolled_back() {
 async fn deferred_trigger_refuses_a_commit_by_the_settings_of_its_block() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let block = "BEGIN; SET LOCAL app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (1, 'x'); COMMIT";
-    for (last_statement, expected_message) in [
-        ("", "SQLSTATE 23514"),
-        ("SELECT 1", "SQLSTATE 23514"),
-        (
-            "INSERT INTO items VALUES ('a')",
-            "have left deferred triggers",
-        ),
+    let correction = block.replace("(1, ", "(-1, ");
+    let claims = "INSERT INTO claims VALUES ('a'), ('a')";
+    for (block, last_statement, expected_message) in [
+        (block, "", "SQLSTATE 23514"),
+        (block, "SELECT 1", "SQLSTATE 23514"),
+        (block, &correction, "SQLSTATE 23514"),
+        (claims, "DELETE FROM claims", "SQLSTATE 23505"),
     ] {
         let steps = json!([["a", "query", block], ["b", "query", last_statement]]);
         assert_program_fails(&cluster, steps, expected_message).await;

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use super::*;
 
 const INSERTED: &str = "INSERT 0 1";
+const OTHER_LOCK: &str = "SELECT pg_advisory_xact_lock(2)";
 const ADVISORY_LOCK: &str = "SELECT pg_advisory_xact_lock_shared(1)";
 
 /// Each step is paired with its expected result.
@@ -38,7 +39,11 @@ async fn blocks_settings_and_errors_behave_as_on_a_server() {
     restart_with_faults(&mut cluster, &["ignore_foreign_writes"]).await;
     run_steps(&cluster, create_conflicting_rollback()).await;
     assert_eq!(take_items(&cluster).await, [""; 0]);
-    let results = run_steps(&cluster, create_unlocking_rollback(ADVISORY_LOCK)).await;
+    let results = run_steps(
+        &cluster,
+        create_unlocking_rollback(OTHER_LOCK, ADVISORY_LOCK),
+    )
+    .await;
     assert_eq!(results[3], 0);
 }
 
@@ -58,7 +63,7 @@ async fn check_blocks(cluster: &Cluster) {
         [insert_item("undone"), INSERTED],
         [insert_item("b"), "error 23505"],
         ["SELECT 1", "error 25P02"],
-        [["b", "SELECT count(*) FROM items"], 2],
+        [["b", "SELECT count(*) FROM items WHERE name <> 'b'"], 1],
         ["ROLLBACK TO first", "ROLLBACK"],
         [insert_item("c"), INSERTED],
         ["RELEASE first", "RELEASE"],
@@ -94,9 +99,9 @@ fn create_conflicting_rollback() -> Value {
 }
 
 /// The fourth step counts the locks that the connection `b` has taken and still holds.
-fn create_unlocking_rollback(lock: &str) -> Value {
+fn create_unlocking_rollback(first_statement: &str, lock: &str) -> Value {
     json!([
-        "BEGIN; SELECT 1",
+        format!("BEGIN; {first_statement}"),
         ["b", format!("BEGIN; {lock}")],
         "ROLLBACK",
         [
@@ -116,9 +121,9 @@ async fn check_overlapping_blocks(cluster: &Cluster) {
         [insert_item("c"), INSERTED],
         ["COMMIT", "COMMIT"],
         [["b", "COMMIT"], "COMMIT"],
-        // Another connection's reads, failed writes and rolled-back writes prevent no rollback.
+        // Another connection's reads of other rows, failed writes and rolled-back writes prevent no rollback.
         [format!("BEGIN; {}", insert_item("undone")), INSERTED],
-        [["b", "SELECT count(*) FROM items"], 4],
+        [["b", "SELECT count(*) FROM items WHERE name < 'd'"], 3],
         [["b", insert_item("a")], "error 23505"],
         [
             ["b", format!("BEGIN; {}; ROLLBACK", insert_item("other"))],
@@ -128,8 +133,11 @@ async fn check_overlapping_blocks(cluster: &Cluster) {
     ]);
     assert_steps(cluster, pairs, &["a", "b", "c"]).await;
     assert_transaction_fails(cluster, create_conflicting_rollback(), "do not overlap").await;
+    let steps = create_unlocking_rollback(OTHER_LOCK, ADVISORY_LOCK);
+    assert_transaction_fails(cluster, steps, "do not overlap").await;
     for lock in [ADVISORY_LOCK, "LOCK items IN SHARE MODE"] {
-        assert_transaction_fails(cluster, create_unlocking_rollback(lock), "do not overlap").await;
+        let results = run_steps(cluster, create_unlocking_rollback("SELECT 1", lock)).await;
+        assert_eq!(results[3], 1, "a reader's rollback has released {lock}");
     }
 }
 

@@ -1,33 +1,33 @@
 //! Does what a server does at a block's `COMMIT`, and a released savepoint does not: it runs the
-//! deferred triggers, restores the modes of constraints, and empties or drops temporary tables.
+//! deferred triggers and checks, restores the modes of constraints, and empties or drops temporary tables.
 //!
-//! That waits until the next statement, so the last block's end shares the request of the commit.
-
-use std::collections::HashSet;
+//! That waits until the next statement, so the last block's end shares the request of the commit. Only
+//! beside another open block do the triggers run at once, since they may have to wait for its locks.
 
 use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::SqlStatement;
 
-use super::usage::TableId;
-use super::{ISOLATED_ID, Transaction};
+use tokio::time::Instant;
+
+use super::usage::{USAGE_SQL, Usage};
+use super::{Caller, ISOLATED_ID, Transaction};
 use crate::effects::{Effects, Kind};
 use crate::error::GuestError;
+use crate::frames::ConnectionId;
 use crate::literals::{format_ids, list_values};
 use crate::settings::Settings;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BlockEnds {
     /// The settings at the `COMMIT` of the blocks whose deferred triggers have not run.
     trigger_settings: Option<Settings>,
     /// Those blocks ended with different settings, and their triggers can only run together.
     has_mixed_settings: bool,
-    /// A trigger has failed. A later block can still satisfy it, so they all wait for the commit.
-    has_failed_trigger: bool,
+    /// One of those triggers can write, so no statement must run before it.
+    has_writing_trigger: bool,
     has_set_constraints: bool,
-    /// The database has no deferred trigger.
+    /// The database has no deferrable constraint.
     is_schema_plain: bool,
-    /// The tables of the blocks that have committed beside an open one, since the last statement.
-    overlapped_table_ids: Option<HashSet<TableId>>,
 }
 
 impl BlockEnds {
@@ -36,13 +36,10 @@ impl BlockEnds {
         self.has_set_constraints |= effects.is_setting_constraints;
     }
 
-    pub(super) fn record_commit(&mut self, table_ids: HashSet<TableId>, settings: &Settings) {
+    pub(super) fn record_commit(&mut self, settings: &Settings) {
         let earlier = self.trigger_settings.replace(settings.clone());
         self.has_mixed_settings |=
             earlier.is_some_and(|earlier| settings.create_change(&earlier).is_some());
-        self.overlapped_table_ids
-            .get_or_insert_default()
-            .extend(table_ids);
     }
 }
 
@@ -53,26 +50,10 @@ impl Transaction {
         if ends.is_schema_plain {
             (ends.trigger_settings, ends.has_mixed_settings) = (None, false);
         }
-        let table_ids = ends.overlapped_table_ids.take();
-        if ends.trigger_settings.is_some() && self.can_run_triggers(table_ids).await? {
-            self.check_trigger_settings().await?;
-            let ends = &mut self.block_ends;
-            if !ends.has_failed_trigger || ends.has_set_constraints {
-                let restores_modes = std::mem::take(&mut ends.has_set_constraints);
-                let settings = ends.trigger_settings.clone().unwrap_or_default();
-                let call = format!("SELECT clonesafe_api.try_deferred_triggers({restores_modes})");
-                self.release_readers();
-                let result = self
-                    .run_block_end(&settings, vec![create_command(call)])
-                    .await?;
-                if result == "done" {
-                    self.frames.record_write(ISOLATED_ID);
-                }
-                let ends = &mut self.block_ends;
-                (ends.has_failed_trigger, ends.is_schema_plain) =
-                    (result == "failed", result == "plain");
-                ends.trigger_settings.take_if(|_| !ends.has_failed_trigger);
-            }
+        // The triggers of an open block would run too, before that block is complete.
+        if ends.trigger_settings.is_some() && self.locks.blocks.is_empty() {
+            self.release_readers();
+            self.run_triggers(ISOLATED_ID).await?;
         }
         if let Some(statement) = self.temporary_tables.take_statement() {
             self.release_readers();
@@ -92,43 +73,111 @@ impl Transaction {
         }
     }
 
-    /// Returns false if the triggers of an open block would run too, before that block is complete.
-    async fn can_run_triggers(
+    /// Returns until when the caller waits if a committed block's trigger has yet to write.
+    pub(super) fn wait_for_triggers(
         &mut self,
-        committed_ids: Option<HashSet<TableId>>,
-    ) -> Result<bool, GuestError> {
-        let writers = Vec::from_iter(
-            self.locks
-                .blocks
-                .values()
-                .filter(|block| block.may_have_written || block.has_row_locks),
-        );
-        if writers.is_empty() {
-            return Ok(true);
+        caller: &Caller,
+    ) -> Result<Option<Instant>, GuestError> {
+        if !self.block_ends.has_writing_trigger || !caller.effects.may_use_tables() {
+            return Ok(None);
         }
-        let Some(committed_ids) = committed_ids else {
-            return Ok(false);
-        };
-        // No trigger can wait for a row lock, so each of them counts as overlapping such a block.
-        let has_row_locks = writers.iter().any(|block| block.has_row_locks);
-        let open_ids = writers.iter().flat_map(|block| &block.table_ids);
-        let open_ids = format_ids(open_ids.chain(committed_ids.iter().filter(|_| has_row_locks)));
-        let committed_ids = format_ids(&committed_ids);
-        let query = create_command(format!(
-            "SELECT clonesafe_api.classify_triggers({committed_ids}, {open_ids})"
-        ));
-        match self
-            .run_block_end(&self.applied_settings.clone(), vec![query])
-            .await?
-            .as_str()
+        if !self.locks.blocks.contains_key(&caller.id)
+            && let Some(end) = self.find_long_grace_end(caller)
         {
-            "writing" => {
-                let message = "a block has committed with a deferred trigger that writes, which cannot run \
-                    while another connection's open block has deferred triggers or row locks; do not overlap such blocks";
-                Err(self.fail_invocation(message, true))
-            }
-            result => Ok(result == "separate"),
+            return Ok(Some(end));
         }
+        let message = "a block has committed with a deferred trigger that writes, which cannot run \
+            while another connection's open block has deferred triggers or constraints; do not overlap such blocks";
+        Err(self.fail_invocation(message, true))
+    }
+
+    /// Runs the deferred triggers of the caller's block if another one is open. Returns until when its
+    /// `COMMIT` waits if they may need a lock of that block.
+    pub(crate) async fn prepare_commit(
+        &mut self,
+        caller: &Caller<'_>,
+    ) -> Result<Option<Instant>, GuestError> {
+        let id = caller.id;
+        let has_written = |transaction: &Self| {
+            transaction
+                .locks
+                .blocks
+                .get(&id)
+                .is_some_and(|block| block.may_have_written)
+        };
+        if self.block_ends.is_schema_plain
+            || !has_written(self)
+            || !self.has_foreign_block(caller).await? && !self.locks.has_dependents(id)
+            || !has_written(self)
+        {
+            return Ok(None);
+        }
+        self.measure_usage(caller, None).await?;
+        let query = create_command(format!(
+            "SELECT clonesafe_api.classify_deferred_triggers({}, {})",
+            format_ids(&self.locks.blocks[&id].table_ids),
+            format_ids(&self.locks.list_foreign_table_ids(id)),
+        ));
+        let kind = self.run_block_end(caller.settings, vec![query]).await?;
+        self.block_ends.is_schema_plain = !kind.contains("defined");
+        if kind.contains("queued") || self.block_ends.has_set_constraints {
+            let is_writing = kind.contains("writing");
+            if kind.contains("shared") {
+                self.block_ends.has_writing_trigger |= is_writing;
+                return Ok(None);
+            }
+            if !self.try_triggers(caller).await? {
+                return is_writing.then(|| self.block_statement(caller)).transpose();
+            }
+        }
+        self.locks.blocks.entry(id).or_default().has_run_triggers = true;
+        Ok(None)
+    }
+
+    /// Returns false, and leaves the triggers queued, if they may have needed a lock of another block.
+    async fn try_triggers(&mut self, caller: &Caller<'_>) -> Result<bool, GuestError> {
+        self.check_unlisted_settings(caller)?;
+        let digests = self.compute_digests(caller.id).await?;
+        self.measure_usage(caller, None).await?;
+        let (saved_ends, frame_count) =
+            (self.block_ends.clone(), self.frames.count_frames(caller.id));
+        self.block_ends.record_commit(caller.settings);
+        self.release_readers();
+        self.frames
+            .push_frame(caller.id, self.applied_settings.clone());
+        self.run_triggers(caller.id).await?;
+        let response = self
+            .send_commands(vec![create_command(USAGE_SQL)], usize::MAX)
+            .await?;
+        let usage = Usage::parse(&response.outputs.concat());
+        self.check_dependent_tables(caller.id, Some(&usage))?;
+        if !self.locks.accept_overlap(caller, false, &[], &[], usage) {
+            self.block_ends = saved_ends;
+            return self.undo_frames(caller.id, frame_count).map(|()| false);
+        }
+        self.check_digests(digests).await.map(|()| true)
+    }
+
+    /// A failure ends the invocation, because the driver has been told that its block is committed.
+    async fn run_triggers(&mut self, writer_id: ConnectionId) -> Result<(), GuestError> {
+        self.check_trigger_settings().await?;
+        let ends = std::mem::take(&mut self.block_ends);
+        let restores_modes = ends.has_set_constraints;
+        let call = format!("SELECT clonesafe_api.check_deferred_constraints({restores_modes})");
+        let settings = ends.trigger_settings.unwrap_or_default();
+        if self
+            .run_block_end(&settings, vec![create_command(call)])
+            .await?
+            == "f"
+        {
+            self.block_ends.is_schema_plain = true;
+        } else {
+            self.frames.record_write(writer_id);
+            if self.has_setting_code {
+                self.applied_settings.record_unlisted_change();
+            }
+        }
+        Ok(())
     }
 
     /// Returns the statements that run the remaining deferred triggers with their block's settings.
@@ -159,7 +208,7 @@ impl Transaction {
                 != "f"
             {
                 let message = "transaction blocks with different settings have left deferred triggers \
-                    that could not run at their COMMIT, because one failed or another block was open";
+                    that could not run at their COMMIT, because another block was open; do not overlap such blocks";
                 return Err(self.fail_invocation(message, true));
             }
         }
@@ -177,7 +226,9 @@ impl Transaction {
         request.extend(statements);
         let response = self.send_statements(request, None).await?;
         if response.has_error {
-            return Err(self.fail_with_response("the end of a transaction block failed", &response));
+            return Err(
+                self.fail_with_response("the COMMIT of a transaction block failed", &response)
+            );
         }
         let values = response
             .outputs

@@ -2,8 +2,11 @@
 
 mod block_end;
 pub(crate) mod conclusion;
+mod cursors;
 mod overlap;
+mod reads;
 mod row_check;
+mod setting_values;
 mod temporary_tables;
 mod usage;
 
@@ -18,18 +21,18 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use self::block_end::BlockEnds;
-use self::overlap::{Admission, Locks};
+use self::cursors::Cursors;
+use self::overlap::{Admission, Block, Capability, Locks, is_repeatable};
+use self::reads::Digests;
 use self::temporary_tables::TemporaryTables;
-use self::usage::{USAGE_SQL, Usage};
+use self::usage::{TableId, USAGE_SQL, Usage};
 use crate::binding::Binding;
-use crate::effects::{CursorUse, Effects};
+use crate::effects::{Effects, Kind};
 use crate::endpoint::WorkerState;
 use crate::error::{GuestError, QUERY_CANCELED, find_error_code};
 use crate::frames::{ConnectionId, Frames};
 use crate::remote::{Begin, RemoteTransaction};
-use crate::setting_changes::{
-    add_queried_settings, add_reported_settings, create_setting_query, has_setting_query,
-};
+use crate::setting_changes::SettingQueries;
 use crate::settings::{Scope, Settings};
 
 /// Bounds a statement outside an invocation.
@@ -82,6 +85,11 @@ pub(crate) struct Transaction {
     locks: Locks,
     block_ends: BlockEnds,
     temporary_tables: TemporaryTables,
+    cursors: Cursors,
+    /// False once the database is known to have no function that changes a setting.
+    has_setting_code: bool,
+    /// The open block whose local settings another connection's statement would discard.
+    unlisted_owner_id: Option<ConnectionId>,
     /// Changes when a block that may hold locks ends.
     pub(crate) block_end_signal: watch::Sender<()>,
     /// The connection to which `currval` and `lastval` would answer.
@@ -107,6 +115,9 @@ impl Transaction {
             locks: Locks::default(),
             block_ends: BlockEnds::default(),
             temporary_tables: TemporaryTables::default(),
+            cursors: Cursors::default(),
+            has_setting_code: true,
+            unlisted_owner_id: None,
             block_end_signal: watch::Sender::default(),
             sequence_user_id: None,
             has_committed_writes: false,
@@ -136,12 +147,16 @@ impl Transaction {
             false => vec![create_command("SET TRANSACTION READ ONLY")],
         };
         statements.extend(transaction.apply_settings(caller.settings));
+        let mut queries = SettingQueries::new(caller, &statement, true);
+        statements.extend(queries.watch.take());
         let index = statements.len();
         statements.push(statement);
-        statements.extend(create_setting_query(caller.setting_names, caller.effects));
+        statements.extend(queries.reads.iter().cloned());
         let end = End::Rollback(SqlRollback::default());
         let response = transaction.send_statements(statements, Some(end)).await?;
-        extract_output(caller, &response, index)
+        let mut output = transaction.extract_output(caller, &queries, &response, index)?;
+        output.settings.remove_unknown_values();
+        Ok(output)
     }
 
     /// After an error, the caller's innermost level may be rolled back already.
@@ -150,8 +165,30 @@ impl Transaction {
         caller: &Caller<'_>,
         statement: &SqlStatement,
     ) -> Result<Attempt, GuestError> {
+        let closed_names = &mut self.cursors.closed_names;
+        closed_names.append(&mut caller.worker.closed_portal_names.lock());
         self.verify_failures().await?;
         self.finish_blocks().await?;
+        if let Some(time) = self.wait_for_triggers(caller)? {
+            return Ok(Attempt::Blocked(time));
+        }
+        if self.unlisted_owner_id.is_some_and(|id| id != caller.id)
+            && let Some(time) = self.find_long_grace_end(caller)
+        {
+            return Ok(Attempt::Blocked(time));
+        }
+        self.check_unlisted_settings(caller)?;
+        let is_new_user = self.sequence_user_id.is_some_and(|id| id != caller.id);
+        if !caller.effects.called_names.is_empty()
+            && (is_new_user || self.frames.is_shared(caller.id))
+        {
+            self.has_foreign_block(caller).await?;
+            self.resolve_calls(caller).await?;
+        }
+        let digests = match self.may_take_locks(caller) {
+            true => self.compute_digests(caller.id).await?,
+            false => Digests::default(),
+        };
         let target_ids = match self.admit_statement(caller, statement).await? {
             Admission::Blocked(time) => return Ok(Attempt::Blocked(time)),
             Admission::Alone => None,
@@ -170,6 +207,7 @@ impl Transaction {
         // cannot do that, the statement gets one, whose end also lifts a read-only mode.
         let has_own_frame = frames.is_shared(id)
             || is_overlapping
+            || self.locks.has_dependents(id)
             || caller.is_read_only
             // It is repeated if a migration has appended a column.
             || Binding::parse(&statement.binding).is_some_and(|binding| binding.result_formats.len() > 1)
@@ -184,7 +222,11 @@ impl Transaction {
         let has_baseline =
             is_first_lock && !is_overlapping && !caller.is_implicit && self.has_committed_writes;
         statements.extend(has_baseline.then(|| create_command(USAGE_SQL)));
-        if caller.effects.may_take_locks()
+        let called_names = &caller.effects.called_names;
+        if (may_take_locks
+            || self
+                .locks
+                .has_capability(called_names, Capability::UseSequence))
             && self
                 .sequence_user_id
                 .replace(id)
@@ -193,16 +235,15 @@ impl Transaction {
             statements.push(create_command("DISCARD SEQUENCES"));
         }
         statements.extend(self.apply_settings(caller.settings));
+        let mut setting_queries = SettingQueries::new(caller, statement, self.has_setting_code);
+        statements.extend(setting_queries.watch.take());
         let read_only = caller.is_read_only.then_some("SET TRANSACTION READ ONLY");
         statements.extend(read_only.map(create_command));
         let lock_count = is_write_recorded.then(|| create_command(LOCK_COUNT_SQL));
         statements.extend(lock_count.clone());
         let index = statements.len();
-        statements.push(SqlStatement {
-            closed_portal_names: std::mem::take(&mut caller.worker.closed_portal_names.lock()),
-            ..statement.clone()
-        });
-        statements.extend(create_setting_query(caller.setting_names, caller.effects));
+        statements.push(statement.clone());
+        statements.extend(setting_queries.reads.iter().cloned());
         let table_query = self
             .temporary_tables
             .create_query(caller.effects, &statement.text);
@@ -213,7 +254,7 @@ impl Transaction {
         statements.extend(lock_count);
 
         let response = self.send_commands(statements, command_count).await?;
-        let result = extract_output(caller, &response, index);
+        let result = self.extract_output(caller, &setting_queries, &response, index);
         let output = match Self::check_cancellation(caller).and(result) {
             Ok(output) => output,
             Err(error) => {
@@ -226,31 +267,31 @@ impl Transaction {
             }
         };
         self.applied_settings.clone_from(&output.settings);
+        self.record_settings(caller, &output.settings)?;
         let get_usage =
             |index: usize| Usage::parse(response.outputs.get(index).map_or(&[], |output| output));
         if let Some(target_ids) = &target_ids {
-            if !(self.locks).accept_overlap(
-                caller,
-                target_ids,
-                &output.messages,
-                get_usage(usage_index),
-            ) {
-                if statement.is_continued || caller.effects.cursor_use == Some(CursorUse::Fetch) {
-                    // A rollback does not move a cursor back, so a second run would skip rows.
-                    let message = "a cursor that locks or writes has read a table that the open transaction \
-                        block of another of the handler's connections holds; end that block first";
-                    return Err(self.fail_invocation(message, true));
-                }
+            let usage = get_usage(usage_index);
+            if let Some(time) =
+                self.check_overlap(caller, statement, target_ids, &output.messages, usage)?
+            {
                 self.undo_frames(id, frame_count)?;
-                return self.block_statement(caller).map(Attempt::Blocked);
+                return Ok(Attempt::Blocked(time));
             }
         } else if may_take_locks {
             self.locks
                 .record_unmeasured(id, has_baseline.then(|| get_usage(command_count)));
         }
-        if may_take_locks {
+        if may_take_locks || self.may_take_locks(caller) {
             self.locks.record_statement(caller, statement);
             self.block_ends.record_statement(caller.effects);
+        }
+        self.locks
+            .reader_ids
+            .extend(caller.effects.may_use_tables().then_some(id));
+        self.cursors.record_statement(caller);
+        if caller.effects.kind == Kind::Other {
+            (self.has_setting_code, self.locks.has_locking_relations) = (true, None);
         }
         if let Some(output) = table_index.and_then(|index| response.outputs.get(index))
             && self.temporary_tables.record_tables(id, output).is_err()
@@ -263,12 +304,52 @@ impl Transaction {
         if is_write_recorded
             && (response.outputs.get(index - 1) != response.outputs.last()
                 || caller.effects.is_notifying
+                || self.locks.has_capability(called_names, Capability::Notify)
                 || is_overlapping && caller.effects.takes_locks())
         {
             self.frames.record_write(id);
         }
         self.frames.release_frames(id, caller.depth);
+        self.check_digests(digests).await?;
         Ok(Attempt::Finished(output))
+    }
+
+    /// Judges a statement that has run beside other blocks, by the `usage` after it. Returns until when
+    /// it waits if it must be undone.
+    fn check_overlap(
+        &mut self,
+        caller: &Caller,
+        statement: &SqlStatement,
+        target_ids: &[TableId],
+        output: &[u8],
+        usage: Usage,
+    ) -> Result<Option<Instant>, GuestError> {
+        let dirty_ids = self.list_dirty_ids(caller, target_ids, &usage);
+        if !dirty_ids.is_empty()
+            && is_repeatable(caller, statement)
+            && let Some(end) = self.find_long_grace_end(caller)
+        {
+            return Ok(Some(end));
+        }
+        self.check_dependent_tables(caller.id, Some(&usage))?;
+        if !self.may_take_locks(caller) && !usage.has_locking_view {
+            self.locks.usage = usage;
+        } else if !(self.locks).accept_overlap(
+            caller,
+            statement.is_continued,
+            target_ids,
+            output,
+            usage,
+        ) {
+            if is_repeatable(caller, statement) {
+                return self.block_statement(caller).map(Some);
+            }
+            let message = "a cursor that locks or writes has read a table that the open transaction \
+                block of another of the handler's connections holds; end that block first";
+            return Err(self.fail_invocation(message, true));
+        }
+        self.record_dependent(caller, statement, &dirty_ids);
+        Ok(None)
     }
 
     /// The backend is not interrupted, so a cancelled statement is rolled back when it has ended.
@@ -287,6 +368,11 @@ impl Transaction {
         is_overlapping: bool,
     ) -> Result<(), GuestError> {
         match find_error_code(&error.0) {
+            // A server would have released the locks of those blocks, so the handler must not answer by this error.
+            Some("40P01") if self.has_committed_writes => {
+                let message = "a deadlock has occurred after a transaction block had committed";
+                return Err(self.fail_invocation(message, false));
+            }
             Some("40P01") => self.transient_error = Some("the handler failed after a deadlock"),
             Some("XX000") => {
                 self.transient_error =
@@ -344,15 +430,25 @@ impl Transaction {
         owner: ConnectionId,
         settings: &Settings,
     ) -> Result<(), GuestError> {
-        if let Some(block) = self.locks.remove_block(owner) {
-            self.block_end_signal.send_replace(());
-            if block.may_have_written {
-                self.has_committed_writes = true;
-                self.block_ends.record_commit(block.table_ids, settings);
-                self.temporary_tables.record_commit(owner);
+        if let Some(block) = self.end_block(owner).filter(|block| block.may_have_written) {
+            self.has_committed_writes = true;
+            if !block.has_run_triggers {
+                self.block_ends.record_commit(settings);
             }
+            self.temporary_tables.record_commit(owner);
         }
+        self.cursors.close_cursors(owner, 0);
         self.release_frames(owner, 0)
+    }
+
+    fn end_block(&mut self, owner: ConnectionId) -> Option<Block> {
+        self.locks.reader_ids.remove(&owner);
+        let has_settings = self.unlisted_owner_id.take_if(|id| *id == owner).is_some();
+        let block = self.locks.remove_block(owner);
+        if has_settings || block.is_some() {
+            self.block_end_signal.send_replace(());
+        }
+        block
     }
 
     pub(crate) fn release_frames(
@@ -360,11 +456,29 @@ impl Transaction {
         owner: ConnectionId,
         kept_count: usize,
     ) -> Result<(), GuestError> {
+        self.cursors.record_release(owner, kept_count);
         self.frames.release_frames(owner, kept_count);
         self.check_failure()
     }
 
-    pub(crate) fn roll_back_frames(
+    /// Undoes the owner's levels after the first `kept_count`, unless another connection depends on them.
+    pub(crate) async fn roll_back_block(
+        &mut self,
+        owner: ConnectionId,
+        kept_count: usize,
+    ) -> Result<(), GuestError> {
+        // A block that has only read has nothing to undo, so other connections' later writes can stay.
+        if !self.locks.blocks.contains_key(&owner) && !self.frames.can_roll_back(owner, kept_count)
+        {
+            self.frames.release_frames(owner, kept_count);
+        }
+        let digests = self.compute_digests(owner).await?;
+        self.check_dependent_tables(owner, None)?;
+        self.roll_back_frames(owner, kept_count)?;
+        self.check_digests(digests).await
+    }
+
+    fn roll_back_frames(
         &mut self,
         owner: ConnectionId,
         kept_count: usize,
@@ -374,9 +488,10 @@ impl Transaction {
                 .unverified_failures
                 .append(&mut block.failed_statements);
         }
-        if kept_count == 0 && self.locks.remove_block(owner).is_some() {
-            self.block_end_signal.send_replace(());
+        if kept_count == 0 {
+            self.end_block(owner);
         }
+        self.cursors.close_cursors(owner, kept_count);
         self.undo_frames(owner, kept_count)
     }
 
@@ -458,10 +573,13 @@ impl Transaction {
 
     async fn send_statements(
         &mut self,
-        statements: Vec<SqlStatement>,
+        mut statements: Vec<SqlStatement>,
         end: Option<End>,
     ) -> Result<SqlResponse, GuestError> {
         self.check_failure()?;
+        if let Some(statement) = statements.first_mut() {
+            statement.closed_portal_names = std::mem::take(&mut self.cursors.closed_names);
+        }
         // This stays if the future is dropped, which cancels the call.
         self.failure = Some(SqlFailure {
             message: "no ledger node answered before the deadline".to_owned(),
@@ -492,27 +610,4 @@ fn describe_failure(failure: &SqlFailure) -> GuestError {
         code,
         &format!("{}; nothing of this invocation commits", failure.message),
     )
-}
-
-/// The output after the one at `index` is that of the caller's setting query, if it has one.
-fn extract_output(
-    caller: &Caller,
-    response: &SqlResponse,
-    index: usize,
-) -> Result<StatementOutput, GuestError> {
-    let messages = response.outputs.get(index).filter(|_| !response.has_error);
-    let messages = messages.ok_or_else(|| get_error(response))?.clone();
-    let (mut settings, budget) = (caller.settings.clone(), &caller.worker.budget);
-    if has_setting_query(caller.setting_names, caller.effects)
-        && let Some(output) = response.outputs.get(index + 1)
-    {
-        add_queried_settings(&mut settings, output, budget)?;
-    }
-    let scope = if caller.is_implicit {
-        Scope::Session
-    } else {
-        Scope::Block
-    };
-    add_reported_settings(&mut settings, &response.parameter_statuses, scope, budget)?;
-    Ok(StatementOutput { messages, settings })
 }

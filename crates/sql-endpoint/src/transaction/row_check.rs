@@ -12,7 +12,7 @@ use clonesafe_protocol::rpc::SqlStatement;
 use super::{Caller, Transaction};
 use crate::binding::{Binding, TEXT_FORMAT};
 use crate::budget::Charge;
-use crate::effects::{Effects, TargetRows};
+use crate::effects::{Target, TargetRows, find_query};
 use crate::error::GuestError;
 use crate::lexer::Lexer;
 use crate::literals::{format_ids, list_values};
@@ -27,6 +27,8 @@ pub(super) struct Selection {
     statement: SqlStatement,
     /// The table and the condition.
     source: Bytes,
+    /// Where the condition starts in `source`.
+    condition_offset: usize,
     settings: Settings,
 }
 
@@ -38,11 +40,11 @@ pub(super) struct RowLock {
 
 impl Selection {
     pub(super) fn new(
-        effects: &Effects,
+        target: Option<&Target>,
         statement: &SqlStatement,
         settings: &Settings,
     ) -> Option<Self> {
-        let TargetRows::Selected(ranges) = &effects.target.as_ref()?.rows else {
+        let TargetRows::Selected(ranges) = &target?.rows else {
             return None;
         };
         Some(Self {
@@ -51,15 +53,32 @@ impl Selection {
                 .map(|range| &statement.text[range])
                 .concat()
                 .into(),
+            condition_offset: ranges[0].len(),
             statement: statement.clone(),
             settings: settings.clone(),
         })
+    }
+
+    /// Returns the rows of the query in `statement`, as the table `clonesafe_result`.
+    pub(super) fn from_query(statement: &SqlStatement, settings: &Settings) -> Self {
+        let source =
+            Bytes::from([b"(", find_query(&statement.text), b") AS clonesafe_result"].concat());
+        Self {
+            condition_offset: source.len(),
+            source,
+            statement: statement.clone(),
+            settings: settings.clone(),
+        }
+    }
+
+    pub(super) fn get_condition(&self) -> &[u8] {
+        &self.source[self.condition_offset..]
     }
 }
 
 impl RowLock {
     pub(super) fn new(caller: &Caller, statement: &SqlStatement) -> Option<Self> {
-        let selection = Selection::new(caller.effects, statement, caller.settings)?;
+        let selection = Selection::new(caller.effects.target.as_ref(), statement, caller.settings)?;
         let has_subquery = Lexer::new(&selection.source).any(|token| token.is_keyword("select"));
         let byte_count = 2 * statement.text.len() + statement.binding.len();
         let _charge = caller.worker.budget.charge_bytes(byte_count).ok()?;
@@ -69,12 +88,8 @@ impl RowLock {
 }
 
 impl Transaction {
-    /// Returns false if that is unknown.
-    pub(super) async fn are_rows_free(
-        &mut self,
-        caller: &Caller<'_>,
-        selection: &Selection,
-    ) -> Result<bool, GuestError> {
+    /// Returns the call that classifies a row, of which `locker` is the `xmax`.
+    pub(super) fn format_row_check(&self, caller: &Caller, locker: &str) -> String {
         let own_block = self.locks.blocks.get(&caller.id);
         let own_ids = format_ids(
             own_block
@@ -90,9 +105,18 @@ impl Transaction {
         let first_id =
             first_index.and_then(|index| self.locks.usage.transaction_ids.get(index + 1));
         let first_id = first_id.map_or("NULL".to_owned(), |id| format!("'{id}'"));
-        let column = format!(
-            "clonesafe_api.classify_row({ROW_ID_SQL}, xmin, xmax, {own_ids}, {finished_ids}, {first_id})"
-        );
+        format!(
+            "clonesafe_api.classify_row({ROW_ID_SQL}, xmin, {locker}, {own_ids}, {finished_ids}, {first_id})"
+        )
+    }
+
+    /// Returns false if that is unknown.
+    pub(super) async fn are_rows_free(
+        &mut self,
+        caller: &Caller<'_>,
+        selection: &Selection,
+    ) -> Result<bool, GuestError> {
+        let column = self.format_row_check(caller, "xmax");
         let Some(row_ids) = self
             .select_values(selection, &column)
             .await?
@@ -123,7 +147,7 @@ impl Transaction {
     }
 
     /// Returns the values of `column` other than NULL, or `None` if the query fails.
-    async fn select_values(
+    pub(super) async fn select_values(
         &mut self,
         selection: &Selection,
         column: &str,
@@ -132,6 +156,7 @@ impl Transaction {
             statement,
             source,
             settings,
+            ..
         } = selection;
         let Some(binding) = Binding::parse(&statement.binding) else {
             return Ok(None);

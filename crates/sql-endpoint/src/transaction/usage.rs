@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use crate::effects::{Effects, Kind, TargetRows};
 use crate::literals::list_values;
 
-pub(super) const USAGE_SQL: &str = "SELECT clonesafe_api.list_lock_usage()";
+pub(super) const USAGE_SQL: &str = "SELECT clonesafe_api.list_table_usage()";
 
 /// A table's OID.
 pub(super) type TableId = u32;
@@ -16,12 +16,14 @@ pub(super) const ADVISORY_ID: TableId = 0;
 #[derive(Clone, Copy, Default, PartialEq)]
 struct TableUsage {
     scan_count: u64,
+    /// Pages and rows. It also grows while an earlier scan continues.
+    read_count: u64,
     inserted_count: u64,
     /// Updated and deleted rows.
     changed_count: u64,
     /// Locks in a mode that blocks writes.
     strong_lock_count: u64,
-    /// It has triggers or rules. For advisory locks: some function's source mentions them.
+    /// It has rules, or triggers that use tables. For advisory locks: some function's source mentions them.
     has_code: bool,
 }
 
@@ -30,12 +32,16 @@ pub(super) struct Usage {
     tables: HashMap<TableId, TableUsage>,
     /// The IDs of the transaction and of its open savepoints, oldest first.
     pub(super) transaction_ids: Vec<u32>,
+    /// A view or a policy that locks or writes has been used, so any query may have done that.
+    pub(super) has_locking_view: bool,
 }
 
 /// A statement that has run while other connections' blocks held locks.
 pub(super) struct Overlap<'a> {
     pub(super) effects: &'a Effects,
     pub(super) has_volatile_call: bool,
+    /// It continues the scan of a cursor that locks rows.
+    pub(super) is_locking_fetch: bool,
     /// The statement's target and its partitions. Rows that it selects there are known to be free.
     pub(super) target_ids: &'a [TableId],
     /// From the command tag.
@@ -50,12 +56,14 @@ impl Usage {
     pub(super) fn parse(output: &[u8]) -> Self {
         let mut usage = Self::default();
         for row in list_values(output) {
+            usage.has_locking_view |= row == "views";
             let numbers = row.split(' ').filter_map(|number| number.parse().ok());
             match Vec::<u64>::from_iter(numbers)[..] {
                 [id] => usage.transaction_ids.extend(u32::try_from(id)),
                 [
                     id,
                     scan_count,
+                    read_count,
                     inserted_count,
                     changed_count,
                     strong_lock_count,
@@ -63,6 +71,7 @@ impl Usage {
                 ] => {
                     let table = TableUsage {
                         scan_count,
+                        read_count,
                         inserted_count,
                         changed_count,
                         strong_lock_count,
@@ -82,6 +91,33 @@ impl Usage {
         self.tables.iter().filter(is_used).map(|(id, _)| *id)
     }
 
+    /// Returns the tables whose rows or definitions may have changed since `before`.
+    pub(super) fn list_written_ids(&self, before: &Self) -> impl Iterator<Item = TableId> {
+        let get_counts = |table: &TableUsage| {
+            (
+                table.inserted_count,
+                table.changed_count,
+                table.strong_lock_count,
+            )
+        };
+        let is_written = move |(id, table): &(&TableId, &TableUsage)| {
+            **id != ADVISORY_ID && get_counts(&before.get_table(**id)) != get_counts(table)
+        };
+        self.tables.iter().filter(is_written).map(|(id, _)| *id)
+    }
+
+    pub(super) fn count_scans(&self, before: &Self, id: TableId) -> u64 {
+        (self.get_table(id).scan_count).saturating_sub(before.get_table(id).scan_count)
+    }
+
+    pub(super) fn has_changed_rows(&self, before: &Self, id: TableId) -> bool {
+        self.get_table(id).changed_count > before.get_table(id).changed_count
+    }
+
+    fn get_table(&self, id: TableId) -> TableUsage {
+        self.tables.get(&id).copied().unwrap_or_default()
+    }
+
     /// Returns whether any of these tables has triggers or rules.
     pub(super) fn has_code(&self, ids: &HashSet<TableId>) -> bool {
         let mut tables = self
@@ -98,11 +134,11 @@ impl Usage {
     /// Returns whether the statement since `before` may have needed a lock of another block.
     pub(super) fn has_conflict(&self, before: &Self, overlap: &Overlap) -> bool {
         let Overlap { effects, .. } = overlap;
-        let get_change = |id| {
-            let [old, new] =
-                [before, self].map(|usage| usage.tables.get(id).copied().unwrap_or_default());
+        let get_change = |id: &TableId| {
+            let [old, new] = [before, self].map(|usage| usage.get_table(*id));
             let change = TableUsage {
                 scan_count: new.scan_count.saturating_sub(old.scan_count),
+                read_count: new.read_count.saturating_sub(old.read_count),
                 inserted_count: new.inserted_count.saturating_sub(old.inserted_count),
                 changed_count: new.changed_count.saturating_sub(old.changed_count),
                 strong_lock_count: new.strong_lock_count.saturating_sub(old.strong_lock_count),
@@ -111,6 +147,7 @@ impl Usage {
             (old, change)
         };
         let has_run_code = overlap.has_volatile_call
+            || self.has_locking_view
             || effects.kind == Kind::Other
             || self.tables.iter().any(|(id, table)| {
                 let (_, change) = get_change(id);
@@ -130,7 +167,10 @@ impl Usage {
                             || overlap.row_count > 1);
                 return is_count_unknown || change.strong_lock_count < call_count;
             }
-            if effects.is_table_lock || change.strong_lock_count > 0 {
+            if effects.is_table_lock
+                || change.strong_lock_count > 0
+                || overlap.is_locking_fetch && change.read_count > 0
+            {
                 return true;
             }
             if old.strong_lock_count > 0 {

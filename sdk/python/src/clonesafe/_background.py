@@ -26,7 +26,7 @@ _futures: set[concurrent.futures.Future[Any]] = set()
 def track_work() -> None:
     """Record each event loop and each future of a thread pool from now on."""
     initialize_loop = asyncio.BaseEventLoop.__init__
-    submit = concurrent.futures.ThreadPoolExecutor.submit
+    submit: Any = concurrent.futures.ThreadPoolExecutor.submit
 
     @functools.wraps(initialize_loop)
     def initialize_tracked_loop(loop: Any) -> None:
@@ -34,7 +34,7 @@ def track_work() -> None:
         _loop_references.add(weakref.ref(loop, _loop_references.discard))
 
     @functools.wraps(submit)
-    def submit_tracked(*args: Any, **kwargs: Any) -> concurrent.futures.Future[Any]:
+    def submit_tracked(*args: Any, **kwargs: Any) -> Any:
         future = submit(*args, **kwargs)
         _futures.add(future)
         future.add_done_callback(_futures.discard)

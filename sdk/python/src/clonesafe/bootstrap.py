@@ -55,7 +55,7 @@ def _serve_invocations(handler: Handler) -> NoReturn:
 
 
 def _create_sql_loop() -> Callable[[Handler], NoReturn]:
-    """Return the loop of a function with `[sql]`, which reports what each handler leaves running."""
+    """Return the loop of a function with `[sql]`. It reports what each handler leaves running."""
     # It imports asyncio, which other functions need not have in their images.
     from . import _background
 

@@ -56,3 +56,53 @@ END $$;
 CREATE TABLE wallets (id integer PRIMARY KEY, parent_id integer REFERENCES wallets ON DELETE CASCADE);
 INSERT INTO wallets VALUES (1, NULL), (2, 1);
 CREATE TRIGGER charge AFTER UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION charge_first_account();
+
+CREATE VIEW locked_accounts AS SELECT FROM accounts FOR UPDATE;
+
+-- A deposit is added to the first account at COMMIT.
+CREATE TABLE deposits (amount integer);
+CREATE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(8), add_amount(1, NEW.amount);
+    RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER booked AFTER INSERT ON deposits
+INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book_deposit();
+
+CREATE TABLE claims (name text UNIQUE INITIALLY DEFERRED);
+
+CREATE TABLE servers (id integer PRIMARY KEY, port integer, changed_at timestamptz);
+INSERT INTO servers SELECT generate_series(1, 3);
+CREATE FUNCTION stamp_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    NEW.changed_at := now();
+    RETURN NEW;
+END $$;
+CREATE TRIGGER stamp BEFORE UPDATE ON servers FOR EACH ROW EXECUTE FUNCTION stamp_row();
+
+CREATE FUNCTION set_port(table_name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE 'UPDATE ' || table_name || ' SET port = 443';
+END $$;
+
+CREATE FUNCTION set_context(key text, value text, is_local boolean) RETURNS text LANGUAGE sql AS $$
+    SELECT set_config('app.' || key, value, is_local);
+$$;
+
+-- Neither of these two lets its calls be observed.
+CREATE FUNCTION set_local_context(key text, value text) RETURNS text LANGUAGE sql
+RETURN set_config('app.' || key, value, true);
+CREATE FUNCTION set_scoped_tenant(tenant text, is_local boolean) RETURNS text LANGUAGE sql
+RETURN set_config('app.tenant', tenant, is_local);
+
+CREATE FUNCTION reset_tenant() RETURNS void LANGUAGE plpgsql AS $$BEGIN RESET app.tenant; END $$;
+
+CREATE TABLE logins (tenant text, is_local boolean);
+CREATE FUNCTION apply_login() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_context('tenant', NEW.tenant, NEW.is_local);
+    RETURN NULL;
+END $$;
+CREATE TRIGGER login AFTER INSERT ON logins FOR EACH ROW EXECUTE FUNCTION apply_login();
+
+CREATE FUNCTION send_event() RETURNS void LANGUAGE sql AS 'NOTIFY events';
