@@ -193,7 +193,7 @@ async fn locks_that_an_administrator_has_permitted_terminate_no_backend() {
         GRANT SELECT ON counter TO PUBLIC";
     administrator.batch_execute(script).await.unwrap();
     let ring = runner.keys.get_ring();
-    let migration = apply_migrations(&runner.database, &ring, "orders", &[]);
+    let migration = apply_migrations(&runner.database, &ring, "orders", &[], || async { true });
     migration.await.unwrap();
     let mut transaction = runner.begin_transaction("orders").await.unwrap();
     let mut assert_success = async |statement: &str| {
