@@ -25,6 +25,8 @@ pub enum PostgresError {
     DirectoryInUse { directory: PathBuf },
     #[error("cannot use {path}, and nothing in it was changed: {reason}")]
     UnrecognizedData { path: PathBuf, reason: &'static str },
+    #[error("cannot restore from the WAL archive: {0}")]
+    IncompleteRecovery(String),
     #[error("{program} failed: {output}")]
     ProgramFailed { program: String, output: String },
     #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]

@@ -13,6 +13,7 @@ mod installation;
 mod member;
 mod orphans;
 mod readiness;
+mod restored_settings;
 mod server;
 mod settings;
 mod temporary;

@@ -12,8 +12,10 @@ use crate::initdb::{
     DATA_DIRECTORY, SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command,
 };
 use crate::installation::{find_postgres_directory, run_program};
+use crate::member::ArchiveRecovery;
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
+use crate::restored_settings::{has_recovery_signal, is_base_backup, suspend_archiving};
 use crate::settings::{ServerSize, USER_NAME, build_settings};
 use crate::writeback::TableWriteback;
 
@@ -27,6 +29,8 @@ pub struct PrivateServer {
     program_directory: PathBuf,
     account: Account,
     url: String,
+    /// The archive's newest timeline, while the backup of a member is recovered.
+    recovery_timeline: Option<u32>,
     _writeback: TableWriteback,
 }
 
@@ -54,7 +58,15 @@ impl PrivateServer {
 
         let password_path = directory.path.join(PASSWORD_FILE);
         let password = fs::read_to_string(&password_path).with_path("read", &password_path)?;
+        suspend_archiving(&directory.path, &account)?;
+        // Only a member has this file, and only a member's archive skips timelines.
+        let is_member_data = data_directory.join("postgresql.base.conf").exists();
+        let recovery_timeline = match is_member_data && has_recovery_signal(&directory.path) {
+            true => ArchiveRecovery::open_directory(&directory)?.select_timeline()?,
+            false => None,
+        };
         Ok(Self {
+            recovery_timeline,
             directory,
             program_directory,
             account,
@@ -77,6 +89,8 @@ impl PrivateServer {
             .arg(self.directory.path.join(DATA_DIRECTORY));
         let settings_path = self.directory.path.join(SETTINGS_FILE);
         command.arg(format!("--config-file={}", settings_path.display()));
+        let timeline = self.recovery_timeline;
+        command.args(timeline.map(|timeline| format!("--recovery_target_timeline={timeline}")));
         Ok(command)
     }
 
@@ -103,11 +117,7 @@ impl PrivateServer {
 
     /// Returns whether the data is a base backup on which no server has started.
     pub fn is_backup(&self) -> bool {
-        self.directory
-            .path
-            .join(DATA_DIRECTORY)
-            .join("backup_label")
-            .exists()
+        is_base_backup(&self.directory.path)
     }
 
     /// Makes a server that is shutting down end its clients' connections, so that it can be restarted.

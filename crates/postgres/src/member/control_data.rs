@@ -32,7 +32,7 @@ pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> 
     parse_control_data(&ProcessGroup::run_command(PROGRAM_NAME, command).await?)
 }
 
-fn parse_control_data(output: &str) -> Result<ControlData> {
+pub(super) fn parse_control_data(output: &str) -> Result<ControlData> {
     // A next ID has its epoch as a prefix.
     let parse_xid = |text: &str| text.rsplit(':').next()?.parse::<u32>().ok();
     let oldest_active_xid =

@@ -59,8 +59,7 @@ pub(super) fn inspect_contents(directory: &Path) -> Result<Contents> {
     }
     // A member starts as a standby, which would ignore the archive or pass the member's term.
     if has_entry("recovery.signal") {
-        let reason =
-            "it has recovery.signal; complete that recovery on a plain PostgreSQL server first";
+        let reason = "it has recovery.signal; stop the member, and run `clonesafe database accept-data-loss` to replay the archive";
         return refuse(&data_directory, reason);
     }
     let path = directory.join(CONTROL_FILE);

@@ -1,6 +1,7 @@
 //! One member of a replicated database: PostgreSQL, Patroni, etcd and the agent that runs them.
 
 mod agent;
+mod archive_recovery;
 mod config;
 mod context;
 mod control_data;
@@ -33,11 +34,12 @@ use std::path::Path;
 use tokio_util::sync::CancellationToken;
 
 use self::agent::Agent;
+pub(crate) use self::archive_recovery::ArchiveRecovery;
 pub use self::config::{MemberAddress, ReplicationConfig};
 use self::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use self::heartbeat::Heartbeat;
 pub use self::heartbeat::fetch_statuses;
-use self::identity::{Contents, inspect_contents, is_seed, start_history};
+use self::identity::{CONTROL_FILE, Contents, inspect_contents, is_seed, start_history};
 pub use self::postmaster::read_postmaster_pid;
 use crate::account::Account;
 use crate::error::{PostgresError, Result};
@@ -84,8 +86,14 @@ async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()
 
 /// Starts a new history from the member in `directory`, although it may lack acknowledged commits.
 /// Empty members copy it, and members with the earlier history are ignored. A running member does so
-/// once both peers are empty, and not at all if there is a primary.
+/// once both peers are empty, and not at all if there is a primary. A stopped one first replays the WAL
+/// archive, if its data has `recovery.signal`.
 pub fn accept_data_loss(directory: &Path) -> Result<()> {
+    if directory.join(CONTROL_FILE).exists()
+        && let Ok(lock) = LockedDirectory::open(directory)
+    {
+        ArchiveRecovery::open_directory(&lock)?.complete_recovery()?;
+    }
     let data_directory = directory.join(DATA_DIRECTORY);
     if !matches!(inspect_contents(directory)?, Contents::Database { .. }) {
         return Err(PostgresError::UnrecognizedData {

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod archive;
 mod authentication;
 mod cluster;
 mod damaged_files;

@@ -1,0 +1,341 @@
+//! Replays a WAL archive onto the base backup of a member.
+//!
+//! A term that promotes nobody leaves no history file in the archive, and PostgreSQL's search for the
+//! latest timeline ends at the first such gap without an error. So this module does that search.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::context::DATA_DIRECTORY;
+use super::control_data::{ControlData, parse_control_data};
+use super::timeline::parse_history;
+use crate::account::Account;
+use crate::election::History;
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::{LockedDirectory, create_private_directory, remove_path};
+use crate::installation::{find_postgres_directory, run_program};
+use crate::orphans::kill_server_processes;
+use crate::restored_settings::{
+    has_recovery_signal, read_settings, remove_recovery_settings, suspend_archiving,
+};
+
+/// The search ends after this many consecutive timelines without a history file.
+const MAX_SKIPPED_TIMELINE_COUNT: u32 = 1024;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Receives the files that are fetched before the recovery.
+const FETCH_DIRECTORY: &str = "fetched-wal";
+const TARGET_SETTINGS: [&str; 5] = ["", "_lsn", "_name", "_time", "_xid"];
+
+/// Runs each argument after the data directory, and prints its exit status. Like PostgreSQL, it takes a
+/// status above 125 for a command that could not run, and any other failure for an absent file.
+const FETCH_SCRIPT: &str = r#"cd "$0" && for command; do
+    output=$(sh -c "$command" 2>&1); status=$?
+    [ $status -le 125 ] || { echo "$output" >&2; exit 1; }; echo $status; done"#;
+
+/// The stopped data of a member, and the archive that its settings name.
+pub(crate) struct ArchiveRecovery {
+    directory: PathBuf,
+    program_directory: PathBuf,
+    account: Account,
+}
+
+impl ArchiveRecovery {
+    pub(crate) fn open_directory(directory: &LockedDirectory) -> Result<Self> {
+        let directory = directory.path.clone();
+        let program_directory = find_postgres_directory(&directory.join(DATA_DIRECTORY))?;
+        Ok(Self {
+            account: Account::select(&program_directory, [directory.clone()])?,
+            program_directory,
+            directory,
+        })
+    }
+
+    /// Replays the archive if the data has `recovery.signal`. Otherwise it refuses data that has ended
+    /// before the newest timeline of its archive.
+    pub(super) fn complete_recovery(&self) -> Result<()> {
+        if has_recovery_signal(&self.directory) {
+            let timeline = self.select_timeline()?;
+            suspend_archiving(&self.directory, &self.account)?;
+            self.run_server(timeline)?;
+        } else {
+            self.check_recovered_history()?;
+            self.check_recovered_timeline()?;
+            suspend_archiving(&self.directory, &self.account)?;
+        }
+        remove_recovery_settings(&self.directory, &self.account)
+    }
+
+    /// A plain server that ends its recovery at a missing segment still records the later timeline that
+    /// it was heading for, and so writes a history whose last position is before the previous one.
+    fn check_recovered_history(&self) -> Result<()> {
+        // The caller refuses data without a valid control file.
+        let Ok(control_data) = self.read_control_data() else {
+            return Ok(());
+        };
+        let name = format!(
+            "data/pg_wal/{:08X}.history",
+            control_data.checkpoint_timeline
+        );
+        let text = fs::read_to_string(self.directory.join(name)).unwrap_or_default();
+        let segment_bytes = control_data.wal_segment_bytes;
+        if text.trim_end().ends_with("no recovery target specified")
+            && let [(_, end_lsn), (_, switch_lsn), ..] =
+                parse_history(&text).unwrap_or_default()[..]
+            && end_lsn + segment_bytes <= switch_lsn - switch_lsn % segment_bytes
+        {
+            return Err(PostgresError::IncompleteRecovery(
+                "the data's recovery ended at a missing segment, before a later timeline; start \
+                 again from the base backup with recovery.signal"
+                    .to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    fn check_recovered_timeline(&self) -> Result<()> {
+        // Only this file's settings reach a member, and the others may not be valid on this machine.
+        if !read_settings(&self.directory)?.contains("restore_command")
+            || self.read_setting("restore_command")?.is_empty()
+            || self.read_setting("recovery_target_timeline")? != "latest"
+            || self.has_target()?
+        {
+            return Ok(());
+        }
+        match self.find_later_timeline(&self.read_control_data()?)? {
+            None => Ok(()),
+            Some((timeline, _)) => Err(PostgresError::IncompleteRecovery(format!(
+                "the archive continues on timeline {timeline}, which the data has not reached; start \
+                 again from the base backup with recovery.signal, or remove restore_command to do \
+                 without the later commits"
+            ))),
+        }
+    }
+
+    /// Returns the value for `recovery_target_timeline`, if the operator has not named one and the
+    /// archive has a later one than the data's.
+    pub(crate) fn select_timeline(&self) -> Result<Option<u32>> {
+        let control_data = self.read_control_data()?;
+        let setting = self.read_setting("recovery_target_timeline")?;
+        if setting != "latest" {
+            return self
+                .check_named_timeline(&setting, &control_data)
+                .map(|()| None);
+        }
+        let segment_number = control_data.redo_lsn / control_data.wal_segment_bytes;
+        let name = format_segment_name(
+            control_data.checkpoint_timeline,
+            segment_number,
+            &control_data,
+        );
+        let later_timeline = self.find_later_timeline(&control_data)?;
+        if later_timeline.is_none() && !self.has_archived_file(&name)? {
+            return Err(PostgresError::IncompleteRecovery(format!(
+                "restore_command does not find {name}, the backup's first WAL segment; correct that \
+                 setting, or remove recovery.signal to restore the backup alone"
+            )));
+        }
+        let Some((timeline, history)) = later_timeline else {
+            return Ok(None);
+        };
+        self.check_timeline_switches(timeline, &history, &control_data)?;
+        Ok(Some(timeline))
+    }
+
+    fn check_named_timeline(&self, setting: &str, control_data: &ControlData) -> Result<()> {
+        let timeline = match setting.strip_prefix("0x") {
+            Some(digits) => u32::from_str_radix(digits, 16),
+            None => setting.parse(),
+        };
+        // The other value is `current`, and PostgreSQL itself refuses a timeline without a history.
+        let Ok(timeline) = timeline else {
+            return Ok(());
+        };
+        let content = self
+            .fetch_files(&[format!("{timeline:08X}.history")])?
+            .remove(0);
+        let history = parse_history(&String::from_utf8_lossy(&content.unwrap_or_default()));
+        self.check_timeline_switches(timeline, &history.unwrap_or_default(), control_data)
+    }
+
+    /// Returns the archive's newest timeline and its history, if that is above the data's timeline.
+    fn find_later_timeline(&self, control_data: &ControlData) -> Result<Option<(u32, History)>> {
+        tracing::info!("searching the WAL archive for its newest timeline");
+        let mut newest = None;
+        let mut first_timeline = control_data.checkpoint_timeline + 1;
+        loop {
+            let known_timeline = newest
+                .as_ref()
+                .map_or(control_data.checkpoint_timeline, |(timeline, _)| *timeline);
+            let timelines = first_timeline..known_timeline + 1 + MAX_SKIPPED_TIMELINE_COUNT;
+            if timelines.is_empty() {
+                return Ok(newest);
+            }
+            first_timeline = timelines.end;
+            let format_name = |timeline| format!("{timeline:08X}.history");
+            let files = self.fetch_files(&Vec::from_iter(timelines.clone().map(format_name)))?;
+            for (timeline, content) in timelines.zip(files) {
+                let Some(content) = content else { continue };
+                let history = parse_history(&String::from_utf8_lossy(&content));
+                let history = history.ok_or_else(|| {
+                    let name = format_name(timeline);
+                    PostgresError::IncompleteRecovery(format!("the archive's {name} is damaged"))
+                })?;
+                // A placeholder has no entries.
+                if !history.is_empty() {
+                    newest = Some((timeline, history));
+                }
+            }
+        }
+    }
+
+    /// A primary that fails can leave its last segments unarchived, and its successor does not archive
+    /// them. The recovery would end there, although the archive continues after the switch.
+    fn check_timeline_switches(
+        &self,
+        mut timeline: u32,
+        history: &History,
+        control_data: &ControlData,
+    ) -> Result<()> {
+        // PostgreSQL itself fails if the WAL ends before a target.
+        if self.has_target()? {
+            return Ok(());
+        }
+        let segment_bytes = control_data.wal_segment_bytes;
+        for (parent, switch_lsn) in history {
+            let number = switch_lsn / segment_bytes;
+            if number <= control_data.redo_lsn / segment_bytes {
+                break;
+            }
+            // Several switches can be in one segment, and the earliest ends the previous one's timeline.
+            let owner = history
+                .iter()
+                .rfind(|(_, lsn)| lsn / segment_bytes == number);
+            let owner = owner.map_or(*parent, |(timeline, _)| *timeline);
+            let name = format_segment_name(owner, number - 1, control_data);
+            if !self.directory.join("data/pg_wal").join(&name).exists()
+                && !self.has_archived_file(&name)?
+                && self.has_archived_file(&format_segment_name(timeline, number, control_data))?
+            {
+                return Err(PostgresError::IncompleteRecovery(format!(
+                    "the archive lacks {name}, but has later WAL; copy the missing segments to it from \
+                     a member's pg_wal, or set recovery_target_timeline = '{owner}' to do without the \
+                     later commits"
+                )));
+            }
+            timeline = *parent;
+        }
+        Ok(())
+    }
+
+    fn has_archived_file(&self, name: &str) -> Result<bool> {
+        Ok(self.fetch_files(&[name.to_owned()])?.remove(0).is_some())
+    }
+
+    /// Returns the content of each file that the archive has.
+    fn fetch_files(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        let template = self.read_setting("restore_command")?;
+        let fetch_directory = self.directory.join(FETCH_DIRECTORY);
+        remove_path(&fetch_directory)?;
+        create_private_directory(&fetch_directory, &self.account)?;
+        let mut command = self.account.create_command("sh", "KILL");
+        command.args(["-c", FETCH_SCRIPT]);
+        command.arg(self.directory.join(DATA_DIRECTORY));
+        command.args(names.iter().map(|name| expand_command(&template, name)));
+        let statuses = run_program("restore_command", &mut command)?;
+        let read_file = |(name, status): (&String, &str)| {
+            let path = fetch_directory.join(name);
+            let content = (status == "0").then(|| fs::read(&path));
+            content.transpose().with_path("read", &path)
+        };
+        let files = names.iter().zip(statuses.lines()).map(read_file).collect();
+        remove_path(&fetch_directory)?;
+        files
+    }
+
+    /// Runs a server that accepts no connection, until it has ended the recovery.
+    fn run_server(&self, timeline: Option<u32>) -> Result<()> {
+        let data_directory = self.directory.join(DATA_DIRECTORY);
+        kill_server_processes(&data_directory)?;
+        // A backup of a standby has this file, with which the recovery would never end.
+        remove_path(&data_directory.join("standby.signal"))?;
+        let mut command = self.create_command("postgres");
+        command.args([
+            "--hot_standby=off",
+            "--recovery_target_action=promote",
+            "--archive_mode=off",
+            "--ssl=off",
+            "--listen_addresses=",
+            "--unix_socket_directories=.",
+        ]);
+        // Patroni's settings have the paths of the member that the backup came from.
+        for (setting, name) in [("hba_file", "pg_hba.conf"), ("ident_file", "pg_ident.conf")] {
+            let path = data_directory.join(name);
+            command.arg(format!("--{setting}={}", path.display()));
+        }
+        command.args(timeline.map(|timeline| format!("--recovery_target_timeline={timeline}")));
+        let child = command.stdout(Stdio::null()).spawn();
+        let mut child = child.with_path("run", "postgres")?;
+        let status = loop {
+            if let Some(status) = child.try_wait().with_path("wait for", "postgres")? {
+                break status;
+            }
+            let pid_file = fs::read_to_string(data_directory.join("postmaster.pid"));
+            if pid_file.is_ok_and(|text| text.lines().last().map(str::trim) == Some("ready")) {
+                let _ = kill_process(Pid::from_child(&child), Signal::INT);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        };
+        if !status.success() || has_recovery_signal(&self.directory) {
+            return Err(PostgresError::IncompleteRecovery(format!(
+                "PostgreSQL ended with {status}; its log above has the cause"
+            )));
+        }
+        Ok(())
+    }
+
+    fn has_target(&self) -> Result<bool> {
+        let read_target = |suffix| self.read_setting(&format!("recovery_target{suffix}"));
+        let values: Result<String> = TARGET_SETTINGS.into_iter().map(read_target).collect();
+        Ok(!values?.is_empty())
+    }
+
+    fn read_setting(&self, name: &str) -> Result<String> {
+        let output = run_program(
+            "postgres",
+            self.create_command("postgres").args(["-C", name]),
+        )?;
+        Ok(output.trim_end_matches('\n').to_owned())
+    }
+
+    fn read_control_data(&self) -> Result<ControlData> {
+        let mut command = self.create_command("pg_controldata");
+        parse_control_data(&run_program("pg_controldata", &mut command)?)
+    }
+
+    fn create_command(&self, program: &str) -> Command {
+        let program = self.program_directory.join(program);
+        let mut command = self.account.create_command(program, "QUIT");
+        command.arg("-D").arg(self.directory.join(DATA_DIRECTORY));
+        command
+    }
+}
+
+/// Replaces the placeholders of `restore_command`. With zeros for `%r`, it may discard no WAL.
+fn expand_command(template: &str, name: &str) -> String {
+    let expand_part = |part: &str| {
+        part.replace("%f", name)
+            .replace("%p", &format!("../{FETCH_DIRECTORY}/{name}"))
+            .replace("%r", &"0".repeat(24))
+    };
+    Vec::from_iter(template.split("%%").map(expand_part)).join("%")
+}
+
+fn format_segment_name(timeline: u32, number: u64, control_data: &ControlData) -> String {
+    let segments_per_id = (1 << 32) / control_data.wal_segment_bytes;
+    let (high, low) = (number / segments_per_id, number % segments_per_id);
+    format!("{timeline:08X}{high:08X}{low:08X}")
+}

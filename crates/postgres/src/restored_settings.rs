@@ -1,0 +1,71 @@
+//! The operator's settings that a base backup brings along.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use crate::account::Account;
+use crate::error::{IoContext, Result};
+use crate::files::write_private_file;
+
+const SETTINGS_FILE: &str = "data/postgresql.auto.conf";
+const ARCHIVING_OFF: &str = "\narchive_mode = off\n";
+
+/// Returns whether the data in `directory` is a base backup on which no server has started.
+pub(crate) fn is_base_backup(directory: &Path) -> bool {
+    directory.join("data/backup_label").exists()
+}
+
+/// Returns whether the data in `directory` is to be recovered from an archive.
+pub(crate) fn has_recovery_signal(directory: &Path) -> bool {
+    directory.join("data/recovery.signal").exists()
+}
+
+/// Turns archiving off in restored data. Its WAL and timelines have the names that the original goes on
+/// to use, so in the original's archive they would misdirect every later restore.
+pub(crate) fn suspend_archiving(directory: &Path, account: &Account) -> Result<()> {
+    if !is_base_backup(directory) && !has_recovery_signal(directory) {
+        return Ok(());
+    }
+    update_settings(directory, account, |text| {
+        if !text.to_ascii_lowercase().contains("archive_mode") || text.ends_with(ARCHIVING_OFF) {
+            return text.to_owned();
+        }
+        tracing::warn!(
+            "WAL archiving is now off in the restored database; unless this is a trial, set \
+             archive_command to a new archive, set archive_mode, restart and make a base backup"
+        );
+        text.to_owned() + ARCHIVING_OFF
+    })
+}
+
+/// A member is a standby at each start, and would stop its replay at the target or the timeline.
+pub(crate) fn remove_recovery_settings(directory: &Path, account: &Account) -> Result<()> {
+    let is_kept = |line: &&str| {
+        let line = line.trim_start().to_ascii_lowercase();
+        !line.starts_with("recovery_target") && !line.starts_with("restore_command")
+    };
+    update_settings(directory, account, |text| {
+        text.split_inclusive('\n').filter(is_kept).collect()
+    })
+}
+
+pub(crate) fn read_settings(directory: &Path) -> Result<String> {
+    let path = directory.join(SETTINGS_FILE);
+    match fs::read(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(String::new()),
+        bytes => Ok(String::from_utf8_lossy(&bytes.with_path("read", &path)?).into_owned()),
+    }
+}
+
+fn update_settings(
+    directory: &Path,
+    account: &Account,
+    update: impl Fn(&str) -> String,
+) -> Result<()> {
+    let text = read_settings(directory)?;
+    match update(&text) {
+        new_text if new_text == text => Ok(()),
+        new_text => write_private_file(&directory.join(SETTINGS_FILE), new_text, account),
+    }
+}

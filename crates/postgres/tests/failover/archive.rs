@@ -1,0 +1,115 @@
+//! A restore from a WAL archive that has a gap in its timelines.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use clonesafe_postgres::{MEMBER_COUNT, accept_data_loss};
+
+use crate::cluster::{Cluster, POLLER};
+use crate::writer::Writer;
+
+/// Pauses `writer`, and waits until `archive` has its rows. Returns the primary's index and the segment.
+async fn archive_rows(cluster: &Cluster, writer: &Writer, archive: &Path) -> (usize, String) {
+    writer.set_paused(false);
+    writer.wait_for_writes().await;
+    writer.set_paused(true);
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    let client = cluster.connect_member(primary).await;
+    // A row that is still in flight would be acknowledged after the switch.
+    let statement = "ALTER TABLE rows ADD CONSTRAINT is_closed CHECK (false) NOT VALID";
+    client.batch_execute(statement).await.unwrap();
+    let row = client.query_one("SELECT pg_walfile_name(pg_switch_wal())", &[]);
+    let name: String = row.await.unwrap().get(0);
+    let is_archived = async || archive.join(&name).exists();
+    POLLER.wait_until("the segment's copy", is_archived).await;
+    (primary, name)
+}
+
+async fn resume_writes(cluster: &Cluster) {
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    let client = cluster.connect_member(primary).await;
+    let statement = "ALTER TABLE rows DROP CONSTRAINT is_closed";
+    client.batch_execute(statement).await.unwrap();
+}
+
+#[tokio::test]
+async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
+    let archive_directory = tempfile::tempdir().unwrap();
+    let archive = archive_directory.path();
+    fs::set_permissions(archive, Permissions::from_mode(0o777)).unwrap();
+    let mut cluster = Cluster::start("").await;
+    let command = format!("cp %p {0}/part && mv {0}/part {0}/%f", archive.display());
+    for index in 0..MEMBER_COUNT {
+        let client = cluster.connect_member(index).await;
+        for setting in ["mode = on", &format!("command = '{command}'")] {
+            let statement = format!("ALTER SYSTEM SET archive_{setting}");
+            client.batch_execute(&statement).await.unwrap();
+        }
+    }
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    let writer = Writer::start(&cluster).await;
+    let client = cluster.connect_member(primary).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    cluster.take_snapshot(primary);
+    let backup_directory = cluster.get_directory(primary).with_extension("old");
+
+    let mut segment_names = Vec::new();
+    for _ in 0..2 {
+        let (primary, name) = archive_rows(&cluster, &writer, archive).await;
+        segment_names.push(name);
+        cluster.kill_member(primary);
+        cluster.start_member(primary);
+        resume_writes(&cluster).await;
+    }
+    let (_, last_name) = archive_rows(&cluster, &writer, archive).await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    // To the search for the latest timeline, this is a term that promoted nobody.
+    fs::remove_file(archive.join(format!("{}.history", &segment_names[1][..8]))).unwrap();
+
+    (0..MEMBER_COUNT).for_each(|index| fs::remove_dir_all(cluster.get_directory(index)).unwrap());
+    let directory = cluster.get_directory(0);
+    fs::rename(backup_directory, &directory).unwrap();
+    let set_archive = |path: &Path| {
+        let settings = format!(
+            "archive_mode = on\nrestore_command = 'cp {}/%f %p'\n",
+            path.display()
+        );
+        fs::write(directory.join("data/postgresql.auto.conf"), settings).unwrap();
+    };
+    let assert_refusal = |text: &str| {
+        let result = accept_data_loss(&directory).map_err(|error| error.to_string());
+        assert!(
+            result.as_ref().is_err_and(|message| message.contains(text)),
+            "no error has {text:?}: {result:?}"
+        );
+    };
+    set_archive(archive);
+    let last_timeline = u32::from_str_radix(&last_name[..8], 16).unwrap();
+    assert_refusal(&format!("continues on timeline {last_timeline}"));
+
+    fs::write(directory.join("data/recovery.signal"), "").unwrap();
+    set_archive(&archive.join("misspelled"));
+    assert_refusal("the backup's first WAL segment");
+
+    set_archive(archive);
+    let (segment_path, moved_path) = (archive.join(&segment_names[1]), archive.join("moved"));
+    fs::rename(&segment_path, &moved_path).unwrap();
+    assert_refusal(&format!("the archive lacks {}", segment_names[1]));
+    fs::rename(moved_path, segment_path).unwrap();
+
+    accept_data_loss(&directory).unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    resume_writes(&cluster).await;
+    writer.set_paused(false);
+    writer.assert_recovery(&cluster).await;
+    let client = cluster.connect_member(0).await;
+    let row = client.query_one("SHOW archive_mode", &[]).await.unwrap();
+    assert_eq!(
+        row.get::<_, &str>(0),
+        "off",
+        "the restored database archives its WAL"
+    );
+}

@@ -1,0 +1,14 @@
+# A trial restore or a failover spoiled the WAL archive
+
+**Found by** the model tester for the operator's tools.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a trial restore of 2 s, the next real restore lost 100 to 120 of 120 archived payments. | The backup has `archive_command`, so the trial archived its own timeline or segments under the live server's next names. | `up` and `accept-data-loss` turn archiving off in a base backup, and log that. |
+| After a failover with an unarchived segment, a restore lost 285 of 293 payments without an error. | With `archive_mode = on`, only a primary archives, and only its own segments. | The manual sets `always`. A restore refuses such a gap, and names the segment. |
+
+Members do not force `always`: the usual command fails for a file that the archive has, and a standby would then keep its WAL until its disk is full.
+
+**Tests.** `failover::archive`, and `nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted`.
+
+**Cost.** After a real restore, the operator must turn archiving on again.
