@@ -17,7 +17,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// must be delivered, and no timeout may cancel a statement. `synchronous_commit` keeps its checked
 /// value across configuration reloads. Plans are made once and use indexes, although the tables may
 /// be empty at that time. Keepalives free the backends of a node that was cut off. The largest
-/// response fits into `work_mem`, and so does not pass through a temporary file.
+/// response fits into `work_mem`, and so does not pass through a temporary file. The schema's triggers
+/// do not fire in a replica's session, and only a privileged role can change that.
 const SESSION_SETTINGS: &str = "
     SET client_min_messages = warning;
     SET statement_timeout = 0;
@@ -25,6 +26,8 @@ const SESSION_SETTINGS: &str = "
     SET idle_session_timeout = 0;
     SET default_transaction_isolation = 'read committed';
     SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false);
+    SELECT set_config('session_replication_role', 'origin', false)
+        WHERE has_parameter_privilege('session_replication_role', 'SET');
     SET plan_cache_mode = force_generic_plan;
     SET enable_seqscan = off;
     SET enable_bitmapscan = off;

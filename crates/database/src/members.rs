@@ -43,7 +43,16 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
             "bad syntax or an unsupported option (for TLS, use sslmode and sslrootcert)".into(),
         )
     })?;
-    let (hosts, ports) = (parsed.get_hosts(), parsed.get_ports());
+    let (ip_addresses, ports) = (parsed.get_hostaddrs(), parsed.get_ports());
+    let mut hosts = parsed.get_hosts().to_vec();
+    if hosts.is_empty() {
+        hosts.extend(ip_addresses.iter().map(|ip| Host::Tcp(ip.to_string())));
+    }
+    let has_socket_path = hosts.iter().any(|host| matches!(host, Host::Unix(_)));
+    if !ip_addresses.is_empty() && (ip_addresses.len() != hosts.len() || has_socket_path) {
+        let cause = "hostaddr needs one value for each host, and no host may be a directory";
+        return Err(DatabaseError::InvalidUrl(cause.into()));
+    }
     if hosts.is_empty() || (ports.len() > 1 && ports.len() != hosts.len()) {
         let cause = format!("it has {} hosts and {} ports", hosts.len(), ports.len());
         return Err(DatabaseError::InvalidUrl(cause));
@@ -52,9 +61,12 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
     let tls = tls_options.build_connector(parsed.get_ssl_mode() == SslMode::Require)?;
     let build_member = |(index, host): (usize, &Host)| {
         let port = *ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT);
+        // With `hostaddr`, the host is only the name in the server's certificate.
+        let ip_address = ip_addresses.get(index);
+        let is_local = ip_address.map_or_else(|| is_local(host), IpAddr::is_loopback);
         // `prefer`, the default, never falls back to plain text on a network.
         let ssl_mode = match parsed.get_ssl_mode() {
-            SslMode::Prefer if is_local(host) => SslMode::Disable,
+            SslMode::Prefer if is_local => SslMode::Disable,
             SslMode::Prefer => SslMode::Require,
             mode => mode,
         };
@@ -64,6 +76,8 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
         };
         let mut config = shared_config.clone();
         config.host(&host).port(port).ssl_mode(ssl_mode);
+        ip_address.map(|address| config.hostaddr(*address));
+        let host = ip_address.map_or(host, ToString::to_string);
         Member {
             address: format!("{host}:{port}"),
             config,
@@ -113,6 +127,20 @@ mod tests {
         assert_eq!(addresses, ["a:1", "b:5432"]);
         assert_eq!(members[1].config.get_password(), Some(&b"secret"[..]));
         assert_eq!(members[1].config.get_dbname(), Some("name"));
+    }
+
+    #[test]
+    fn hostaddr_decides_the_address_and_the_default_encryption() {
+        let url = "host=localhost,b hostaddr=192.0.2.1,127.0.0.1";
+        let members = parse_members(url).unwrap();
+        let modes = Vec::from_iter(members.iter().map(|member| member.config.get_ssl_mode()));
+        assert_eq!(modes, [SslMode::Require, SslMode::Disable]);
+        assert_eq!(
+            members[0].config.get_hostaddrs(),
+            [IpAddr::from([192, 0, 2, 1])]
+        );
+        assert_eq!(parse_members("hostaddr=192.0.2.1").unwrap().len(), 1);
+        assert!(parse_members("host=a,b hostaddr=192.0.2.1").is_err());
     }
 
     #[test]

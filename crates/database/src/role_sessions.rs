@@ -93,7 +93,10 @@ async fn open_socket(member: &Member) -> std::io::Result<Box<dyn Socket>> {
             return Ok(Box::new(UnixStream::connect(path).await?));
         }
     };
-    let mut stream = TcpStream::connect((host.as_str(), port)).await?;
+    let mut stream = match config.get_hostaddrs() {
+        [address, ..] => TcpStream::connect((*address, port)).await?,
+        [] => TcpStream::connect((host.as_str(), port)).await?,
+    };
     stream.set_nodelay(true)?;
     let socket = socket2::SockRef::from(&stream);
     socket.set_tcp_user_timeout(config.get_tcp_user_timeout().copied())?;
