@@ -20,7 +20,10 @@ Random key IDs would avoid the conflict, but stored values and older nodes name 
 The first fix made the first release's procedure refuse every write to a restored ring. The model tester for the operator's tools showed that such a
 node then keeps encrypting with a key that the database lacks: 20 of 20 responses were lost.
 
-**Limit.** A node of the first release can use its abandoned key for the second until its next poll.
+**Nodes of the first release** used their abandoned key for the second until their next poll. The database cannot tell that key from the new one with the same version. But
+such a node names its last known restore whenever it opens a connection. `check_history` now refuses a process that has missed a restore if the ring has changed since, until it restarts.
+Nodes that see the restore before the next rotation keep serving. In a cluster of both releases, a new node's repair of the ring counts as a change too. What remains is a node that
+sees the restore and is paused or killed within the second before it compares its ring. Test: `released_node_that_missed_a_restore_and_a_rotation_is_refused_alone`.
 
 **Tests.** In `system::keys`: `node_that_missed_a_restore_and_a_rotation_exits_and_leaves_the_ring_alone` and
 `running_node_adds_its_rotations_to_a_restored_ring_under_the_backups_root_key`. `database::schema_changes` has the connection's check.

@@ -25,6 +25,13 @@ Such a report now causes the random step too.
 A backup of 488863d is accepted with its own procedure before a node has migrated it. The migration therefore moves the counters of a database that
 was restored and has no live host. `up` also calls the procedure itself after the migration.
 
+## A second restore with a clock that is behind
+
+If its clock is before the first restore, nodes that knew the first one refused the database until the clock was corrected. Such a node now records its restore's time, so the next
+`accept_restore` is dated after it and takes the random step. Test: `restore_with_a_clock_that_is_behind_is_accepted_by_a_second_call`.
+
+If no node remembers the first restore, the second one has the same backup and the same clock as input, and nothing to tell it of the first. That needs the manual's floor.
+
 ## Test
 
 `ledger::restored_counters::counters_do_not_repeat_after_a_floor_or_with_a_clock_that_is_behind`.

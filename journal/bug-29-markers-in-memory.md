@@ -11,11 +11,27 @@ because a primary's WAL is a prefix. While a listed standby has `fsync` off, a n
 The loss itself cannot be prevented when both copies are gone. Saving the marker before each acknowledgement would add a sync to every commit.
 Hosts already have a disk, but a host's claim must not be able to stop the cluster.
 
+That fix needed `CLONESAFE_STATE_DIRECTORY`, and missed the last second. Now:
+
+- **The directory has a default**, and a node that cannot create it does not start. A marker from another database would stop that database, so
+  the name is a hash of the URL and the root key. Refusing to start without the variable would have broken every command line in the manual.
+- **Each marker is written before its acknowledgement**, without a sync, into a second file. That survives any exit of the process and a clean reboot.
+  Each connection has a record of its own: two commits can return in the opposite order of their WAL, so the last one to return is not enough.
+  A mapped file would need `unsafe`, and a page fault on a stalled disk would block a runtime thread.
+
+The model tester for the operator's tools started a node with another cluster's directory, and it declared the live database's commits lost. Markers now carry
+an ID of their database. With another ID, only that node refuses the database.
+
 ## Tests
 
-`system::database_directory::nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted` and `ledger::replication_settings`.
+`system::lost_commits`, `system::database_directory::nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted` and `ledger::replication_settings`.
+
+## Cost
+
+Each batch waits for one `pwrite` on a blocking thread, and for 250 ms if the node's disk stalls. A node needs a writable directory.
 
 ## Limits
 
-The directory comes from `CLONESAFE_STATE_DIRECTORY`, which `up` and the systemd units set. A node without it behaves as before. A loss of only the
-last second is undetected after a restart of all nodes. A standby behind a single address cannot be checked.
+A loss of only the last second is undetected if two members lose synced data and the acknowledging nodes' machines lose power or their disks stall. Closing
+that needs a sync on the node before each acknowledgement, which is a third copy of each commit. The default directory is a new one after a change of the URL or the
+root key, until the node's first commit. A standby behind a single address cannot be checked.

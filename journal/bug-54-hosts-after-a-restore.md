@@ -9,7 +9,11 @@
 
 A host that was lost since the backup now counts as having a certificate for a week, or until it is removed.
 
-## Still open
+## A rotation of the certificate authority after the backup
 
-If the certificate authority was rotated after the backup, hosts have certificates that the restored cluster cannot verify, and must join again.
-The key that signed them exists nowhere in the backup, and accepting an unknown authority would admit any host.
+Hosts then have certificates that the restored cluster cannot verify, and no longer trust its authority. Running nodes added the later key to the restored ring, but
+stopped ones had lost it. Each gateway, lease and ledger node now saves the encrypted ring in its state directory, and adds that one key's later versions when it starts. The other
+keys stay as the backup has them, since only values that the restore has lost were made with their later versions. Test: `restarted_nodes_add_the_hosts_authority_to_a_restored_ring`.
+
+If every such directory is lost too, or its root key is gone, the key exists nowhere. A host that trusted the old authority again would trust whoever stole it, which is what a rotation
+is for. So the operator must then restart each host with a new join token, which names the authority. The host keeps its name and key.

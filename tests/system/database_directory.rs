@@ -1,6 +1,8 @@
 //! `clonesafe up` on a database directory that is missing, old or restored.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use clonesafe_postgres::find_postgres_directory;
@@ -49,6 +51,11 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
     wait_until("a marker is saved", async || marker_path.exists()).await;
     cluster.stop_nodes();
 
+    fs::write(
+        backup_path.join("postgresql.auto.conf"),
+        "archive_mode = on",
+    )
+    .unwrap();
     let mut command = Command::new("chown");
     command
         .args(["-R", "--reference"])
@@ -63,6 +70,12 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
     assert!(
         events.stdout.contains(r#""action":"restore""#),
         "no restore was logged"
+    );
+    let query = "SELECT count(*) WHERE current_setting('archive_mode') = 'on'";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "the restored database archives its WAL"
     );
 
     // The same marker in the current history is a commit that the database has lost.
@@ -81,6 +94,26 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
         is_refused
     };
     wait_until("the restarted node refuses the database", is_refused).await;
+}
+
+#[tokio::test]
+async fn cluster_on_other_ports_does_not_contact_its_earlier_addresses() {
+    let mut cluster = Cluster::start_default().await;
+    let address = cluster.get_node("lease-0").address.unwrap();
+    cluster.stop_nodes();
+    // This is the live node to a copy of the data directory.
+    let listener = TcpListener::bind(address).unwrap();
+    let ports_path = cluster.get_data_directory().join("ports.json");
+    let mut ports: BTreeMap<String, u16> =
+        serde_json::from_slice(&fs::read(&ports_path).unwrap()).unwrap();
+    ports.remove("lease-0");
+    fs::write(ports_path, serde_json::to_vec(&ports).unwrap()).unwrap();
+    cluster.restart_nodes().await;
+    listener.set_nonblocking(true).unwrap();
+    assert!(
+        listener.accept().is_err(),
+        "a node used the earlier address"
+    );
 }
 
 #[tokio::test]

@@ -162,6 +162,36 @@ async fn running_node_adds_its_rotations_to_a_restored_ring_under_the_backups_ro
 }
 
 #[tokio::test]
+async fn restarted_nodes_add_the_hosts_authority_to_a_restored_ring() {
+    let cluster = Cluster::start_default().await;
+    let backup = read_stored_ring(&cluster).await;
+    rotate_key(&cluster, "certificate").await;
+    let (_, rotated_ring) = read_stored_ring(&cluster).await;
+    let path = cluster
+        .get_data_directory()
+        .join("state/gateway-0/key-ring");
+    let is_saved = async || fs::read(&path).is_ok_and(|ring| ring == rotated_ring);
+    wait_until("the gateway has saved the ring", is_saved).await;
+    let node_names = ["lease-0", "ledger-0", "gateway-0"];
+    for name in node_names {
+        cluster.signal_node(name, Signal::STOP);
+    }
+    restore_ring(&cluster, &backup).await;
+    for name in node_names {
+        cluster.kill_node(name).await;
+    }
+    let is_listed = async || cluster.run_client(&["keys", "list"]).await.exit_code == Some(0);
+    wait_until("the gateway lists the keys", is_listed).await;
+    let keys: Vec<Value> = cluster.run_json_command("keys list").await;
+    let key = keys
+        .iter()
+        .find(|key| key["name"] == "certificate")
+        .unwrap();
+    assert_eq!(key["version"], 2, "the restore undid the rotation");
+    cluster.deploy_example(&[]).await;
+}
+
+#[tokio::test]
 async fn node_that_missed_a_restore_and_a_rotation_exits_and_leaves_the_ring_alone() {
     let cluster = Cluster::start_default().await;
     cluster.deploy_example(&[]).await;

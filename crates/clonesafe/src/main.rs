@@ -17,6 +17,7 @@ mod runtime;
 mod secret_prompt;
 mod secrets;
 mod standard_error;
+mod state_directory;
 mod store_options;
 mod telemetry_options;
 mod user_directories;

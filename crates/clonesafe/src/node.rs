@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clonesafe_database::set_state_directory;
 use clonesafe_membership::{MembershipError, ServiceMember, ServiceMemberConfig};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::Service;
@@ -19,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::root_key::load_root_keys;
 use crate::secrets::{API_TOKEN_FILE, read_api_token, read_database_url};
+use crate::state_directory::prepare_state_directory;
 use crate::telemetry_options::MetricsOptions;
 
 /// `clonesafe up` sets it to its own PID for each node.
@@ -87,6 +89,7 @@ impl ServiceOptions {
     ) -> Result<ServiceNode> {
         let database_url = read_database_url(self.database_url_file.as_deref())?;
         let root_keys = load_root_keys(&self.secrets_dir)?;
+        set_state_directory(prepare_state_directory(role, &root_keys, &database_url)?);
         self.metrics.start_listener()?;
         let mut addresses = Vec::new();
         for (service, listener) in listeners {

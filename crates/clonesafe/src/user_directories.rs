@@ -13,6 +13,10 @@ pub fn find_cache_directory() -> Result<PathBuf> {
     find_directory("XDG_CACHE_HOME", ".cache")
 }
 
+pub fn find_state_directory() -> Result<PathBuf> {
+    find_directory("XDG_STATE_HOME", ".local/state")
+}
+
 /// `default_path` is relative to the home directory.
 fn find_directory(variable_name: &str, default_path: &str) -> Result<PathBuf> {
     let base_directory = env::var_os(variable_name)

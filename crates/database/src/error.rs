@@ -29,12 +29,18 @@ pub enum DatabaseError {
     )]
     LostHistory,
     #[error(
+        "this node's state directory has the commit markers of another database; correct the URL, empty \
+         the directory if the node has moved to another cluster or, after a restore from backup, run \
+         CALL clonesafe.accept_restore()"
+    )]
+    ForeignMarkers,
+    #[error(
         "cannot read the primary's timeline: {0}; the server must support pg_current_wal_insert_lsn() \
          and pg_walfile_name(), and the role must be allowed to execute them"
     )]
     UnreadableTimeline(String),
     #[error(
-        "cannot read this node's last commit marker in {0}; create the directory, or remove a damaged file"
+        "cannot use this node's commit markers in {0}; create a writable directory, or remove a damaged commit-marker.json"
     )]
     UnreadableMarker(String),
     #[error(

@@ -10,7 +10,8 @@ use clonesafe_transport::RepeatFilter;
 use parking_lot::Mutex;
 
 use crate::connection::Connection;
-use crate::marker_file::{MarkerFile, SavedMarker};
+use crate::marker_file::{MarkerFile, SavedMarker, get_state_directory};
+use crate::marker_log::MarkerLog;
 use crate::{Database, DatabaseError, parameters};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,38 +20,58 @@ pub(crate) struct History {
     /// One for each pooled connection.
     writer_ids: Vec<i64>,
     state: Mutex<HistoryState>,
-    file: Option<MarkerFile>,
+    files: Option<(MarkerFile, MarkerLog)>,
+    write_errors: Mutex<RepeatFilter<String>>,
 }
 
 #[derive(Clone)]
 struct HistoryState {
     /// The last restore from backup that this process has seen. A later one resets `sequences`.
     restored_at_us: i64,
+    /// The ID of the database that the last check has reached.
+    cluster_id: i64,
     /// Each writer's last acknowledged sequence, or 0.
     sequences: Vec<i64>,
-    /// The marker of an earlier process, until this one has a later one.
-    inherited_marker: Option<SavedMarker>,
+    /// The markers of an earlier process, until this one has a later one. They share one restore.
+    inherited_markers: Vec<SavedMarker>,
     latest_marker: Option<SavedMarker>,
 }
 
 impl History {
     pub(crate) fn load(writer_count: usize) -> Result<Self, DatabaseError> {
-        let file = MarkerFile::find_file();
+        let mut inherited_markers = Vec::new();
+        let open_files = |directory: &std::path::Path| {
+            let describe_error = |error| {
+                DatabaseError::UnreadableMarker(format!("{}: {error}", directory.display()))
+            };
+            let (file, marker) = MarkerFile::open_file(directory).map_err(describe_error)?;
+            let (log, markers) =
+                MarkerLog::open_file(directory, writer_count).map_err(describe_error)?;
+            inherited_markers.extend(markers.into_iter().chain(marker));
+            Ok::<_, DatabaseError>((file, log))
+        };
+        let files = get_state_directory().map(open_files).transpose()?;
+        // A restore has accepted the loss of the earlier ones.
+        let get_origin = |marker: &SavedMarker| (marker.restored_at_us, marker.cluster_id);
+        let last_origin = inherited_markers.iter().map(get_origin).max();
+        inherited_markers.retain(|marker| Some(get_origin(marker)) == last_origin);
         Ok(Self {
             writer_ids: (0..writer_count).map(|_| fastrand::i64(..)).collect(),
             state: Mutex::new(HistoryState {
                 restored_at_us: 0,
+                cluster_id: 0,
                 sequences: vec![0; writer_count],
-                inherited_marker: file.as_ref().map_or(Ok(None), MarkerFile::read_marker)?,
+                inherited_markers,
                 latest_marker: None,
             }),
-            file,
+            files,
+            write_errors: Mutex::default(),
         })
     }
 
     /// Keeps the marker file current, if there is one. A commit does not wait for it.
     pub(crate) async fn save_markers(&self) {
-        let Some(file) = &self.file else { return };
+        let Some((file, _)) = &self.files else { return };
         let (mut saved_marker, mut errors) = (None, RepeatFilter::default());
         loop {
             let latest_marker = self.state.lock().latest_marker;
@@ -71,16 +92,28 @@ impl History {
         [self.writer_ids[writer_index], sequence]
     }
 
-    pub(crate) fn record_commit(&self, writer_index: usize, sequence: i64) {
-        if !clonesafe_faults::is_injected("skip_history_check") {
+    /// Must complete before the commit is acknowledged.
+    pub(crate) async fn record_commit(&self, writer_index: usize, sequence: i64) {
+        if clonesafe_faults::is_injected("skip_history_check") {
+            return;
+        }
+        let marker = {
             let mut state = self.state.lock();
             state.sequences[writer_index] = sequence;
-            state.inherited_marker = None;
-            state.latest_marker = Some(SavedMarker {
+            state.inherited_markers.clear();
+            let marker = SavedMarker {
                 writer_id: self.writer_ids[writer_index],
                 sequence,
                 restored_at_us: state.restored_at_us,
-            });
+                cluster_id: state.cluster_id,
+            };
+            *state.latest_marker.insert(marker)
+        };
+        let Some((_, log)) = &self.files else { return };
+        let error = log.write_marker(writer_index, marker).await.err();
+        let error = error.map(|error| error.to_string());
+        if let Some(error) = self.write_errors.lock().filter_error(error) {
+            tracing::warn!(error, "cannot write a commit marker");
         }
     }
 
@@ -89,23 +122,25 @@ impl History {
         connection: &mut Connection,
     ) -> Result<(), DatabaseError> {
         let known = self.state.lock().clone();
-        if let Some(marker) = known.inherited_marker {
-            check_markers(
-                connection,
-                &[marker.writer_id],
-                &[marker.sequence],
-                marker.restored_at_us,
-            )
-            .await?;
+        if let Some(first) = known.inherited_markers.first() {
+            let markers = known.inherited_markers.iter();
+            let (writer_ids, sequences): (Vec<_>, Vec<_>) =
+                (markers.map(|marker| (marker.writer_id, marker.sequence))).unzip();
+            let origin = (first.restored_at_us, first.cluster_id);
+            let (restored_at_us, cluster_id) =
+                check_markers(connection, &writer_ids, &sequences, origin).await?;
+            // Only this node refuses. A restore of a backup that had no ID gives the database another.
+            if ![0, cluster_id].contains(&first.cluster_id)
+                && restored_at_us <= first.restored_at_us
+            {
+                return Err(DatabaseError::ForeignMarkers);
+            }
         }
-        let restored_at_us = check_markers(
-            connection,
-            &self.writer_ids,
-            &known.sequences,
-            known.restored_at_us,
-        )
-        .await?;
+        let origin = (known.restored_at_us, 0);
+        let (restored_at_us, cluster_id) =
+            check_markers(connection, &self.writer_ids, &known.sequences, origin).await?;
         let mut state = self.state.lock();
+        state.cluster_id = cluster_id;
         if restored_at_us > state.restored_at_us {
             state.restored_at_us = restored_at_us;
             state.sequences.fill(0);
@@ -114,21 +149,24 @@ impl History {
     }
 }
 
-/// Returns the time of the database's last restore, if it has the markers or was restored since.
+/// Returns the time of the database's last restore and its ID, if it has the markers or was restored since.
 async fn check_markers(
     connection: &mut Connection,
     writer_ids: &[i64],
     sequences: &[i64],
-    restored_at_us: i64,
-) -> Result<i64, DatabaseError> {
-    let sql = "CALL clonesafe.check_history($1, $2, $3)";
+    (restored_at_us, cluster_id): (i64, i64),
+) -> Result<(i64, i64), DatabaseError> {
+    let sql = "CALL clonesafe.check_history_v2($1, $2, $3, $4)";
     let rows = connection
-        .query_rows(sql, &[&writer_ids, &sequences, &restored_at_us])
+        .query_rows(
+            sql,
+            &[&writer_ids, &sequences, &restored_at_us, &cluster_id],
+        )
         .await?;
     if rows[0].get("is_lost") {
         return Err(DatabaseError::LostHistory);
     }
-    Ok(rows[0].get("restored_at_us"))
+    Ok((rows[0].get("restored_at_us"), rows[0].get("cluster_id")))
 }
 
 impl Database {

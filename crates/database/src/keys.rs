@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 use tokio::sync::SetOnce;
 
 use crate::ring_copy::{LoadedRing, RingCopy, SELECT_RING};
+use crate::ring_file::{add_saved_authority, read_saved_ring, save_ring};
 use crate::timeouts::FAILOVER_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
@@ -46,7 +47,9 @@ impl Keys {
             .lock()
             .push(Arc::downgrade(&copy));
         let follower = Arc::new(Follower { database, copy });
+        follower.restore_authority().await?;
         tokio::spawn(poll_ring(Arc::downgrade(&follower)));
+        tokio::spawn(save_rings(Arc::downgrade(&follower.copy)));
         Ok(Self(follower))
     }
 
@@ -98,6 +101,17 @@ impl Keys {
 }
 
 impl Follower {
+    async fn restore_authority(&self) -> Result<(), DatabaseError> {
+        let mut ring = KeyRing::clone(&self.copy.loaded.read().ring);
+        let saved_ring = read_saved_ring(&self.copy.root_keys);
+        if let Some(saved_ring) = saved_ring.filter(|saved| add_saved_authority(&mut ring, saved)) {
+            tracing::warn!("adding the hosts' certificate authority to the restored key ring");
+            let update = |ring: &mut KeyRing| Ok(add_saved_authority(ring, &saved_ring));
+            self.update_ring(None, update).await?;
+        }
+        Ok(())
+    }
+
     /// Applies `update` to the latest ring, again if another node changes the ring first. The
     /// root key stays the same unless `root_key_index` is set, as other nodes may lack a newer one.
     async fn update_ring<T>(
@@ -171,5 +185,22 @@ async fn poll_ring(follower: Weak<Follower>) {
         if let Some(error) = errors.filter_error(result.err()) {
             tracing::warn!(%error, "cannot refresh the key ring");
         }
+    }
+}
+
+/// A task of its own, so that a slow disk delays no poll.
+async fn save_rings(copy: Weak<RingCopy>) {
+    let (mut saved_ring, mut errors) = (Vec::new(), RepeatFilter::default());
+    while let Some(ring) = copy
+        .upgrade()
+        .map(|copy| copy.loaded.read().encrypted_ring.clone())
+    {
+        if ring != saved_ring {
+            let result = save_ring(ring.clone()).await.map(|()| saved_ring = ring);
+            if let Some(error) = errors.filter_error(result.err().map(|error| error.to_string())) {
+                tracing::warn!(error, "cannot save the key ring");
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

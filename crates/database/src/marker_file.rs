@@ -1,18 +1,26 @@
-//! Keeps a node's latest marker on its own disk, so that it detects lost commits after a restart.
+//! Keeps a node's latest marker on its own disk, so that it detects lost commits after a power loss.
 //!
 //! A primary that has one commit has all earlier ones, so one marker is enough. The pools of a node
 //! share the file.
 
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use clonesafe_transport::write_private_file;
 
-use crate::DatabaseError;
-
-/// Names the directory for the file. Without it, a node keeps its markers only in memory.
-pub const STATE_DIRECTORY_VARIABLE: &str = "CLONESAFE_STATE_DIRECTORY";
 const FILE_NAME: &str = "commit-marker.json";
+
+static STATE_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
+
+/// Makes the later pools of this process keep their markers in `directory`. Every node calls it once.
+pub fn set_state_directory(directory: PathBuf) {
+    let _ = STATE_DIRECTORY.set(directory);
+}
+
+pub(crate) fn get_state_directory() -> Option<&'static Path> {
+    STATE_DIRECTORY.get().map(PathBuf::as_path)
+}
 
 /// The marker of an acknowledged commit, and the last restore before it.
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -20,6 +28,9 @@ pub(crate) struct SavedMarker {
     pub(crate) writer_id: i64,
     pub(crate) sequence: i64,
     pub(crate) restored_at_us: i64,
+    /// 0 in a file from before the database had an ID.
+    #[serde(default)]
+    pub(crate) cluster_id: i64,
 }
 
 #[derive(Clone)]
@@ -28,25 +39,14 @@ pub(crate) struct MarkerFile {
 }
 
 impl MarkerFile {
-    pub(crate) fn find_file() -> Option<Self> {
-        let directory = PathBuf::from(std::env::var_os(STATE_DIRECTORY_VARIABLE)?);
-        Some(Self {
-            path: directory.join(FILE_NAME),
-        })
-    }
-
-    pub(crate) fn read_marker(&self) -> Result<Option<SavedMarker>, DatabaseError> {
-        let marker = match std::fs::read(&self.path) {
-            Err(error)
-                if error.kind() == ErrorKind::NotFound && self.path.with_file_name("").is_dir() =>
-            {
-                return Ok(None);
-            }
-            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+    /// Also returns the stored marker.
+    pub(crate) fn open_file(directory: &Path) -> io::Result<(Self, Option<SavedMarker>)> {
+        let path = directory.join(FILE_NAME);
+        let marker = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            bytes => serde_json::from_slice(&bytes?)?,
         };
-        marker.map_err(|error| {
-            DatabaseError::UnreadableMarker(format!("{}: {error}", self.path.display()))
-        })
+        Ok((Self { path }, marker))
     }
 
     pub(crate) async fn write_marker(&self, marker: SavedMarker) -> io::Result<()> {

@@ -258,7 +258,9 @@ impl Writer {
             StatementKind::Procedure => rows[0].get::<_, Option<Vec<i64>>>("marker").is_some(),
         };
         if is_marker_committed {
-            history.record_commit(self.writer_index, self.sequence);
+            history
+                .record_commit(self.writer_index, self.sequence)
+                .await;
         }
         Ok(rows)
     }

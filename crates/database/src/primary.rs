@@ -31,6 +31,7 @@ const INSPECTION_SQL: &str = "
         current_setting('full_page_writes') AS full_page_writes,
         current_setting('synchronous_commit') AS synchronous_commit,
         current_setting('synchronous_standby_names') AS synchronous_standby_names,
+        current_setting('session_replication_role') AS session_replication_role,
         current_setting('server_encoding') AS server_encoding";
 
 /// One run of one server as the primary. `started_at` tells servers behind one address apart.
@@ -151,7 +152,9 @@ impl PrimaryTracker {
                     is_migrated = true;
                 }
                 match limit_poll(self.history.check_primary(&mut connection)).await {
-                    Err(DatabaseError::LostHistory) => report = Err(DatabaseError::LostHistory),
+                    Err(error @ (DatabaseError::LostHistory | DatabaseError::ForeignMarkers)) => {
+                        report = Err(error)
+                    }
                     result => result?,
                 }
                 // Functions' SQL uses a selected primary without a connection of the pool.
@@ -210,6 +213,9 @@ impl PrimaryTracker {
             "a list of standbys, because the URL lists several members",
             &|value| self.members.len() == 1 || !value.is_empty(),
         )?;
+        require("session_replication_role", "origin", &|value| {
+            value != "replica"
+        })?;
         require("server_encoding", "UTF8", &|value| value == "UTF8")?;
         Ok(Inspection {
             primary: Some(Primary {
@@ -266,6 +272,7 @@ fn is_unreachable(error: &DatabaseError) -> bool {
         error,
         DatabaseError::UnsafeSetting { .. }
             | DatabaseError::LostHistory
+            | DatabaseError::ForeignMarkers
             | DatabaseError::NoReplicationWait
     )
 }

@@ -119,3 +119,52 @@ async fn server_that_cannot_report_its_timeline_is_refused_at_the_start() {
         "the cause is wrong: {error:?}"
     );
 }
+
+#[tokio::test]
+async fn default_that_disables_triggers_is_overridden_or_refused() {
+    let server = TemporaryServer::start().await.unwrap();
+    let run_statement = async |database: &Database, sql| {
+        database
+            .query_rows(sql, parameters![], TIMEOUT)
+            .await
+            .unwrap()
+    };
+    let administrator = Database::connect(server.get_url()).await.unwrap();
+    for sql in [
+        "ALTER DATABASE postgres SET session_replication_role = replica",
+        "CREATE ROLE runner LOGIN PASSWORD 'password'",
+    ] {
+        run_statement(&administrator, sql).await;
+    }
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let rows = run_statement(&database, "SHOW session_replication_role").await;
+    assert_eq!(rows[0].get::<_, &str>(0), "origin", "triggers are disabled");
+
+    let (_, address) = server.get_url().rsplit_once('@').unwrap();
+    let url = format!("postgresql://runner:password@{address}");
+    let message = Database::connect(&url).await.err().unwrap().to_string();
+    assert!(
+        message.contains("session_replication_role"),
+        "the setting is not named: {message}"
+    );
+}
+
+#[tokio::test]
+async fn every_table_can_be_updated_under_a_publication() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.get_url()).await.unwrap();
+    // Ledger entries are only inserted.
+    let sql = "SELECT relname::text FROM pg_class
+        WHERE relnamespace = 'clonesafe'::regnamespace AND relkind = 'r' AND relpersistence = 'p'
+            AND relname <> 'ledger_entries' AND relreplident = 'd'
+            AND oid NOT IN (SELECT indrelid FROM pg_index WHERE indisprimary)";
+    let rows = database
+        .query_rows(sql, parameters![], TIMEOUT)
+        .await
+        .unwrap();
+    let names = Vec::from_iter(rows.iter().map(|row| row.get::<_, &str>(0)));
+    assert!(
+        names.is_empty(),
+        "tables have no replica identity: {names:?}"
+    );
+}

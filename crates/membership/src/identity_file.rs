@@ -36,6 +36,16 @@ pub(crate) async fn open_file(
     }
 }
 
+/// Makes the stopped host with the file `path` learn every address from the gateways that it joins.
+pub async fn forget_saved_addresses(path: &Path) -> Result<(), MembershipError> {
+    let (mut saved, _) = open_file(path).await?;
+    if let Some(state) = &mut saved.state {
+        state.addresses.clear();
+        state.digest.clear();
+    }
+    save_file(path, &saved).await
+}
+
 pub(crate) async fn save_file(
     path: &Path,
     saved: &SavedHostIdentity,

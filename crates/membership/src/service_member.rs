@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::join_service::{JoinService, LoadedSnapshot};
+use crate::view::list_addresses;
 use crate::{ClusterView, MembershipError, Registry};
 
 /// The first polls are more frequent, because nodes often start together.
@@ -127,6 +128,13 @@ impl ServiceMember {
             }
             progress.certificate = certificate;
             progress.state_digest = state.digest.clone();
+        }
+        // A restore removes every address.
+        let is_listed = |(service, address): &(Service, String)| {
+            list_addresses(state, *service).contains(address)
+        };
+        if !self.config.addresses.iter().all(is_listed) {
+            progress.announced_at = None;
         }
         self.snapshot.send_replace(Some(loaded));
 

@@ -137,6 +137,10 @@ fn create_setpriv_command(options: &[String], binary_path: &Path) -> Command {
     let mut command = Command::new("setpriv");
     command.args(options).args(["--pdeathsig=TERM", "--"]);
     command.arg(binary_path).stdin(Stdio::null());
+    command.env(
+        "XDG_STATE_HOME",
+        Path::new(env!("CARGO_TARGET_TMPDIR")).join("state"),
+    );
     remove_variables(&mut command, &REMOVED_VARIABLE_PREFIXES);
     reuse_function_builds(&mut command);
     command

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clonesafe_database::{Database, Keys};
-use clonesafe_membership::Registry;
+use clonesafe_membership::{Registry, forget_saved_addresses};
 use clonesafe_protocol::api::{HostState, NewJoinToken};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_transport::{NodeIdentity, Role};
@@ -24,9 +24,12 @@ pub struct LocalMembership {
 }
 
 impl LocalMembership {
+    /// The data directory can be a copy whose original still runs, at the addresses that the database
+    /// and the hosts have saved. So those are forgotten, here and in [`Self::prepare_hosts`].
     pub async fn connect(database: &Database, root_keys: RootKeys) -> Result<Self> {
         let keys = Keys::follow(database.clone(), root_keys).await?;
         let registry = Registry::new(database.clone(), keys);
+        registry.forget_addresses().await?;
         Ok(Self { registry })
     }
 
@@ -69,6 +72,9 @@ impl LocalMembership {
                         fs::remove_file(&path)?;
                     }
                 }
+            }
+            if path.exists() {
+                forget_saved_addresses(&path).await?;
             }
         }
         Ok(registry.create_token(TOKEN_LIFETIME).await?)

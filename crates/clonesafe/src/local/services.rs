@@ -5,7 +5,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use clonesafe_database::STATE_DIRECTORY_VARIABLE;
 use clonesafe_transport::Role;
 use rustix::process::Signal;
 
@@ -16,6 +15,7 @@ use super::supervisor::{NodeSpec, Tier};
 use crate::commands::WorkerOptions;
 use crate::node::CertificateOptions;
 use crate::secrets::{DATABASE_URL_VARIABLE, JOIN_TOKEN_VARIABLE};
+use crate::state_directory::STATE_DIRECTORY_VARIABLE;
 use crate::store_options::S3Options;
 
 /// The name of the port that `--port` sets.
@@ -95,6 +95,10 @@ impl Services {
         let nodes = roles.iter().flat_map(|role| self.list_nodes(*role));
         let addresses = nodes.flat_map(|node| [Some(node.address), node.join_address]);
         addresses.flatten().collect()
+    }
+
+    pub fn has_bucket(&self) -> Result<bool> {
+        Ok(self.s3_options.format_arguments()?.is_some())
     }
 
     pub fn list_gateway_urls(&self) -> Vec<String> {

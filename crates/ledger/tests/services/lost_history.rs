@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use clonesafe_database::Database;
+use clonesafe_database::{Database, parameters};
 use clonesafe_protocol::rpc::{CommitItem, CommitStatus, FunctionConfig};
 use tonic::Code;
 
@@ -93,17 +93,87 @@ async fn primary_with_an_old_disk_is_refused_until_the_restore_is_accepted() {
     assert!(catalog.reserve_version_id().await.unwrap() > lost_version_id);
 }
 
-/// These pools have no `CLONESAFE_STATE_DIRECTORY`.
+/// Passes a marker that no database has, as a node with `restored_at_us` would. Returns `is_lost`.
+async fn check_history(
+    database: &Database,
+    procedure: &str,
+    sequence: i64,
+    restored_at_us: i64,
+) -> bool {
+    let cluster_id = if procedure.ends_with("_v2") {
+        ", 0"
+    } else {
+        ""
+    };
+    let sql = format!(
+        "CALL clonesafe.{procedure}('{{7}}', '{{{sequence}}}', {restored_at_us}{cluster_id})"
+    );
+    let rows = database.query_rows(&sql, parameters![], TIMEOUT).await;
+    rows.unwrap()[0].get("is_lost")
+}
+
 #[tokio::test]
-#[should_panic(expected = "the loss was not detected")]
-async fn known_issue_node_without_a_state_directory_forgets_its_commits_at_a_restart() {
+async fn restore_with_a_clock_that_is_behind_is_accepted_by_a_second_call() {
+    let (_server, url, sql) = start_database().await;
+    let database = Database::connect(&url).await.unwrap();
+    let earlier_restore_us = sql
+        .query_number("SELECT clonesafe.get_unix_time_us()")
+        .await
+        + 3_600_000_000;
+    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    // Once the loss is recorded, the pool has no primary.
+    let check =
+        format!("CALL clonesafe.check_history_v2('{{7}}', '{{1}}', {earlier_restore_us}, 0)");
+    sql.execute_script(&check).await;
+    assert_eq!(
+        sql.count_rows("clonesafe.history WHERE is_lost").await,
+        1,
+        "the loss was not detected"
+    );
+
+    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    let is_lost = check_history(&database, "check_history_v2", 1, earlier_restore_us).await;
+    assert!(!is_lost, "the node still refuses the database");
+    let generation = sql
+        .query_number("SELECT first_generation FROM clonesafe.history")
+        .await;
+    assert!(
+        generation > 2 * earlier_restore_us + (1 << 39),
+        "the generations of the earlier restore would repeat"
+    );
+}
+
+#[tokio::test]
+async fn released_node_that_missed_a_restore_and_a_rotation_is_refused_alone() {
+    let (_server, url, sql) = start_database().await;
+    let database = Database::connect(&url).await.unwrap();
+    sql.execute_script("INSERT INTO clonesafe.key_ring VALUES (true, 1, 'backup')")
+        .await;
+    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    assert!(
+        !check_history(&database, "check_history", 1, 0).await,
+        "a running node was refused"
+    );
+
+    sql.execute_script("UPDATE clonesafe.key_ring SET revision = 2")
+        .await;
+    assert!(
+        check_history(&database, "check_history", 1, 0).await,
+        "a paused node was accepted"
+    );
+    assert!(
+        !check_history(&database, "check_history", 0, 0).await,
+        "a restarted node was refused"
+    );
+    assert!(
+        !check_history(&database, "check_history_v2", 1, 0).await,
+        "a current node was refused"
+    );
+}
+
+async fn start_database() -> (Member, String, Sql) {
     let mut server = Member::prepare_directory(None);
-    let old_disk = Member::prepare_directory(Some(&server));
-    server.start_server().await;
-    drop(Database::connect(server.get_url()).await.unwrap());
-    server.kill_server();
-    server.replace_disk(&old_disk);
-    server.start_server().await;
-    let connection = tokio::time::timeout(TIMEOUT, Database::connect(server.get_url()));
-    assert!(connection.await.is_err(), "the loss was not detected");
+    let sql = server.start_server().await;
+    let url = server.get_url().to_owned();
+    (server, url, sql)
 }

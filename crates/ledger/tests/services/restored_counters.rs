@@ -140,6 +140,17 @@ async fn host_whose_certificate_was_valid_in_the_backup_is_known_after_the_resto
 }
 
 #[tokio::test]
+async fn restored_database_lists_no_node_of_the_cluster_that_it_came_from() {
+    let (mut server, _) = start_backup().await;
+    let sql = server.start_server().await;
+    let script = "INSERT INTO clonesafe.service_addresses VALUES (1, 'live:1', 1, now())";
+    sql.execute_script(script).await;
+    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    let address_count = sql.count_rows("clonesafe.service_addresses").await;
+    assert_eq!(address_count, 0, "an address of the backup is still listed");
+}
+
+#[tokio::test]
 async fn generations_do_not_continue_from_a_lost_one_that_a_host_has_seen() {
     let (mut server, backup) = start_backup().await;
     let start_us = 1_800_000_000_000_000;

@@ -77,6 +77,13 @@ impl Registry {
         })
     }
 
+    /// Removes every service address. The nodes that use this database announce theirs again.
+    pub async fn forget_addresses(&self) -> Result<(), MembershipError> {
+        let sql = "DELETE FROM clonesafe.service_addresses";
+        let query = self.database.query_rows(sql, parameters![], Duration::MAX);
+        Ok(query.await.map(drop)?)
+    }
+
     /// Returns an address of each gateway, lease or ledger node that has not announced this node's
     /// first root key.
     pub async fn list_nodes_without_root_key(&self) -> Result<Vec<String>, MembershipError> {

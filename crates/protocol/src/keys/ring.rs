@@ -104,19 +104,25 @@ impl KeyRing {
     pub fn merge_ring(&self, other: &Self) -> Result<Self, KeyError> {
         let mut merged = self.clone();
         for purpose in KeyPurpose::ALL {
-            let (own, other) = (&mut merged.0[purpose as usize], &other.0[purpose as usize]);
-            let mut pairs = (1..).zip(own.keys.iter().zip(&other.keys));
-            if let Some((version, _)) = pairs.find(|(_, (own, other))| own != other) {
-                return Err(KeyError::Diverged { purpose, version });
-            }
-            let mut keys = own.keys.clone();
-            keys.extend(other.keys.iter().skip(keys.len()).cloned());
-            if other.current_version > own.current_version {
-                own.clone_from(other);
-            }
-            own.keys = keys;
+            merged.merge_key(other, purpose)?;
         }
         Ok(merged)
+    }
+
+    /// Like [`Self::merge_ring`], for one key. After an error, the ring is unchanged.
+    pub fn merge_key(&mut self, other: &Self, purpose: KeyPurpose) -> Result<(), KeyError> {
+        let (own, other) = (&mut self.0[purpose as usize], &other.0[purpose as usize]);
+        let mut pairs = (1..).zip(own.keys.iter().zip(&other.keys));
+        if let Some((version, _)) = pairs.find(|(_, (own, other))| own != other) {
+            return Err(KeyError::Diverged { purpose, version });
+        }
+        let mut keys = own.keys.clone();
+        keys.extend(other.keys.iter().skip(keys.len()).cloned());
+        if other.current_version > own.current_version {
+            own.clone_from(other);
+        }
+        own.keys = keys;
+        Ok(())
     }
 
     /// Returns when `version` was replaced, or `None` unless a later one is current.
