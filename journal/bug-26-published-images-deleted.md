@@ -15,8 +15,32 @@ existing backup script would have stayed unsafe. A gateway that exits on a wrong
 
 With a lost store, `up` at first waited 300 s for each image, because hosts retry a refused store like an outage. It now names the cause and starts without them.
 
-**Cost.** The ciphertext of a revoked or deleted version stays for 24 to 26 hours instead of seconds; hosts still purge it at once. A key rotation doubles the store for a
+**Cost.** A key rotation doubles the store for a
 day. Each written object costs two more `HEAD` requests. A cluster that has lost its store needs `accept_empty_image_store()`. A scoped credential could
 tell from an upload's duration whether the store already had that exact content.
 
 **Tests.** `system::store_safety`, and `revocation_leaves_the_objects_of_a_running_deploy_and_the_files_of_a_running_backup`. The tests that wait for deletions now advance the delay.
+
+## Revoked objects stayed for a day
+
+The delay broke the promise that a revoked or deleted version's objects go within seconds. Now the collector overwrites each such file at once with a
+tombstone, and deletes that a day later. An object is collected only when no published version has it. So if a restored database finds the tombstone of
+an object of a published version, that version was revoked or deleted after the backup, and the gateway revokes it. A deleted function comes back with its
+version revoked and its secrets intact, since a restore may be meant to undo the deletion. Gateways check the whole store after a restore, and each object that they read.
+
+| Option | Verdict |
+|---|---|
+| A record of the revocation in another directory, written before the deletions | A copy can list that directory before the revocation and `objects/` after it. The result equals a damaged store. Only evidence under the object's own name reaches every copy. |
+| Truncating the file in place | A copy can read a prefix, which is neither the object nor a tombstone. A rename is atomic. |
+| Treating any missing object as revoked | A store that is only too old would revoke live versions for good. It is reported by `status` instead, and heals when the files arrive. |
+
+A pin had left each object's grace period of two hours, for the sake of other deploys. The index now counts the uploads that need an object, and the pin of the last
+one ends the period. An upload that is repeated after a timeout counts twice, and its object then stays for those two hours.
+
+A trial restore on the bucket of a live cluster of 0.1.0 found no owner there, took the store and could delete live objects. A restored database now
+takes an unowned store only after `claim_image_store()`. Without that call it cannot erase promptly either: a trial and a real restore have the same database, and see the same store
+while the original is down. `up` makes the call for a store in its own directory.
+
+The manual's `cp -a` exited 1 when a temporary file vanished. Expired files vanish too, so no naming helps; the manual now uses `tar`, whose status tells that from an error.
+
+**Tests.** `system::restored_store` and `database::image_store`. **Cost.** One more write for each collected object. A backup that ran beside a revocation may lack that version.

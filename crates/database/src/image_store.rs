@@ -1,11 +1,16 @@
 //! The statements of the image store's index. `migrations/*_image_store.sql` explains them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::{Database, DatabaseError, parameters};
 
 /// Outlasts a failover, and is below the timeout of a host's call to the store.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Has a row for each object of each version that is not yet released.
+const VERSION_OBJECTS: &str = "clonesafe.function_versions
+    JOIN clonesafe.image_references USING (version_id) JOIN clonesafe.image_objects USING (object_id)";
 
 /// What a collector must do in the store.
 pub struct CollectionWork {
@@ -21,6 +26,12 @@ pub struct StoreIdentity {
     pub is_loss_accepted: bool,
     /// Differs between a database and each restore of it.
     pub restored_at_us: i64,
+    /// Whether the last restore was accepted on a schema that records the store's owner, or just before it.
+    pub is_restored: bool,
+    /// Whether no other database uses the store, by the operator's word since the last restore.
+    pub is_claimed: bool,
+    /// Whether the store has had the active versions' objects since the last restore, if there was one.
+    pub is_restore_verified: bool,
 }
 
 /// An idempotent change of one object's entry.
@@ -43,7 +54,10 @@ pub enum IndexChange {
 
 impl Database {
     pub async fn load_store_identity(&self) -> Result<StoreIdentity, DatabaseError> {
-        let sql = "SELECT store_id, is_loss_accepted, restored_at_us
+        let sql = "SELECT store_id, is_loss_accepted, restored_at_us,
+                first_generation > 0 AS is_restored,
+                claimed_restore_us = restored_at_us AND restored_at_us > 0 AS is_claimed,
+                verified_restore_us = restored_at_us AS is_restore_verified
             FROM clonesafe.image_store, clonesafe.history";
         let row = self
             .query_rows(sql, parameters![], CALL_TIMEOUT)
@@ -53,7 +67,84 @@ impl Database {
             store_id: row.get("store_id"),
             is_loss_accepted: row.get("is_loss_accepted"),
             restored_at_us: row.get("restored_at_us"),
+            is_restored: row.get("is_restored"),
+            is_claimed: row.get("is_claimed"),
+            is_restore_verified: row.get("is_restore_verified"),
         })
+    }
+
+    /// Declares that the database from which this one was restored does not use the store.
+    pub async fn claim_store(&self) -> Result<(), DatabaseError> {
+        let sql = "CALL clonesafe.claim_image_store()";
+        self.query_rows(sql, parameters![], Duration::MAX)
+            .await
+            .map(drop)
+    }
+
+    pub async fn list_published_store_names(&self) -> Result<Vec<String>, DatabaseError> {
+        let sql =
+            format!("SELECT DISTINCT store_name FROM {VERSION_OBJECTS} WHERE state = 'published'");
+        let rows = self.query_rows(&sql, parameters![], CALL_TIMEOUT).await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
+    /// Returns the IDs of the published versions that have an object with `store_name`.
+    pub async fn list_versions_of_store_name(
+        &self,
+        store_name: &str,
+    ) -> Result<Vec<u64>, DatabaseError> {
+        let sql = format!(
+            "SELECT version_id FROM {VERSION_OBJECTS} WHERE state = 'published' AND store_name = $1"
+        );
+        let rows = self
+            .query_rows(&sql, parameters![store_name.to_owned()], CALL_TIMEOUT)
+            .await?;
+        Ok(rows
+            .iter()
+            .map(|row| row.get::<_, i64>(0).cast_unsigned())
+            .collect())
+    }
+
+    /// Returns the functions whose active versions need one of `missing_names`. If there is none, the
+    /// restore at `restored_at_us` counts as verified.
+    pub async fn conclude_store_check(
+        &self,
+        restored_at_us: i64,
+        missing_names: Vec<String>,
+    ) -> Result<BTreeSet<String>, DatabaseError> {
+        let sql = format!(
+            "SELECT DISTINCT function_name FROM {VERSION_OBJECTS}
+            WHERE store_name IN (SELECT unnest($1::text[]))
+                AND version_id IN (SELECT version_id FROM clonesafe.active_versions)"
+        );
+        let rows = self
+            .query_rows(&sql, parameters![missing_names], CALL_TIMEOUT)
+            .await?;
+        if rows.is_empty() {
+            let sql = "UPDATE clonesafe.image_store SET verified_restore_us = $1";
+            self.query_rows(sql, parameters![restored_at_us], CALL_TIMEOUT)
+                .await?;
+        }
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
+    /// Confirms `erased_names`, and returns the next names to erase. An idle store costs one read.
+    pub async fn claim_image_erasures(
+        &self,
+        erased_names: Vec<String>,
+    ) -> Result<Vec<String>, DatabaseError> {
+        let sql = "SELECT FROM clonesafe.due_image_erasures LIMIT 1";
+        if erased_names.is_empty()
+            && self
+                .query_rows(sql, parameters![], CALL_TIMEOUT)
+                .await?
+                .is_empty()
+        {
+            return Ok(Vec::new());
+        }
+        let parameters = parameters![erased_names];
+        let call = self.call_procedure("clonesafe.claim_image_erasures", parameters, CALL_TIMEOUT);
+        Ok(call.await?.get("due_names"))
     }
 
     /// Returns the registered ID, which is `store_id` unless another gateway came first.
@@ -110,7 +201,7 @@ impl Database {
         Ok(call.await?.get("results"))
     }
 
-    /// Returns false if one of the distinct `object_ids` has been collected.
+    /// Returns false if one of `object_ids` has been collected. Each occurs once for each upload.
     pub async fn pin_image_objects(
         &self,
         version_id: u64,

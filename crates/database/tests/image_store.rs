@@ -229,6 +229,7 @@ async fn the_collector_deletes_exactly_what_no_version_or_upload_needs() {
 async fn revocation_leaves_the_objects_of_a_running_deploy_and_the_files_of_a_running_backup() {
     let (_server, index) = Index::start_database().await;
     index.store_object("shared", "shared").await;
+    assert!(index.renew_object("shared").await);
     assert!(index.pin_objects(2, &["shared"]).await && index.publish_version(2).await);
     index.0.revoke_version(2).await.unwrap();
     assert!(
@@ -237,11 +238,30 @@ async fn revocation_leaves_the_objects_of_a_running_deploy_and_the_files_of_a_ru
     );
     assert!(index.pin_objects(1, &["shared"]).await && index.publish_version(1).await);
 
+    index.reserve_name("shared", "rotated").await;
+    assert!(
+        index
+            .record_object("shared", "rotated", Some("shared"))
+            .await
+    );
+    assert!(
+        index.collect_due_names().await.is_empty(),
+        "a file was deleted with its name"
+    );
+    let list_erasures = async || index.0.claim_image_erasures(Vec::new()).await.unwrap();
+    assert!(list_erasures().await.is_empty(), "a rotation erased a file");
+
     index.0.revoke_version(1).await.unwrap();
-    index.pass_grace_period().await;
     assert!(
         index.collect_due_names().await.is_empty(),
         "a file was deleted with its row"
     );
-    assert_eq!(index.collect_names().await, ["shared"]);
+    let mut erased_names = list_erasures().await;
+    erased_names.sort();
+    assert_eq!(
+        erased_names,
+        ["rotated", "shared"],
+        "a revoked object is not erased at once"
+    );
+    assert_eq!(index.collect_names().await, erased_names);
 }

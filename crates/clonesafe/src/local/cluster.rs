@@ -99,7 +99,7 @@ impl LocalCluster {
         };
         let (url, directory) = (&self.database.format_url(), &self.directory);
         let database = Database::connect_pool(url, 1).await?;
-        accept_pending_restore(&database, directory).await?;
+        accept_pending_restore(&database, directory, services.has_bucket()?).await?;
         let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
         // In this order, each node knows all of its dependencies from its start.
         for roles in [&[Role::Lease, Role::Ledger][..], &[Role::Gateway]] {

@@ -70,7 +70,7 @@ pub(super) async fn check_root(
     let root_id = parse_object_id(root_id)?;
     let view = StoreView(gateway, caller);
     let is_complete = if caller.credential.covers_cluster() {
-        gateway.store.find_missing(&[root_id]).await?.is_empty()
+        gateway.store.is_intact(root_id).await?
     } else {
         match TreeIndex::fetch_metadata(&view, root_id).await {
             Ok(index) => view

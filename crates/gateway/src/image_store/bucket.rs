@@ -116,9 +116,13 @@ impl Bucket {
     }
 
     pub async fn has_object(&self, name: &str) -> Result<bool, StoreError> {
+        Ok(self.find_size(name).await?.is_some())
+    }
+
+    pub async fn find_size(&self, name: &str) -> Result<Option<u64>, StoreError> {
         match self.store.head(&self.get_path(name)).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Ok(metadata) => Ok(Some(metadata.size)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(convert_error(error)),
         }
     }

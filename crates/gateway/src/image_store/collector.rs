@@ -2,6 +2,7 @@
 //!
 //! Every gateway runs a collector. The database divides the work between them.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use clonesafe_image::StoreError;
@@ -13,13 +14,20 @@ use super::ImageStore;
 use super::index::{Index, convert_database_error};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const DELETION_CONCURRENCY: usize = 8;
+pub(super) const DELETION_CONCURRENCY: usize = 8;
 /// Leaves most of a gateway's processor and link to requests.
 const REENCRYPTION_CONCURRENCY: usize = 2;
 
 impl ImageStore {
     /// Never returns.
     pub async fn run_collector(&self) {
+        tokio::select! {
+            never = self.collect_continuously() => match never {},
+            never = self.monitor_restores() => match never {},
+        }
+    }
+
+    async fn collect_continuously(&self) -> Infallible {
         let mut errors = RepeatFilter::default();
         loop {
             let error = self
@@ -48,7 +56,9 @@ impl ImageStore {
             let work = database
                 .collect_image_objects(key_version, deleted_names)
                 .await;
-            let Some(work) = work.map_err(convert_database_error)? else {
+            let work = work.map_err(convert_database_error)?;
+            self.erase_objects().await?;
+            let Some(work) = work else {
                 return Ok(());
             };
             let mut garbage_names = work.garbage_names;
@@ -81,7 +91,7 @@ impl ImageStore {
 }
 
 /// Logs the first failure. The database offers the failed items again later.
-fn keep_successes<T>(results: Vec<Result<T, StoreError>>, action: &str) -> Vec<T> {
+pub(super) fn keep_successes<T>(results: Vec<Result<T, StoreError>>, action: &str) -> Vec<T> {
     if let Some(error) = results.iter().find_map(|result| result.as_ref().err()) {
         tracing::warn!(%error, "a stored object could not be {action}");
     }

@@ -27,6 +27,10 @@ pub const WRONG_STORE_MESSAGE: &str = "this gateway's image store is not the clu
     correct --store-dir or --store-s3-url. If the store is lost, run CALL \
     clonesafe.accept_empty_image_store() in the database, and deploy every function again";
 
+const OTHER_OWNER_MESSAGE: &str = "nothing is erased or deleted, because another restore of this \
+    database, or its original, may be using the store. If none is, run CALL \
+    clonesafe.claim_image_store() in the database";
+
 pub(super) struct IdentityCheck {
     /// Has an empty file for the registered ID.
     ids: Bucket,
@@ -65,8 +69,11 @@ impl ImageStore {
     pub async fn monitor_identity(&self) -> Infallible {
         let mut errors = RepeatFilter::default();
         loop {
-            let error = self.acquire_ownership().await.err();
-            if let Some(error) = errors.filter_error(error.map(|error| error.to_string())) {
+            let error = match self.acquire_ownership().await {
+                Ok(is_owner) => (!is_owner).then(|| OTHER_OWNER_MESSAGE.to_owned()),
+                Err(error) => Some(error.to_string()),
+            };
+            if let Some(error) = errors.filter_error(error) {
                 tracing::warn!(%error, "cannot verify the image store");
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
@@ -96,7 +103,8 @@ impl ImageStore {
         self.check_identity().await?;
         let (Index { database, keys, .. }, owners) = (self.get_index()?, &self.0.identity.owners);
         let identity = database.load_store_identity().await;
-        let restored_at_us = identity.map_err(convert_database_error)?.restored_at_us;
+        let identity = identity.map_err(convert_database_error)?;
+        let restored_at_us = identity.restored_at_us;
         // Every backup of a cluster has the first version of each key.
         let name = keys
             .get_ring()
@@ -104,15 +112,22 @@ impl ImageStore {
         let name = hex::encode(name.expect("every key has a first version"));
         let document = owners.read_object(&name, MAX_OWNER_BYTES).await?;
         let now_ms = get_unix_time_ms();
-        if let Some(owner) = document.and_then(|bytes| serde_json::from_slice::<Owner>(&bytes).ok())
-        {
+        let owner = document.and_then(|bytes| serde_json::from_slice::<Owner>(&bytes).ok());
+        // A cluster of release 0.1.0 records no owner, and may still be using the store.
+        if owner.is_none() && identity.is_restored && !identity.is_claimed {
+            return Ok(false);
+        }
+        if let Some(owner) = owner {
             let is_own = owner.restored_at_us == restored_at_us;
             let lifetime_ms = if is_own {
                 OWNER_RENEWAL_MS
             } else {
                 OWNER_EXPIRY_MS
             };
-            if now_ms.saturating_sub(owner.renewed_at_unix_ms) < lifetime_ms {
+            let is_recent = now_ms.saturating_sub(owner.renewed_at_unix_ms) < lifetime_ms;
+            // A claim outranks only the histories that preceded it.
+            let is_outranked = identity.is_claimed && owner.restored_at_us < restored_at_us;
+            if is_recent && !is_outranked {
                 return Ok(is_own);
             }
         }

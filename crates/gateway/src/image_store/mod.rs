@@ -5,6 +5,8 @@ mod cipher;
 mod collector;
 mod identity;
 mod index;
+mod restore_check;
+mod tombstones;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -16,6 +18,7 @@ use clonesafe_image::{
 };
 use clonesafe_protocol::keys::KeyPurpose;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::bucket::Bucket;
@@ -24,6 +27,7 @@ use self::cipher::{MAX_STORED_BYTES, decrypt_object, encrypt_object};
 use self::identity::IdentityCheck;
 pub use self::identity::WRONG_STORE_MESSAGE;
 use self::index::{Index, convert_database_error};
+pub(crate) use self::restore_check::INCOMPLETE_STORE_REMEDY;
 
 /// Bounds the memory of the objects that are being read or written.
 const MAX_CONCURRENT_TRANSFERS: usize = 64;
@@ -38,6 +42,7 @@ struct StoreState {
     /// Empty until the gateway has reached the database.
     index: OnceLock<Index>,
     transfer_permits: Semaphore,
+    incomplete_functions: Mutex<BTreeSet<String>>,
 }
 
 impl ImageStore {
@@ -48,6 +53,7 @@ impl ImageStore {
             bucket,
             index: OnceLock::new(),
             transfer_permits: Semaphore::new(MAX_CONCURRENT_TRANSFERS),
+            incomplete_functions: Mutex::default(),
         })))
     }
 
@@ -57,13 +63,16 @@ impl ImageStore {
 
     /// Keeps the objects of `tree_ids` until the version is deleted or revoked.
     pub async fn pin_version(&self, version_id: u64, tree_ids: [&str; 2]) -> Result<(), TreeError> {
-        let mut object_ids = BTreeSet::new();
+        let mut object_ids = Vec::new();
         for tree_id in tree_ids {
             let index = TreeIndex::fetch_metadata(self, tree_id.parse()?).await?;
-            object_ids.extend(index.list_objects().iter().map(ObjectId::to_string));
+            let tree_objects = index.list_objects();
+            object_ids.extend(BTreeSet::from_iter(
+                tree_objects.iter().map(ObjectId::to_string),
+            ));
         }
         let database = &self.get_index()?.database;
-        let pin = database.pin_image_objects(version_id, object_ids.into_iter().collect());
+        let pin = database.pin_image_objects(version_id, object_ids);
         if !pin.await.map_err(convert_database_error)? {
             let message = "an object was collected during the deploy; deploy again";
             return Err(StoreError::Refused(message.to_owned()).into());
@@ -87,7 +96,9 @@ impl ImageStore {
             let name = name.map_err(convert_database_error)?;
             let name = name.filter(|name| missing_name.as_ref() != Some(name));
             let name = name.ok_or(StoreError::NotFound(object_id))?;
-            if let Some(stored) = self.0.bucket.read_object(&name, MAX_STORED_BYTES).await? {
+            if let Some(stored) = self.0.bucket.read_object(&name, MAX_STORED_BYTES).await?
+                && !self.apply_tombstone(&name, &stored).await?
+            {
                 let ring = keys.get_ring();
                 let content = run_blocking(move || decrypt_object(&ring, object_id, &stored));
                 return Ok((name, content.await?));
@@ -130,18 +141,18 @@ impl ImageStore {
     }
 
     async fn is_missing(&self, object_id: ObjectId) -> Result<bool, StoreError> {
-        let index = self.get_index()?;
-        // A new object costs no commit.
-        let name = index.database.find_store_name(&object_id.to_string()).await;
         let renewal = IndexChange::Renew {
             object_id: object_id.to_string(),
         };
-        if name.map_err(convert_database_error)?.is_none() || !index.apply_change(renewal).await? {
-            return Ok(true);
-        }
+        // An object that has to be written costs no commit here, and its write counts as the upload.
+        Ok(!self.is_intact(object_id).await? || !self.get_index()?.apply_change(renewal).await?)
+    }
+
+    /// Unlike the calls of an upload, this does not keep the object from being collected.
+    pub async fn is_intact(&self, object_id: ObjectId) -> Result<bool, StoreError> {
         match self.read_object(object_id).await {
-            Ok(_) => Ok(false),
-            Err(StoreError::NotFound(_) | StoreError::Corrupt(_)) => Ok(true),
+            Ok(_) => Ok(true),
+            Err(StoreError::NotFound(_) | StoreError::Corrupt(_)) => Ok(false),
             Err(error) => Err(error),
         }
     }

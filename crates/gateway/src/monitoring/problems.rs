@@ -8,6 +8,7 @@ use clonesafe_telemetry::Label;
 use clonesafe_transport::Role;
 
 use super::RequestOutcome::{FunctionError, Refused, TimedOut, Unavailable};
+use crate::image_store::INCOMPLETE_STORE_REMEDY;
 
 const MAX_LISTED_NAME_COUNT: usize = 5;
 const MAX_FAILURE_PERCENT: u64 = 1;
@@ -27,11 +28,16 @@ pub(super) fn list_problems(
     status: &ClusterStatus,
     functions: &[FunctionTraffic],
     expiries: Expiries,
+    incomplete_functions: impl Iterator<Item = String>,
 ) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_database(status);
     problems.check_nodes(status);
     problems.check_hosts(status);
+    if let Some(names) = format_names(incomplete_functions) {
+        let summary = format!("Functions whose images the store lacks: {names}");
+        problems.add_problem(true, summary, INCOMPLETE_STORE_REMEDY);
+    }
     problems.check_functions(status, functions);
     problems.check_traffic(status);
     problems.check_expiries(expiries);

@@ -62,6 +62,12 @@ async fn load_status(gateway: &Gateway) -> ClusterStatus {
         certificate_time: (gateway.tls_certificate.as_ref())
             .and_then(TlsCertificate::find_imminent_expiry),
     };
-    status.problems = list_problems(&status, &inventory.functions, expiries);
+    let incomplete_functions = gateway.store.list_incomplete_functions().into_iter();
+    status.problems = list_problems(
+        &status,
+        &inventory.functions,
+        expiries,
+        incomplete_functions,
+    );
     status
 }

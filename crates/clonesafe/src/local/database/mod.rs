@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clonesafe_database::Database;
 use clonesafe_postgres::{MEMBER_COUNT, ServerSize, identify_server};
 use clonesafe_transport::write_private_file;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
 use self::replicated::{ReplicatedDatabase, format_member_name};
 use self::single::SingleDatabase;
@@ -154,14 +155,33 @@ impl LocalDatabase {
 }
 
 /// Runs `accept_restore` if the database was restored, since the operator's call can have failed.
-pub async fn accept_pending_restore(database: &Database, directory: &DataDirectory) -> Result<()> {
+pub async fn accept_pending_restore(
+    database: &Database,
+    directory: &DataDirectory,
+    has_bucket: bool,
+) -> Result<()> {
     let path = directory.get_path(RESTORE_MARKER);
     if path.exists() {
         tracing::info!("accepting the restore of the database");
         database.accept_restore().await?;
+        if !has_bucket && has_own_store(directory) {
+            database.claim_store().await?;
+        }
         fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     Ok(())
+}
+
+/// Returns false if a link or a mount could lead to the store of the cluster that the backup came from.
+fn has_own_store(directory: &DataDirectory) -> bool {
+    let find_mount_id = |name| {
+        let (path, flags) = (directory.get_path(name), AtFlags::SYMLINK_NOFOLLOW);
+        let status = statx(CWD, path, flags, StatxFlags::TYPE | StatxFlags::MNT_ID).ok()?;
+        let file_type = FileType::from_raw_mode(status.stx_mode.into());
+        file_type.is_dir().then_some(status.stx_mnt_id)
+    };
+    let is_own = |name| find_mount_id(name).is_some_and(|id| Some(id) == find_mount_id("."));
+    is_own("store") && is_own("store/objects")
 }
 
 /// A new filesystem's `lost+found` does not count.

@@ -1,0 +1,178 @@
+//! Restores whose store is from another moment than their database.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{Cluster, find_repository_path, run_command, wait_until};
+
+const MAX_TOMBSTONE_BYTES: u64 = 100;
+
+async fn copy_path(source: &Path, target: &Path) {
+    let mut command = Command::new("cp");
+    command.arg("-aT").arg(source).arg(target);
+    run_command(command).await.assert_success();
+}
+
+/// Returns the files of the store that are not tombstones.
+fn list_objects(cluster: &Cluster) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.get_data_directory().join("store/objects")).unwrap();
+    let is_object = |path: &PathBuf| {
+        path.metadata()
+            .is_ok_and(|file| file.len() > MAX_TOMBSTONE_BYTES)
+    };
+    entries
+        .map(|entry| entry.unwrap().path())
+        .filter(is_object)
+        .collect()
+}
+
+async fn deploy_function(cluster: &Cluster, name: &str) {
+    let directory = find_repository_path("tests/functions/logging");
+    cluster
+        .deploy_directory(&directory, &[&format!("--name={name}")])
+        .await;
+}
+
+async fn accept_restore(cluster: &Cluster) {
+    let client = cluster.connect_database().await;
+    client
+        .batch_execute("CALL clonesafe.accept_restore()")
+        .await
+        .unwrap();
+}
+
+async fn count_published_versions(cluster: &Cluster) -> i64 {
+    let query = "SELECT count(*) FROM clonesafe.function_versions WHERE state = 'published'";
+    cluster.query_count(query).await
+}
+
+#[tokio::test]
+async fn deletion_during_a_backup_erases_objects_and_the_restore_revokes_their_version() {
+    let mut cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "kept").await;
+    deploy_function(&cluster, "deleted").await;
+    cluster.stop_nodes();
+    let (directory, backup) = (
+        cluster.get_data_directory(),
+        cluster.create_directory("backup"),
+    );
+    copy_path(&directory, &backup).await;
+    cluster.restart_nodes().await;
+
+    let query = "SELECT count(*) FROM clonesafe.image_references
+        JOIN clonesafe.function_versions USING (version_id) WHERE function_name = 'kept'";
+    let kept_count = usize::try_from(cluster.query_count(query).await).unwrap();
+    let objects = list_objects(&cluster);
+    cluster
+        .run_client(&["delete", "deleted"])
+        .await
+        .assert_success();
+    wait_until("the deleted version is erased", async || {
+        list_objects(&cluster).len() == kept_count
+    })
+    .await;
+    cluster.stop_nodes();
+
+    // The copy reaches only one of that version's files after the deletion.
+    let kept_objects = list_objects(&cluster);
+    let erased_path = objects
+        .iter()
+        .find(|path| !kept_objects.contains(path))
+        .unwrap();
+    let relative_path = erased_path.strip_prefix(&directory).unwrap();
+    fs::copy(erased_path, backup.join(relative_path)).unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&backup, &directory).unwrap();
+    // With this file, `up` accepts the restore as it does for a base backup.
+    fs::write(directory.join("restore-pending"), "").unwrap();
+    cluster.allow_error("is not in the image store");
+    cluster.restart_nodes().await;
+    wait_until("the restored cluster has erased that version", async || {
+        list_objects(&cluster).len() == kept_count
+    })
+    .await;
+    assert_eq!(
+        count_published_versions(&cluster).await,
+        1,
+        "the other version was revoked"
+    );
+    let output = cluster.run_client(&["status"]).await;
+    assert!(
+        output.stdout.contains("is revoked: deleted"),
+        "no revocation is shown: {output:?}"
+    );
+}
+
+#[tokio::test]
+async fn store_that_is_older_than_the_restored_database_is_reported_until_it_is_complete() {
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "app").await;
+    let query = "SELECT store_name FROM clonesafe.image_objects LIMIT 1";
+    let row = cluster
+        .connect_database()
+        .await
+        .query_one(query, &[])
+        .await
+        .unwrap();
+    let path = cluster
+        .get_data_directory()
+        .join("store/objects")
+        .join(row.get::<_, &str>(0));
+    let moved_path = cluster.get_path().join("moved");
+    fs::rename(&path, &moved_path).unwrap();
+    accept_restore(&cluster).await;
+    let is_reported = async || {
+        let output = cluster.run_client(&["status"]).await;
+        output
+            .stdout
+            .contains("Functions whose images the store lacks: app")
+    };
+    wait_until("the status names the function", is_reported).await;
+    fs::rename(moved_path, path).unwrap();
+    wait_until("the problem ends", async || !is_reported().await).await;
+    assert_eq!(
+        count_published_versions(&cluster).await,
+        1,
+        "the version was revoked"
+    );
+}
+
+#[tokio::test]
+async fn restored_database_erases_nothing_in_the_store_of_a_released_cluster_until_it_claims_it() {
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "app").await;
+    accept_restore(&cluster).await;
+    // Release 0.1.0 records no owner.
+    fs::remove_dir_all(cluster.get_data_directory().join("store/owners")).unwrap();
+    let object_count = list_objects(&cluster).len();
+    cluster
+        .run_client(&["delete", "app"])
+        .await
+        .assert_success();
+    let client = cluster.connect_database().await;
+    // The collector has dealt with one claim when it makes the next.
+    for _ in 0..2 {
+        let statement = "UPDATE clonesafe.image_garbage SET erase_after = now() WHERE is_claimed";
+        client.batch_execute(statement).await.unwrap();
+        let query = "SELECT count(*) FROM clonesafe.image_garbage WHERE erase_after > now()";
+        wait_until("the collector has seen the files", async || {
+            cluster.query_count(query).await > 0 || list_objects(&cluster).len() < object_count
+        })
+        .await;
+    }
+    assert_eq!(
+        list_objects(&cluster).len(),
+        object_count,
+        "a live object was erased"
+    );
+
+    client
+        .batch_execute("CALL clonesafe.claim_image_store()")
+        .await
+        .unwrap();
+    wait_until("the objects are erased", async || {
+        list_objects(&cluster).is_empty()
+    })
+    .await;
+}
