@@ -20,9 +20,22 @@ The first design indexed them only in the background, and so accepted repeats un
 every request that preceded it is indexed. Waiting for an empty queue would never end while old nodes commit. Concurrent commits share one such check,
 which is one read once the queue is empty.
 
-**What remains.** A commit through an old node is not checked, and refusing those would end rolling upgrades for functions with `unique_fields`. The check and the commit are
+A response under a key that the ring lacks stopped the backfill, and with it every function with `unique_fields`. The backfill now loads the current ring
+first, and then skips and logs such a response.
+
+So did a publication for all tables, as the model tester for the core found: `backfill_position` had no replica identity. A test now checks every table.
+
+A host of 0.1.0 sends no pointers, so its commits were unchecked until the last host was upgraded. A new ledger node now takes them from the version, and answers
+a repeat with `Fenced`, which that host knows.
+
+**What remains.** A commit through an old ledger node is not checked, and the database cannot check it: it gets only the response's ciphertext, with a random salt, and
+never has the key. It could only refuse every such commit of a function with `unique_fields`. An old host does not try another ledger node after a result for
+one item, so those functions would fail from the migration until the last ledger node's restart, and after going back to 0.1.0. The check and the commit are
 separate transactions, so a new node can also miss an old node's concurrent commit. A model tester saw two such pairs, 1 and 48 ms apart. Closing that window
 would only change which of the two nodes accepts the repeat. The audit reports both cases. Test: `known_issue_commit_through_a_released_node_is_not_checked`.
+
+**No bug.** A rejected repeat renews the value's age. The rejection is final, so a delayed copy of that commit must not find the value expired. The effect is that a
+repeated value is refused for longer than the retention period, and nothing promises that one becomes acceptable.
 
 ## Rejected by reasoning
 

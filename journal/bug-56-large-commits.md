@@ -21,4 +21,8 @@ Shares alone failed because one commit from each ledger node kept the replicatio
 
 **Cost.** Large commits are slower, and take 3 s to leave a paused ledger node.
 
-**What remains.** Nothing else is acknowledged during the replication of one 6 MB commit. Commits with SQL, and replays of large responses, have no share.
+**Commits with SQL and replays** had no share at first. A transaction whose commit has over 256 KiB now takes its turn with the large commits. It keeps the turn for at most 1 s
+and the pause, because a function's trigger can make it wait. Shared lookups defer each response above 256 KiB. The gateway fetches those one to a call on other connections, and the
+ledger reads them in other batches. Such a replay costs a second lookup. Tests: `shared_lookup_leaves_a_large_response_to_a_separate_one` and `large_transaction_waits_for_its_turn`.
+
+**What remains.** Nothing else is acknowledged during the replication of one 6 MB commit, because WAL is one stream. A host's SQL calls to one ledger node share a stream too.

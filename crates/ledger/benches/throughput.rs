@@ -71,7 +71,13 @@ impl LoadHost {
         let mut item = host.build_item(pick_unevenly(&self.workers), &request_id);
         item.response.as_mut().unwrap().body = vec![b'x'; RESPONSE_BYTES].into();
         let keys = vec![item.key.clone().unwrap()];
-        let lookups = gateway.lookup(LookupRequest { keys }).await.unwrap();
+        let lookups = gateway
+            .lookup(LookupRequest {
+                keys,
+                defers_large_responses: true,
+            })
+            .await
+            .unwrap();
         assert_eq!(lookups.into_inner().results, [LookupResult::default()]);
         let results = host.commit_batch(self.ledger_index, vec![item]).await;
         assert_eq!(results.unwrap()[0].status(), CommitStatus::Committed);

@@ -11,13 +11,14 @@ use std::time::Duration;
 use clonesafe_database::{Database, Keys};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus};
-use clonesafe_transport::GroupBatcher;
+use clonesafe_transport::{ByteShares, GroupBatcher};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
 use crate::commit_batch::{CommitRow, Outcome};
 use crate::lookup::{Lookups, Record};
 use crate::unique_values::backfill::Backfill;
+use crate::unique_values::released_hosts::{PointerCache, convert_result};
 use crate::validation::{ValidCommit, build_result, validate_item};
 
 /// An item that is undecided after this many sends has an unknown outcome.
@@ -38,6 +39,8 @@ pub(crate) struct Commits {
     pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) backfill: Arc<Backfill>,
+    pub(crate) pointers: PointerCache,
+    pub(crate) shares: ByteShares,
 }
 
 impl Commits {
@@ -49,7 +52,15 @@ impl Commits {
         let mut results = vec![build_result(CommitStatus::Unspecified); items.len()];
         let mut pending = Vec::with_capacity(items.len());
         let keys = self.keys.get_ring();
-        for (index, item) in items.into_iter().enumerate() {
+        let mut released_indexes = Vec::new();
+        for (index, mut item) in items.into_iter().enumerate() {
+            if self
+                .pointers
+                .add_pointers(&self.database, &mut item)
+                .await?
+            {
+                released_indexes.push(index);
+            }
             match validate_item(&keys, host_id, item) {
                 Ok(commit) => pending.push((index, Arc::new(commit))),
                 Err(result) => results[index] = result,
@@ -76,6 +87,9 @@ impl Commits {
             if pending.is_empty() {
                 break;
             }
+        }
+        for index in released_indexes {
+            convert_result(&mut results[index]);
         }
         Ok(results)
     }

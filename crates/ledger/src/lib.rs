@@ -76,6 +76,8 @@ pub async fn run_service(
         let backfill = Arc::new(Backfill::start_batcher(database.clone(), keys.clone()));
         let commits = commit::Commits {
             backfill: Arc::clone(&backfill),
+            pointers: Default::default(),
+            shares: Default::default(),
             batcher: commit_batch::start_batcher(database.clone()).await?,
             database: database.clone(),
             keys: keys.clone(),
@@ -93,7 +95,6 @@ pub async fn run_service(
         let lock_monitor = database.clone().monitor_locks();
         let telemetry = publish_probe(metrics::LedgerProbe(database.clone()));
         let service = service::LedgerService {
-            shares: Default::default(),
             commits,
             lookups,
             database,

@@ -28,6 +28,9 @@ const MAX_SMALL_RESPONSE_BYTES: i64 =
 /// A batch returns large responses until it has this many bytes, so its answer fits into one message.
 const MAX_LARGE_RESPONSE_BYTES: i64 = (MAX_RPC_MESSAGE_BYTES / 2).cast_signed() as i64;
 
+/// A larger response is read in a batch of its own kind, for which no other lookup waits.
+const MAX_SHARED_RESPONSE_BYTES: i32 = 256 * 1024;
+
 /// Rows never change, and a generation and a deadline identify an execution. So this query reads only
 /// rows whose replication the procedure has awaited, also if the primary has changed since.
 const LARGE_RESPONSES_SQL: &str = "
@@ -39,7 +42,8 @@ const LARGE_RESPONSES_SQL: &str = "
             WITH ORDINALITY AS key (name, id, generation, deadline_ms, number), LATERAL (
             SELECT encrypted_response FROM clonesafe.requests
             WHERE function_name = key.name AND request_id = key.id
-                AND generation = key.generation AND deadline_unix_ms = key.deadline_ms OFFSET 0
+                AND generation = key.generation AND deadline_unix_ms = key.deadline_ms
+                AND octet_length(encrypted_response) <= $6 OFFSET 0
         ) AS request
     ) AS measured WHERE preceding_bytes < $5";
 
@@ -75,7 +79,11 @@ pub(crate) enum Record {
     Deferred,
 }
 
-pub(crate) struct Lookups(GroupBatcher<RequestKey, Record>);
+pub(crate) struct Lookups {
+    /// Defers each response above [`MAX_SHARED_RESPONSE_BYTES`].
+    shared: GroupBatcher<RequestKey, Record>,
+    unlimited: GroupBatcher<RequestKey, Record>,
+}
 
 impl Lookups {
     pub(crate) async fn start_batcher(
@@ -85,26 +93,59 @@ impl Lookups {
         let procedure = database
             .resolve_procedure("lookup_requests_v2", &MUTATIONS)
             .await?;
-        Ok(Self(GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
-            look_up_batch(
-                database.clone(),
-                keys.get_ring(),
-                procedure.clone(),
-                requests,
-            )
-        })))
+        let spawn_batcher = |max_response_bytes| {
+            let (database, keys, procedure) = (database.clone(), keys.clone(), procedure.clone());
+            GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
+                look_up_batch(
+                    database.clone(),
+                    keys.get_ring(),
+                    procedure.clone(),
+                    requests,
+                    max_response_bytes,
+                )
+            })
+        };
+        Ok(Self {
+            shared: spawn_batcher(MAX_SHARED_RESPONSE_BYTES),
+            unlimited: spawn_batcher(i32::MAX),
+        })
     }
 
+    /// Looks each key up again whose response was too large for the shared batches.
     pub(crate) async fn find_records(
         &self,
+        requests: Vec<RequestKey>,
+    ) -> Result<Vec<Record>, Status> {
+        let mut records = self.submit_keys(requests.clone(), true).await?;
+        let (deferred_records, deferred_keys): (Vec<_>, Vec<_>) =
+            (records.iter_mut().zip(requests))
+                .filter(|(record, _)| matches!(record, Record::Deferred))
+                .unzip();
+        if !deferred_keys.is_empty() {
+            let large_records = self.submit_keys(deferred_keys, false).await?;
+            for (record, large_record) in deferred_records.into_iter().zip(large_records) {
+                *record = large_record;
+            }
+        }
+        Ok(records)
+    }
+
+    pub(crate) async fn submit_keys(
+        &self,
         mut requests: Vec<RequestKey>,
+        defers_large_responses: bool,
     ) -> Result<Vec<Record>, Status> {
         // A malformed key could fail the statement. Like the empty key, it is never committed.
         for request in requests.iter_mut().filter(|request| !is_valid_key(request)) {
             *request = RequestKey::default();
         }
         let byte_count = size_of_val(requests.as_slice());
-        self.0
+        // A health check has no keys.
+        let batcher = match defers_large_responses || requests.is_empty() {
+            true => &self.shared,
+            false => &self.unlimited,
+        };
+        batcher
             .submit_group(requests, byte_count, CALL_TIMEOUT)
             .await
     }
@@ -115,6 +156,7 @@ async fn look_up_batch(
     keys: Arc<KeyRing>,
     procedure: String,
     requests: Vec<RequestKey>,
+    max_response_bytes: i32,
 ) -> Result<Vec<Record>, Status> {
     let mut records = vec![Record::Absent; requests.len()];
     let parameters = parameters![
@@ -151,6 +193,7 @@ async fn look_up_batch(
             Vec::from_iter(indexes().map(|index| generations[index])),
             Vec::from_iter(indexes().map(|index| deadlines_ms[index])),
             MAX_LARGE_RESPONSE_BYTES,
+            max_response_bytes,
         ];
         let query = database.query_rows(LARGE_RESPONSES_SQL, parameters, CALL_TIMEOUT);
         large_rows = query.await?;

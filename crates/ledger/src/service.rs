@@ -9,7 +9,7 @@ use clonesafe_protocol::rpc::ledger_server::Ledger;
 use clonesafe_protocol::rpc::{
     CommitRequest, CommitResponse, LookupRequest, LookupResponse, LookupResult, ScanRequestsRequest,
 };
-use clonesafe_transport::{ByteShares, Role, authorize_peer};
+use clonesafe_transport::{Role, authorize_peer};
 use tonic::{Request, Response, Status};
 
 use crate::commit::Commits;
@@ -19,7 +19,6 @@ use crate::metrics::record_batch;
 use crate::scan::{Pages, scan_requests};
 
 pub(crate) struct LedgerService {
-    pub(crate) shares: ByteShares,
     pub(crate) commits: Arc<Commits>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) database: Database,
@@ -37,7 +36,7 @@ impl Ledger for LedgerService {
         let host_id = authorize_peer(&request, Role::Host)?;
         let items = check_item_count(request.into_inner().items)?;
         let start_time = Instant::now();
-        let results = commit_in_share(&self.shares, &self.commits, host_id, items).await?;
+        let results = commit_in_share(&self.commits, host_id, items).await?;
         record_batch(&results, start_time);
         Ok(Response::new(CommitResponse { results }))
     }
@@ -47,7 +46,8 @@ impl Ledger for LedgerService {
         request: Request<LookupRequest>,
     ) -> Result<Response<LookupResponse>, Status> {
         authorize_peer(&request, Role::Gateway)?;
-        let keys = check_item_count(request.into_inner().keys)?;
+        let request = request.into_inner();
+        let keys = check_item_count(request.keys)?;
         let build_result = |record| LookupResult {
             is_conflict: matches!(record, Record::Conflict),
             is_deferred: matches!(record, Record::Deferred),
@@ -56,7 +56,10 @@ impl Ledger for LedgerService {
                 _ => None,
             },
         };
-        let records = self.lookups.find_records(keys).await?;
+        let records = self
+            .lookups
+            .submit_keys(keys, request.defers_large_responses)
+            .await?;
         let results = records.into_iter().map(build_result).collect();
         Ok(Response::new(LookupResponse { results }))
     }

@@ -26,8 +26,10 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::commit::{Commits, decide_result};
 use crate::commit_batch::{CommitRow, Outcome, build_parameters};
+use crate::fairness::commit_transaction_in_share;
 use crate::lookup::Record;
 use crate::sql_drain::SqlDrain;
+use crate::unique_values::released_hosts::convert_result;
 use crate::validation::{build_result, validate_item};
 
 type Call = (SqlRequest, oneshot::Sender<SqlResponse>);
@@ -141,8 +143,13 @@ impl SqlService {
         }
         loop {
             if let Some(End::Commit(item)) = request.end {
-                let commit =
-                    self.commit_transaction(host_id, transaction, &request.statements, item);
+                let commit = self.commit_transaction(
+                    host_id,
+                    transaction,
+                    &request.statements,
+                    item,
+                    deadline,
+                );
                 return reply.send(commit.await).ok();
             }
             let response = tokio::select! {
@@ -173,8 +180,15 @@ impl SqlService {
         host_id: &str,
         mut transaction: Transaction,
         statements: &[SqlStatement],
-        item: CommitItem,
+        mut item: CommitItem,
+        deadline: Instant,
     ) -> SqlResponse {
+        let Commits {
+            pointers, database, ..
+        } = &*self.commits;
+        let Ok(is_released) = pointers.add_pointers(database, &mut item).await else {
+            return report_failure(SqlError::IncompleteIndex);
+        };
         let keys = self.commits.keys.get_ring();
         let commit = match validate_item(&keys, host_id, item) {
             Ok(commit) => Arc::new(commit),
@@ -183,9 +197,22 @@ impl SqlService {
         if !commit.unique_values.is_empty() && !self.commits.backfill.index_requests().await {
             return report_failure(SqlError::IncompleteIndex);
         }
-        let arguments = build_parameters(vec![CommitRow::build_row(&keys, commit.clone())]);
+        let row = CommitRow::build_row(&keys, commit.clone());
+        let (function_name, byte_count) = (&commit.key.function_name, row.count_bytes());
         let primary = transaction.watch_primary();
-        let outcome = match transaction.commit_request(statements, arguments).await {
+        let verdict = transaction.commit_request(statements, build_parameters(vec![row]));
+        let verdict = commit_transaction_in_share(
+            &self.commits.shares,
+            database,
+            function_name,
+            byte_count,
+            deadline,
+            verdict,
+        );
+        let outcome = match verdict
+            .await
+            .unwrap_or(CommitVerdict::Failed(SqlError::Deadline))
+        {
             CommitVerdict::Unconfirmed if is_injected("skip_sql_confirmation") => {
                 return report_result(build_result(CommitStatus::Committed));
             }
@@ -207,7 +234,11 @@ impl SqlService {
         };
         let record = self.find_record(commit.key.clone()).await;
         let result = record.and_then(|record| decide_result(&commit, outcome, record));
-        report_result(result.unwrap_or_else(|| build_result(CommitStatus::Unspecified)))
+        let mut result = result.unwrap_or_else(|| build_result(CommitStatus::Unspecified));
+        if is_released {
+            convert_result(&mut result);
+        }
+        report_result(result)
     }
 
     /// An execution can fail because another one of the same request has committed, for example on

@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 
 use clonesafe_database::{Database, DatabaseError, Keys, Row, parameters};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::keys::KeyError;
 use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use tokio::time::{Instant, sleep};
 
@@ -123,7 +122,8 @@ async fn index_page(database: &Database, keys: &Keys, rows: &[Row]) -> Result<()
         unique_fields.extend(config.map(|config| (version_id, config.unique_fields)));
     }
 
-    let keys = keys.get_ring();
+    // With every stored rotation loaded, a response that cannot be decrypted never will be.
+    let keys = keys.load_current_ring().await?;
     let (mut value_hashes, mut value_ticks) = (Vec::new(), Vec::<i32>::new());
     for row in rows {
         let Some(pointers) = get_version_id(row).and_then(|id| unique_fields.get(&id)) else {
@@ -134,8 +134,6 @@ async fn index_page(database: &Database, keys: &Keys, rows: &[Row]) -> Result<()
         let values = match keys.decrypt_response(function, request_id, encrypted_response) {
             // Release 0.1.0 acknowledged malformed JSON, which the audit reports.
             Ok(body) => hash_unique_values(&keys, function, pointers, &body).unwrap_or_default(),
-            // This node has yet to read a rotated key.
-            Err(error @ KeyError::UnknownVersion { .. }) => return Err(error.into()),
             Err(error) => {
                 tracing::error!(%error, function, request_id, "cannot index a request's unique values");
                 continue;

@@ -15,13 +15,15 @@ async fn publish_pointers(url: &str) {
     publish_version(url, config).await;
 }
 
-/// A host of release 0.1.0 sends neither the attempt ID nor the pointers.
+/// A ledger node of release 0.1.0 stores neither the attempt ID nor a value. With a pointer that
+/// matches nothing, a current one stores the same rows.
 fn build_item(host: &Host, worker: &Worker, value: u32, is_released: bool) -> CommitItem {
     let mut item = host.build_item(worker, &format!("{value}-{}", fastrand::u64(..)));
     item.response.as_mut().unwrap().body = format!("[{value}, {value}, NaN]").into();
-    match is_released {
-        true => item.key.as_mut().unwrap().attempt_id = 0,
-        false => item.unique_fields = POINTERS.map(String::from).into(),
+    item.unique_fields = POINTERS.map(String::from).into();
+    if is_released {
+        item.key.as_mut().unwrap().attempt_id = 0;
+        item.unique_fields = vec!["/absent".to_owned()];
     }
     item
 }
@@ -103,6 +105,40 @@ async fn backfill_extends_the_retention_of_a_repeated_value() {
     wait_until("the queue is empty", async || is_queue_empty(&sql).await).await;
     let source = "clonesafe.unique_values WHERE retention_tick > 0";
     assert_eq!(sql.count_rows(source).await, 2);
+}
+
+#[tokio::test]
+async fn commit_of_a_released_host_is_checked() {
+    let (server, services, _sql) = start_all().await;
+    publish_pointers(server.get_url()).await;
+    let host = services.start_host("host").await;
+    let worker = host.start_worker(0, 1).await;
+    for expected in [CommitStatus::Committed, CommitStatus::Fenced] {
+        let mut item = build_item(&host, &worker, 1, true);
+        item.unique_fields.clear();
+        assert_eq!(
+            host.commit_item(&item).await,
+            expected,
+            "the status is wrong"
+        );
+    }
+}
+
+#[tokio::test]
+async fn response_under_a_lost_key_does_not_stop_the_backfill() {
+    let (server, services, sql) = start_all().await;
+    publish_pointers(server.get_url()).await;
+    let host = services.start_host("host").await;
+    let worker = host.start_worker(0, 1).await;
+    let lost = build_item(&host, &worker, 1, false);
+    assert_eq!(host.commit_item(&lost).await, CommitStatus::Committed);
+    // The first four bytes are the key's version.
+    let script =
+        "UPDATE clonesafe.requests SET encrypted_response = set_byte(encrypted_response, 3, 9);
+        INSERT INTO clonesafe.backfill_queue
+        SELECT committed_at, function_name, request_id FROM clonesafe.requests";
+    sql.execute_script(script).await;
+    wait_until("the queue is empty", async || is_queue_empty(&sql).await).await;
 }
 
 #[tokio::test]

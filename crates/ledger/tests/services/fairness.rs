@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use clonesafe_protocol::rpc::CommitStatus;
+use clonesafe_protocol::rpc::{CommitStatus, LookupRequest};
 use clonesafe_test_support::assert_test_fails;
+use clonesafe_transport::Role;
 
 use crate::harness::{start_all, wait_until};
 
@@ -40,6 +41,39 @@ async fn small_commit_passes_the_stalled_large_commits_of_another_function() {
     for commit in large_commits {
         assert_eq!(commit.await.unwrap(), CommitStatus::Committed);
     }
+}
+
+#[tokio::test]
+async fn shared_lookup_leaves_a_large_response_to_a_separate_one() {
+    let (_server, services, _sql) = start_all().await;
+    let host = services.start_host("host").await;
+    let worker = host.start_worker(0, 1).await;
+    let mut items = ["large", "small"].map(|id| host.build_item(&worker, id));
+    items[0].response.as_mut().unwrap().body = vec![b'1'; 600_000].into();
+    for item in &items {
+        assert_eq!(host.commit_item(item).await, CommitStatus::Committed);
+    }
+    let request = LookupRequest {
+        keys: items.iter().filter_map(|item| item.key.clone()).collect(),
+        defers_large_responses: true,
+    };
+    let mut client = services.connect_ledger(Role::Gateway, "gateway", 0);
+    let results = client.lookup(request).await.unwrap().into_inner().results;
+    assert!(
+        results[0].is_deferred,
+        "the shared lookup has the large response"
+    );
+    assert!(
+        results[1].stored_response.is_some(),
+        "the small response is missing"
+    );
+    let results = services.look_up(&items[..1]).await.unwrap();
+    assert!(
+        results[0].stored_response.is_some(),
+        "the large response is missing"
+    );
+    // A resent commit is recognized by its stored response.
+    assert_eq!(host.commit_item(&items[0]).await, CommitStatus::Committed);
 }
 
 #[test]

@@ -164,7 +164,10 @@ impl Services {
         let keys = items.iter().map(|item| item.key.clone().unwrap()).collect();
         let mut client = self.connect_ledger(Role::Gateway, "gateway", 0);
         Ok(client
-            .lookup(LookupRequest { keys })
+            .lookup(LookupRequest {
+                keys,
+                defers_large_responses: false,
+            })
             .await?
             .into_inner()
             .results)
