@@ -99,3 +99,21 @@ The first host on a separate machine had 43 MB of its 2 GiB image in huge pages.
 are not aligned, so the mapping that allocated a chunk's pages never contained a whole huge page. Every
 earlier benchmark had one host, which built its image itself. With an aligned mapping, that host's
 download fell from 42 s to 24 s (one run each).
+
+## Hangs with many hosts on one machine
+
+Reproduced with a test build on 4 cores of a machine at a load average of 80, with the 1 MiB example and one request for each worker.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Half of a burst was unanswered with CPU affinity | Every host bound its first runtime thread to the same CPU, so hosts with one thread all woke on one core | Each node starts at a random one of its role's CPUs, and `up` turns affinity off for more than 8 hosts | None: it is a speed |
+| `up --hosts 1000` could not deploy | Each host sized itself for the whole machine: on 32 cores, 128,000 network namespaces and 8,000 threads in all | More than 8 hosts divide the slots and threads of 8 | `local::host_share` |
+| Some hosts never loaded an image: "cannot create .../slot-1: No such file or directory" | A host that waits over 2 s for the start locks goes on without them. Their holder tested a cgroup's lock and released it before the removal, so the new host could lock and verify a cgroup that was then removed. | The lock is held during the removal | `parent_that_is_being_removed_cannot_be_locked` |
+| `audit` printed nothing for 25 s | It was running: it reads every stored response, and had no output before its report | It prints a line every 5 s | `long_audit_shows_that_it_is_running` |
+
+| Run | Before | After |
+|---|---|---|
+| 400 hosts with one thread, two slots and affinity on: a burst of 2,500, twice | 23 and 27 s; 8,751 and 7,173 refusals | 13 and 16 s; 4,046 and 3,541 refusals |
+| 200 hosts with the defaults: the deploy, and a burst of 1,000, once | 21 s, in which 132 hosts failed or were silent; 3.9 s | 8 s; 2.5 s |
+
+No request stayed unanswered in either build, so the first cause explains a burst of twice the length, and is not proven to be the only one. 1,000 hosts were not run again.

@@ -24,6 +24,7 @@ const NAME_PREFIX: &str = "clonesafe-workers-";
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A host holds its start locks for a few milliseconds, unless it is paused.
 const START_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RETRY_COUNT: usize = 10;
 const CPU_PERIOD_US: u64 = 100_000;
 /// The workers together weigh as much as one thread for each so many cores. The nodes' threads go
 /// first, and other busy processes cannot starve the workers as they would a single thread.
@@ -144,10 +145,7 @@ impl CgroupParent {
                 enable_controllers(own_directory)?;
             }
         }
-        let name = format!("{NAME_PREFIX}{}", std::process::id());
-        // Without the start locks, their holder can remove a directory that is not locked yet.
-        let create = || create_locked_directories(&own_directories, &name);
-        let (directories, locks) = create().or_else(|_| create())?;
+        let (directories, locks) = create_parent_directories(&own_directories)?;
         if directories.is_v2() {
             enable_controllers(&directories.0[0])?;
         }
@@ -281,12 +279,25 @@ fn lock_and_remove_abandoned_parents(own_directories: &[PathBuf]) -> Option<Vec<
     {
         let name = path.file_name().unwrap_or_default();
         if name.to_string_lossy().starts_with(NAME_PREFIX)
-            && lock_directory(&path, FlockOperation::NonBlockingLockExclusive).is_ok()
+            // Held during the removal, so that a host that starts notices the loss.
+            && let Ok(_lock) = lock_directory(&path, FlockOperation::NonBlockingLockExclusive)
         {
             remove_cgroup(&path);
         }
     }
     Some(locks)
+}
+
+/// Without the start locks, their holder can remove a directory that is not locked yet. A retry has
+/// another name, because that holder may still be about to remove the previous one.
+fn create_parent_directories(parents: &[PathBuf]) -> Result<(Directories, Vec<File>), SystemError> {
+    let name = format!("{NAME_PREFIX}{}", std::process::id());
+    (1..=MAX_RETRY_COUNT).fold(
+        create_locked_directories(parents, &name),
+        |result, index| {
+            result.or_else(|_| create_locked_directories(parents, &format!("{name}-{index}")))
+        },
+    )
 }
 
 fn create_locked_directories(
@@ -355,6 +366,26 @@ impl SlotCgroup {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn parent_that_is_being_removed_cannot_be_locked() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(format!("{NAME_PREFIX}1"));
+        // They prolong the removal.
+        (0..2000).for_each(|index| fs::create_dir_all(path.join(index.to_string())).unwrap());
+        let first_child = list_child_cgroups(&path).next().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| lock_and_remove_abandoned_parents(&[directory.path().to_owned()]));
+            while first_child.exists() {
+                std::thread::yield_now();
+            }
+            let _lock = lock_directory(&path, FlockOperation::LockExclusive);
+            assert!(
+                !path.exists(),
+                "a host locked a parent that is being removed"
+            );
+        });
+    }
 
     #[test]
     fn start_lock_of_a_paused_host_only_delays_the_cleanup() {
