@@ -36,11 +36,11 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (
         SELECT concat(
-            CASE WHEN bool_or(source ~* E'advisory|notify|\\mlo(_|write)\\w*\\s*\\(' OR is_volatile AND (is_compiled
+            CASE WHEN bool_or(source ~* E'\\mpg_\\w*advisory|\\m(pg_)?notify\\M|\\mlo(_|write)\\w*\\s*\\(' OR is_volatile AND (is_compiled
                 OR source ~* E'\\m(insert|update|delete|merge|truncate|share|lock|execute|call|create|alter|drop|refresh)\\M'))
                 THEN 'w' END,
             CASE WHEN bool_or(source ~* E'(?<!\\mis distinct |\\mnot distinct )\\m(from|table|execute)\\M|_to_xml') THEN 'r' END,
-            CASE WHEN bool_or(source ~* 'notify') THEN 'n' END,
+            CASE WHEN bool_or(source ~* E'\\m(pg_)?notify\\M') THEN 'n' END,
             CASE WHEN bool_or(source ~* E'\\m(next|curr|last|set)val\\M') THEN 's' END)
         FROM (
             SELECT source, is_volatile, is_compiled FROM clonesafe_api.list_routines(function_names, function_ids)
@@ -49,6 +49,12 @@ BEGIN
             WHERE proname = ANY (function_names::name[]) AND oid::bigint < 16384
         ) AS routine);
 END $$;
+
+-- Older hosts call this one, whose first definition would take the set_config below for a write.
+CREATE OR REPLACE FUNCTION clonesafe_api.can_write(function_name text) RETURNS boolean
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT clonesafe_api.classify_routines(ARRAY[function_name], NULL) ~ 'w';
+$$;
 
 -- Returns the views and the tables with policies through which a plain query can write or lock.
 CREATE FUNCTION clonesafe_api.list_locking_relations(relation_ids oid[]) RETURNS SETOF oid
@@ -132,8 +138,9 @@ BEGIN
         ) AS routine (source, has_fixed_names) WHERE source ~* 'set'
     )
     SELECT substring(arguments, E'^\\s*''+([\\w.]+)''+\\s*(?:::\\s*\\w+\\s*)?,'),
-        CASE substring(arguments, E'^(?:[^()]|\\((?:[^()]|\\([^()]*\\))*\\))*,\\s*(true|false)\\s*\\)')
-            WHEN 'true' THEN 'block' WHEN 'false' THEN 'session' END,
+        CASE substring(arguments, E'^(?:[^()]|\\((?:[^()]|\\([^()]*\\))*\\))*,'
+            '\\s*(true|false|''+(?:true|false|t|f|on|off)''+)(?:::\\w+)?\\s*\\)') ~ 't|on'
+            WHEN true THEN 'block' WHEN false THEN 'session' END,
         NOT is_fixed AND code !~ E'\\.\\s*"?set_config'
     FROM sources, regexp_split_to_table(code, E'\\mset_config"?\\s*\\(') WITH ORDINALITY AS part (arguments, number)
     WHERE number > 1
@@ -185,6 +192,9 @@ DECLARE
     names pg_catalog.text;
     deferred_names pg_catalog.text;
 BEGIN
+    IF NOT EXISTS (SELECT FROM clonesafe_api.list_deferrable_constraints()) THEN
+        RETURN false;
+    END IF;
     -- The triggers run first, since they can write further tables.
     PERFORM clonesafe_api.run_deferred_triggers();
     SELECT pg_catalog.string_agg(constraint_name, ', '),
@@ -196,7 +206,7 @@ BEGIN
     IF deferred_names IS NOT NULL THEN
         EXECUTE pg_catalog.format('SET CONSTRAINTS %s DEFERRED', deferred_names);
     END IF;
-    RETURN EXISTS (SELECT FROM clonesafe_api.list_deferrable_constraints());
+    RETURN true;
 END $$;
 
 CREATE FUNCTION clonesafe_api.format_setting(scope text, name text, value text) RETURNS text LANGUAGE sql STABLE AS $$
@@ -205,17 +215,19 @@ CREATE FUNCTION clonesafe_api.format_setting(scope text, name text, value text) 
             pg_catalog.replace(value, ', clonesafe_api, pg_catalog', ''), 'UTF8'), 'hex'));
 $$;
 
--- Takes the place of the built-in function while watch_settings observes a statement.
+-- Takes the place of the built-in function while watch_settings observes a statement. Its names are constants
+-- because list_function_settings, which older hosts call, would take a literal for a change by the caller.
 CREATE FUNCTION clonesafe_api.set_config(setting_name text, new_value text, is_local boolean) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
     result pg_catalog.text := pg_catalog.set_config(setting_name, new_value, is_local);
+    path_name CONSTANT pg_catalog.text := 'search_path';
+    log_name CONSTANT pg_catalog.text := 'clonesafe.setting_changes';
 BEGIN
-    IF pg_catalog.lower(setting_name) = 'search_path' AND result !~ 'pg_catalog' THEN
-        PERFORM pg_catalog.set_config('search_path', coalesce(nullif(result, ''), '""') || ', clonesafe_api, pg_catalog', true);
+    IF pg_catalog.lower(setting_name) = path_name AND result !~ 'pg_catalog' THEN
+        PERFORM pg_catalog.set_config(path_name, coalesce(nullif(result, ''), '""') || ', clonesafe_api, pg_catalog', true);
     END IF;
-    PERFORM pg_catalog.set_config('clonesafe.setting_changes', pg_catalog.concat_ws(',',
-        pg_catalog.current_setting('clonesafe.setting_changes', true),
+    PERFORM pg_catalog.set_config(log_name, pg_catalog.concat_ws(',', pg_catalog.current_setting(log_name, true),
         clonesafe_api.format_setting(CASE WHEN is_local THEN 'block' ELSE 'session' END, setting_name, result)), true);
     RETURN result;
 END $$;
@@ -282,7 +294,7 @@ BEGIN
         CASE WHEN has_writes OR function_names <> '{}' THEN clonesafe_api.list_trigger_functions(true) END)
     WHERE (mode IS DISTINCT FROM 'observed' OR NOT is_observable)
         -- The text of a dynamic UPDATE can name a column like a built-in setting.
-        AND (setting_name IS NULL OR setting_name LIKE '%.%' OR setting_name IN (
+        AND (setting_name IS NULL OR setting_name LIKE '%.%' OR setting_name = 'role' OR setting_name IN (
             SELECT pg_catalog.lower(name) FROM pg_catalog.pg_settings WHERE source = 'session'))
     GROUP BY setting_name;
 END $$;

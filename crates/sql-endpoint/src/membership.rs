@@ -247,3 +247,28 @@ impl Membership {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn cancel_request_applies_only_to_the_input_before_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let membership = Membership::default();
+        membership.add_member(0, Arc::new(socket.unwrap()));
+        membership.update_member(0, |member, _| member.read_byte_count = 10);
+        for (message_offset, is_cancelled) in [(0, true), (10, false)] {
+            membership.request_cancel(0);
+            membership.update_member(0, |member, _| member.message_offset = message_offset);
+            assert_eq!(
+                membership.take_cancel_request(0),
+                is_cancelled,
+                "wrong result for the message at {message_offset}"
+            );
+        }
+    }
+}

@@ -115,8 +115,12 @@ impl Transaction {
         self.measure_usage(caller, None).await?;
         let query = create_command(format!(
             "SELECT clonesafe_api.classify_deferred_triggers({}, {})",
-            format_ids(&self.locks.blocks[&id].table_ids),
-            format_ids(&self.locks.list_foreign_table_ids(id)),
+            format_ids(&self.locks.blocks[&id].written_ids),
+            format_ids(
+                self.locks
+                    .list_foreign_blocks(id)
+                    .flat_map(|block| &block.written_ids)
+            ),
         ));
         let kind = self.run_block_end(caller.settings, vec![query]).await?;
         self.block_ends.is_schema_plain = !kind.contains("defined");
@@ -137,7 +141,7 @@ impl Transaction {
     /// Returns false, and leaves the triggers queued, if they may have needed a lock of another block.
     async fn try_triggers(&mut self, caller: &Caller<'_>) -> Result<bool, GuestError> {
         self.check_unlisted_settings(caller)?;
-        let digests = self.compute_digests(caller.id).await?;
+        let digests = self.compute_digests(caller.id).await;
         self.measure_usage(caller, None).await?;
         let (saved_ends, frame_count) =
             (self.block_ends.clone(), self.frames.count_frames(caller.id));

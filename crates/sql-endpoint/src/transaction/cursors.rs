@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 
-use super::overlap::Block;
+use super::blocks::Block;
 use super::{Caller, Transaction};
 use crate::effects::{CursorUse, Effects, Kind};
 use crate::frames::ConnectionId;

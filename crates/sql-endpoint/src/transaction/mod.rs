@@ -1,6 +1,7 @@
 //! The host's half of an invocation's transaction, which all of the worker's connections share.
 
 mod block_end;
+mod blocks;
 pub(crate) mod conclusion;
 mod cursors;
 mod overlap;
@@ -21,11 +22,12 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use self::block_end::BlockEnds;
+use self::blocks::{Block, Capability, Locks};
 use self::cursors::Cursors;
-use self::overlap::{Admission, Block, Capability, Locks, is_repeatable};
+use self::overlap::Admission;
 use self::reads::Digests;
 use self::temporary_tables::TemporaryTables;
-use self::usage::{TableId, USAGE_SQL, Usage};
+use self::usage::{USAGE_SQL, Usage};
 use crate::binding::Binding;
 use crate::effects::{Effects, Kind};
 use crate::endpoint::WorkerState;
@@ -186,7 +188,7 @@ impl Transaction {
             self.resolve_calls(caller).await?;
         }
         let digests = match self.may_take_locks(caller) {
-            true => self.compute_digests(caller.id).await?,
+            true => self.compute_digests(caller.id).await,
             false => Digests::default(),
         };
         let target_ids = match self.admit_statement(caller, statement).await? {
@@ -198,7 +200,7 @@ impl Transaction {
         let may_take_locks = self.may_take_locks(caller);
         let is_first_lock = may_take_locks && !self.locks.blocks.contains_key(&id);
         // So far the block has nothing to undo, and newer savepoints have no other write above them.
-        if is_first_lock && !self.frames.can_roll_back(id, 0) {
+        if !self.locks.blocks.contains_key(&id) && !self.frames.can_roll_back(id, 0) {
             self.frames.release_frames(id, 0);
         }
         let (frames, frame_count) = (&self.frames, self.frames.count_frames(id));
@@ -312,44 +314,6 @@ impl Transaction {
         self.frames.release_frames(id, caller.depth);
         self.check_digests(digests).await?;
         Ok(Attempt::Finished(output))
-    }
-
-    /// Judges a statement that has run beside other blocks, by the `usage` after it. Returns until when
-    /// it waits if it must be undone.
-    fn check_overlap(
-        &mut self,
-        caller: &Caller,
-        statement: &SqlStatement,
-        target_ids: &[TableId],
-        output: &[u8],
-        usage: Usage,
-    ) -> Result<Option<Instant>, GuestError> {
-        let dirty_ids = self.list_dirty_ids(caller, target_ids, &usage);
-        if !dirty_ids.is_empty()
-            && is_repeatable(caller, statement)
-            && let Some(end) = self.find_long_grace_end(caller)
-        {
-            return Ok(Some(end));
-        }
-        self.check_dependent_tables(caller.id, Some(&usage))?;
-        if !self.may_take_locks(caller) && !usage.has_locking_view {
-            self.locks.usage = usage;
-        } else if !(self.locks).accept_overlap(
-            caller,
-            statement.is_continued,
-            target_ids,
-            output,
-            usage,
-        ) {
-            if is_repeatable(caller, statement) {
-                return self.block_statement(caller).map(Some);
-            }
-            let message = "a cursor that locks or writes has read a table that the open transaction \
-                block of another of the handler's connections holds; end that block first";
-            return Err(self.fail_invocation(message, true));
-        }
-        self.record_dependent(caller, statement, &dirty_ids);
-        Ok(None)
     }
 
     /// The backend is not interrupted, so a cancelled statement is rolled back when it has ended.
@@ -472,7 +436,7 @@ impl Transaction {
         {
             self.frames.release_frames(owner, kept_count);
         }
-        let digests = self.compute_digests(owner).await?;
+        let digests = self.compute_digests(owner).await;
         self.check_dependent_tables(owner, None)?;
         self.roll_back_frames(owner, kept_count)?;
         self.check_digests(digests).await

@@ -8,7 +8,8 @@ use std::collections::HashSet;
 
 use clonesafe_protocol::rpc::SqlStatement;
 
-use super::overlap::{Admission, Block, Capability, is_repeatable};
+use super::blocks::{Block, Capability};
+use super::overlap::{Admission, is_repeatable};
 use super::row_check::Selection;
 use super::usage::{TableId, Usage};
 use super::{Caller, Transaction};
@@ -147,10 +148,7 @@ impl Transaction {
     }
 
     /// Call it before a write or a rollback of the block of `id`, and `check_digests` after that.
-    pub(super) async fn compute_digests(
-        &mut self,
-        id: ConnectionId,
-    ) -> Result<Digests, GuestError> {
+    pub(super) async fn compute_digests(&mut self, id: ConnectionId) -> Digests {
         let queries = self
             .locks
             .blocks
@@ -159,15 +157,15 @@ impl Transaction {
             .flat_map(|block| &block.dependents.queries);
         let mut digests = Digests::default();
         for selection in Vec::from_iter(queries.map(|(selection, _)| selection.clone())) {
-            let digest = self.select_values(&selection, DIGEST_SQL).await?;
+            let digest = self.select_digest(&selection).await;
             digests.0.push((selection, digest));
         }
-        Ok(digests)
+        digests
     }
 
     pub(super) async fn check_digests(&mut self, digests: Digests) -> Result<(), GuestError> {
         for (selection, digest) in digests.0 {
-            if digest.is_none() || self.select_values(&selection, DIGEST_SQL).await? != digest {
+            if digest.is_none() || self.select_digest(&selection).await != digest {
                 return Err(self.fail_dirty_read());
             }
         }
@@ -191,6 +189,10 @@ impl Transaction {
             true => Err(self.fail_dirty_read()),
             false => Ok(()),
         }
+    }
+
+    async fn select_digest(&mut self, selection: &Selection) -> Option<HashSet<String>> {
+        self.select_values(selection, DIGEST_SQL).await.ok()?
     }
 
     fn fail_dirty_read(&mut self) -> GuestError {

@@ -91,7 +91,7 @@ $$;
 
 -- Neither of these two lets its calls be observed.
 CREATE FUNCTION set_local_context(key text, value text) RETURNS text LANGUAGE sql
-RETURN set_config('app.' || key, value, true);
+RETURN set_config('app.' || key, value, 't');
 CREATE FUNCTION set_scoped_tenant(tenant text, is_local boolean) RETURNS text LANGUAGE sql
 RETURN set_config('app.tenant', tenant, is_local);
 

@@ -1,0 +1,292 @@
+//! What each open transaction block holds, as far as the database has shown it. It does no I/O.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::time::Duration;
+
+use clonesafe_protocol::postgres::{HEADER_BYTES, split_messages};
+use clonesafe_protocol::rpc::SqlStatement;
+use tokio::time::Instant;
+
+use super::Caller;
+use super::reads::Dependents;
+use super::row_check::RowLock;
+use super::usage::{ADVISORY_ID, Overlap, TableId, Usage};
+use crate::budget::Charge;
+use crate::effects::{CursorUse, Kind, MAX_NAME_COUNT, Target, TargetRows};
+use crate::frames::ConnectionId;
+use crate::settings::Settings;
+
+/// How long another block must be idle before a statement tries to run beside it. An implicit block
+/// ends at once, so it cannot be part of a deadlock that the longer wait would have avoided.
+const EXPLICIT_GRACE_PERIOD: Duration = Duration::from_millis(100);
+const IMPLICIT_GRACE_PERIOD: Duration = Duration::from_millis(20);
+/// Bounds that wait while the other block is not idle.
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// After this many such waits in vain, the handler is taken to overlap its blocks on purpose.
+const MAX_EXPIRED_GRACE_COUNT: usize = 3;
+/// A block that calls more functions is taken to hold locks.
+const MAX_CALLED_NAME_COUNT: usize = 256;
+const MAX_ROW_LOCK_COUNT: usize = 32;
+
+/// An open transaction block that may hold locks.
+#[derive(Default)]
+pub(super) struct Block {
+    /// While this is false, it has only queried with calls of `called_names`.
+    pub(super) has_locks: bool,
+    pub(super) called_names: BTreeSet<String>,
+    pub(super) has_row_locks: bool,
+    has_locking_cursor: bool,
+    pub(super) may_have_written: bool,
+    pub(super) is_implicit: bool,
+    pub(super) table_ids: HashSet<TableId>,
+    pub(super) written_ids: HashSet<TableId>,
+    /// The columns that it may have updated, among other names.
+    pub(super) assigned_names: BTreeSet<String>,
+    /// It may have deleted rows, or have updated other columns than those.
+    pub(super) has_unknown_writes: bool,
+    pub(super) dependents: Dependents,
+    /// Its `COMMIT` has no deferred trigger left to run.
+    pub(super) has_run_triggers: bool,
+    /// The savepoints in which it has changed or locked rows beside another block.
+    pub(super) transaction_ids: Vec<u32>,
+    pub(super) row_locks: Vec<RowLock>,
+    /// It may have locked other rows than those of `row_locks` and those that it has written.
+    pub(super) has_unknown_locks: bool,
+    has_expired_grace: bool,
+    pub(super) is_waiting: bool,
+    /// Other connections' statements that have failed while they saw this block's writes.
+    pub(super) failed_statements: Vec<FailedStatement>,
+}
+
+pub(super) struct FailedStatement {
+    pub(super) statement: SqlStatement,
+    pub(super) settings: Settings,
+    pub(super) code: String,
+    pub(super) _charge: Charge,
+}
+
+#[derive(Default)]
+pub(super) struct Locks {
+    pub(super) blocks: HashMap<ConnectionId, Block>,
+    /// The last snapshot, and the only block that has run statements since.
+    pub(super) usage: Usage,
+    unmeasured_id: Option<ConnectionId>,
+    /// The `transaction_ids` of the blocks that have ended.
+    pub(super) finished_ids: Vec<u32>,
+    /// The letters of `classify_routines` for each called name.
+    pub(super) capabilities: HashMap<String, String>,
+    /// The blocks that have run a query since the last check for locking views.
+    pub(super) reader_ids: HashSet<ConnectionId>,
+    /// Whether the catalog has a view or a policy that locks or writes, once that was needed.
+    pub(super) has_locking_relations: Option<bool>,
+    pub(super) has_expired_long_grace: bool,
+    last_active_at: Option<Instant>,
+    expired_grace_count: usize,
+    /// They must fail again, since the block whose writes they saw is rolled back.
+    pub(super) unverified_failures: Vec<FailedStatement>,
+}
+
+/// What a function may do, with its letter in `classify_routines`.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(super) enum Capability {
+    Write = b'w',
+    Read = b'r',
+    Notify = b'n',
+    UseSequence = b's',
+}
+
+impl Block {
+    /// Records that it has used a view that locks or writes, with rows that are unknown.
+    pub(super) fn record_locking_view(&mut self) {
+        (self.has_locks, self.has_row_locks, self.may_have_written) = (true, true, true);
+        (self.has_unknown_locks, self.has_unknown_writes) = (true, true);
+    }
+
+    pub(super) fn record_usage(&mut self, usage: &Usage, before: &Usage) {
+        self.table_ids.extend(usage.list_used_ids(before));
+        self.written_ids.extend(usage.list_written_ids(before));
+    }
+
+    pub(super) fn has_advisory_lock(&self) -> bool {
+        self.table_ids.contains(&ADVISORY_ID)
+    }
+}
+
+impl Locks {
+    pub(super) fn list_foreign_blocks(&self, id: ConnectionId) -> impl Iterator<Item = &Block> {
+        let blocks = self.blocks.iter().filter(move |(owner, _)| **owner != id);
+        blocks.map(|(_, block)| block)
+    }
+
+    pub(super) fn list_foreign_table_ids(&self, id: ConnectionId) -> HashSet<TableId> {
+        let blocks = self.list_foreign_blocks(id);
+        blocks
+            .flat_map(|block| block.table_ids.iter().copied())
+            .collect()
+    }
+
+    pub(super) fn has_volatile_call(&self, names: &BTreeSet<String>) -> bool {
+        self.has_capability(names, Capability::Write)
+    }
+
+    /// Returns true also for a name that is not resolved.
+    pub(super) fn has_capability(&self, names: &BTreeSet<String>, capability: Capability) -> bool {
+        let has_letter = |letters: &String| letters.as_bytes().contains(&(capability as u8));
+        (names.iter()).any(|name| self.capabilities.get(name).is_none_or(has_letter))
+    }
+
+    pub(super) fn has_dependents(&self, id: ConnectionId) -> bool {
+        self.blocks
+            .get(&id)
+            .is_some_and(|block| !block.dependents.is_empty())
+    }
+
+    pub(super) fn remove_block(&mut self, id: ConnectionId) -> Option<Block> {
+        let block = self.blocks.remove(&id)?;
+        self.blocks
+            .values_mut()
+            .for_each(|block| block.is_waiting = false);
+        self.finished_ids.extend(&block.transaction_ids);
+        self.unmeasured_id.take_if(|owner| *owner == id);
+        Some(block)
+    }
+
+    /// Records a statement that has run alone, after `baseline` if that was taken.
+    pub(super) fn record_unmeasured(&mut self, id: ConnectionId, baseline: Option<Usage>) {
+        self.unmeasured_id = Some(id);
+        if let Some(baseline) = baseline {
+            self.usage = baseline;
+        }
+    }
+
+    pub(super) fn record_statement(&mut self, caller: &Caller, statement: &SqlStatement) {
+        let (effects, block) = (caller.effects, self.blocks.entry(caller.id).or_default());
+        block.has_locks |=
+            effects.takes_locks() || block.called_names.len() > MAX_CALLED_NAME_COUNT;
+        block.has_unknown_locks |= block.called_names.len() > MAX_CALLED_NAME_COUNT;
+        if !block.has_unknown_locks {
+            block
+                .called_names
+                .extend(effects.called_names.iter().cloned());
+        }
+        block.has_row_locks |= effects.has_locking_clause;
+        block.has_locking_cursor |=
+            effects.has_locking_clause && (effects.cursor_use.is_some() || statement.is_continued);
+        if effects.has_locking_clause {
+            let lock = RowLock::new(caller, statement)
+                .filter(|_| block.row_locks.len() < MAX_ROW_LOCK_COUNT);
+            block.has_unknown_locks |= lock.is_none();
+            block.row_locks.extend(lock);
+        }
+        block.has_unknown_locks |= effects.kind == Kind::Other;
+        match (&effects.assigned_names, &effects.target) {
+            (Some(names), _) if block.assigned_names.len() < MAX_NAME_COUNT => {
+                block.assigned_names.extend(names.iter().cloned());
+            }
+            (
+                _,
+                Some(Target {
+                    rows: TargetRows::Inserted,
+                    ..
+                }),
+            ) => {}
+            _ => block.has_unknown_writes |= effects.kind >= Kind::Write,
+        }
+        if self.usage.has_locking_view {
+            block.record_locking_view();
+        }
+        block.may_have_written |= effects.kind >= Kind::Write || !effects.called_names.is_empty();
+        block
+            .table_ids
+            .extend((effects.advisory_call_count > 0).then_some(ADVISORY_ID));
+        (block.is_implicit, block.is_waiting) = (caller.is_implicit, false);
+        self.last_active_at = Some(Instant::now());
+    }
+
+    /// Returns false if the statement, whose result is `output`, may have needed another block's lock.
+    pub(super) fn accept_overlap(
+        &mut self,
+        caller: &Caller,
+        is_continued: bool,
+        target_ids: &[TableId],
+        output: &[u8],
+        usage: Usage,
+    ) -> bool {
+        let has_row_locks = |block: &Block| block.has_row_locks;
+        let overlap = Overlap {
+            effects: caller.effects,
+            has_volatile_call: self.has_volatile_call(&caller.effects.called_names),
+            is_locking_fetch: caller.effects.has_locking_clause
+                && (is_continued || caller.effects.cursor_use == Some(CursorUse::Fetch)),
+            target_ids,
+            row_count: parse_row_count(output).unwrap_or(0),
+            foreign_ids: &self.list_foreign_table_ids(caller.id),
+            has_foreign_row_locks: self.list_foreign_blocks(caller.id).any(has_row_locks)
+                && !self.blocks.get(&caller.id).is_some_and(has_row_locks),
+        };
+        // A cursor that locks would skip a row that its own transaction has changed since it was opened.
+        let cursor_blocks = self
+            .list_foreign_blocks(caller.id)
+            .filter(|block| block.has_locking_cursor);
+        let is_changed = |id: &TableId| usage.has_changed_rows(&self.usage, *id);
+        if cursor_blocks
+            .flat_map(|block| &block.table_ids)
+            .any(is_changed)
+            || usage.has_conflict(&self.usage, &overlap)
+        {
+            return false;
+        }
+        let block = self.blocks.entry(caller.id).or_default();
+        block.has_locks = true;
+        block.record_usage(&usage, &self.usage);
+        block.table_ids.extend(target_ids);
+        // The statement's own savepoint is the newest, and has an ID only if it has used one.
+        let own_id = usage.transaction_ids.last();
+        let own_id = own_id.filter(|id| !self.usage.transaction_ids.contains(id));
+        block.transaction_ids.extend(own_id);
+        self.usage = usage;
+        true
+    }
+
+    pub(super) fn record_usage(&mut self, usage: Usage) {
+        if let Some(id) = self.unmeasured_id.take()
+            && let Some(block) = self.blocks.get_mut(&id)
+        {
+            block.record_usage(&usage, &self.usage);
+            block
+                .table_ids
+                .extend(usage.has_advisory_locks().then_some(ADVISORY_ID));
+        }
+        self.usage = usage;
+    }
+
+    /// Returns the end of the caller's wait for the other blocks, unless that is over.
+    pub(super) fn find_grace_end(&mut self, caller: &Caller) -> Option<Instant> {
+        if self.blocks.contains_key(&caller.id)
+            || self.expired_grace_count == MAX_EXPIRED_GRACE_COUNT
+            || self.blocks.values().all(|block| block.has_expired_grace)
+        {
+            return None;
+        }
+        let period = match caller.is_implicit {
+            true => IMPLICIT_GRACE_PERIOD,
+            false => EXPLICIT_GRACE_PERIOD,
+        };
+        let end = (self.last_active_at? + period).min(caller.started_at + MAX_GRACE_PERIOD);
+        if Instant::now() < end {
+            return Some(end);
+        }
+        self.expired_grace_count += 1;
+        self.blocks
+            .values_mut()
+            .for_each(|block| block.has_expired_grace = true);
+        None
+    }
+}
+
+fn parse_row_count(output: &[u8]) -> Option<u64> {
+    let message = split_messages(output).find(|message| message[0] == b'C')?;
+    let tag = str::from_utf8(&message[HEADER_BYTES..]).ok()?;
+    tag.trim_end_matches('\0').rsplit(' ').next()?.parse().ok()
+}
