@@ -1,9 +1,16 @@
 # Without cgroups, a worker can exceed its memory limit
 
-Found by a model reviewer, by reading. It is open. The poll reads each process's private pages, and the kernel's buffers of sockets and pipes are in no process.
-`tests/system/worker_known_issues.rs` holds over 64 MiB in socket pairs under a limit of 32 MiB. The limit of 1,024 descriptors for a process and of 2,304 sockets bounds it.
+Found by a model reviewer, by reading. The poll read each process's private pages, and the kernel's buffers of sockets and pipes are in no process.
+A worker held over 64 MiB in socket pairs under a limit of 32 MiB.
 
-A poll could charge each socket its largest possible buffer. That would kill ordinary functions with a few hundred idle connections, so it was not built.
-[Guest isolation](guest-isolation.md) has the other options that failed. A host with cgroups counts these buffers.
+| Option | Verdict |
+|---|---|
+| Charge each socket its largest buffer | Kills ordinary functions with a few hundred idle connections |
+| Copy each descriptor, and ask for its queue | A copy delays the guest's `close`, so its epoll could report an object that it has freed. |
+| **List the namespace's queues with `sock_diag`** | Chosen, once a second for a worker with more than 32 sockets (`tests/system/socket_memory.rs`). It also counts the host's ends. |
+
+**Still open.** Pipes have no such interface (`worker_known_issues.rs`). The kernel gives a user 64 MiB of them, and then 8 KiB for each. Unaccepted Unix connections, datagrams whose sender has
+closed, and the first 32 sockets are not counted either. Without subordinate IDs, a guest can exceed its share of a [user's quotas](bug-71-tests-that-share-a-user.md) between two polls.
+[Guest isolation](guest-isolation.md) has the other options that failed. A host with cgroups counts all of these buffers.
 
 The same review noted that the Rust SDK's `reseed_generators` was a safe function that needs stopped threads. It is now `unsafe`.

@@ -114,3 +114,40 @@ async fn sockets_of_a_worker_are_bounded_and_counted() {
     };
     tokio::join!(check_bounds, check_shortage, check_negative_control);
 }
+
+async fn check_polled_queues(family: &str) {
+    const SOURCE: &str = "import socket, time
+listener = socket.create_server(('127.0.0.1', 0))
+def create_pair(family):
+    if family == 'unix':
+        return socket.socketpair()
+    return socket.create_connection(listener.getsockname()), listener.accept()[0]
+def handler(event, context):
+    pairs = [create_pair(event['family']) for _ in range(400)]
+    for pair in pairs:
+        pair[0].send(bytes(event['length']), socket.MSG_DONTWAIT)
+    time.sleep(2.5)";
+    let builder = Cluster::create_builder().set_host_count(1);
+    let cluster = builder.add_arguments(&["--no-cgroups"]).drop_privileges();
+    let cluster = cluster.start_cluster().await;
+    let settings = "memory_mib = 32\nhedge = false\nhandler_timeout = '60s'\n\
+                    max_invocations_per_worker = 1\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("queues", SOURCE, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    let client = cluster.get_client();
+    let is_killed = || (cluster.read_log("host-0")).contains("its memory limit of 32 MiB");
+    let create_payload = |length: u32| json!({"family": family, "length": length});
+    (client.invoke_until_acknowledged("queues", "small", create_payload(1))).await;
+    assert!(!is_killed(), "nearly empty {family} sockets were charged");
+    wait_until("a worker with full sockets is killed", async || {
+        let request_id = fastrand::u64(..).to_string();
+        (client.invoke_function("queues", &request_id, create_payload(256 << 10))).await;
+        is_killed()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn queued_bytes_count_toward_the_polled_memory_limit() {
+    tokio::join!(check_polled_queues("unix"), check_polled_queues("tcp"));
+}

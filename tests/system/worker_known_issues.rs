@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use crate::fork_equivalence::is_thread_left_waiting;
-use crate::harness::{Cluster, Response};
+use crate::harness::{Cluster, Response, lock_descriptor_passing};
 
 async fn deploy_function(cluster: &Cluster, source: &str, settings: &str) {
     let settings = format!(
@@ -65,24 +65,26 @@ def handler(event, context):
 }
 
 #[tokio::test]
-#[should_panic(expected = "a worker held more than twice its memory_mib")]
-async fn known_issue_socket_buffers_escape_the_polled_memory_limit() {
-    const SOURCE: &str = "import socket, time
+#[should_panic(expected = "a worker held more than its memory_mib")]
+async fn known_issue_pipe_buffers_escape_the_polled_memory_limit() {
+    const SOURCE: &str = "import os, time
 def handler(event, context):
-    pairs = [socket.socketpair() for _ in range(400)]
-    byte_count = sum(end.send(bytes(1 << 20), socket.MSG_DONTWAIT) for pair in pairs for end in pair)
+    pipes = [os.pipe2(os.O_NONBLOCK) for _ in range(480)]
+    byte_count = sum(os.write(pipe[1], bytes(1 << 16)) for pipe in pipes)
     time.sleep(2)
-    return byte_count > 64 << 20";
+    return byte_count > 16 << 20";
+    // Without root, the pipes count toward the quota of a user whom other tests share.
+    let _lock = (!rustix::process::geteuid().is_root()).then(lock_descriptor_passing);
     let builder = Cluster::create_builder().add_arguments(&["--no-cgroups"]);
     let cluster = builder.start_cluster().await;
-    deploy_function(&cluster, SOURCE, "memory_mib = 32").await;
+    deploy_function(&cluster, SOURCE, "memory_mib = 16").await;
     let response = cluster
         .get_client()
         .invoke_function("issue", "request", "{}");
     assert_ne!(
         response.await.body,
         "true",
-        "a worker held more than twice its memory_mib"
+        "a worker held more than its memory_mib"
     );
 }
 

@@ -27,6 +27,7 @@ mod root_directory;
 mod seccomp;
 mod slot;
 mod socket_memory;
+mod socket_queues;
 mod subordinate_ids;
 mod tcp_info;
 mod usage;

@@ -16,6 +16,7 @@ use crate::procfs::{
 };
 use crate::slot::Limits;
 use crate::socket_memory::{GUARANTEED_SOCKET_COUNT, MAX_SOCKET_COUNT, count_sockets};
+use crate::socket_queues::measure_socket_queues;
 
 /// The launcher, a worker's init process, and the idle leader that some workers have.
 pub(crate) const OVERHEAD_TASK_COUNT: u64 = 3;
@@ -107,11 +108,23 @@ impl UsageMonitor {
             Some(LimitViolation::Threads(self.limits.thread_count))
         } else if !is_thorough {
             None
-        } else if count_sockets(self.launcher.pid) > MAX_SOCKET_COUNT {
-            Some(LimitViolation::Sockets(MAX_SOCKET_COUNT))
         } else {
-            self.detect_exceeded_quota()
+            (self.detect_exceeded_socket_limit(usage.memory_bytes))
+                .or_else(|| self.detect_exceeded_quota())
         }
+    }
+
+    /// A cgroup counts the buffers itself. Those of a few sockets are too small to be worth a query.
+    fn detect_exceeded_socket_limit(&self, memory_bytes: u64) -> Option<LimitViolation> {
+        let (pid, limit_bytes) = (self.launcher.pid, self.limits.memory_bytes);
+        let socket_count = count_sockets(pid);
+        if socket_count > MAX_SOCKET_COUNT {
+            return Some(LimitViolation::Sockets(MAX_SOCKET_COUNT));
+        }
+        let is_exceeded = self.cgroup.is_none()
+            && socket_count > GUARANTEED_SOCKET_COUNT
+            && memory_bytes + measure_socket_queues(pid) > limit_bytes;
+        is_exceeded.then_some(LimitViolation::Memory(limit_bytes))
     }
 
     /// A user's epoll watches can take 4% of the machine's memory, so without a cgroup they are
