@@ -12,8 +12,10 @@ Found by a model tester who deployed ordinary Python functions, and by the model
 
 ## Signals
 
-The main thread is now the leader. It is not if it must keep the image's ID, as under musl. Forwarding from the idle leader would not help there: it would hand a signal that the main
-thread blocks to that thread, and never to the one that waits for it.
+The main thread is now the leader, also under musl 1.2, whose thread descriptor the restore updates (`fork_equivalence.rs`). A host that does not know that field of the image keeps the ID, as before.
+
+The main thread is not the leader if it holds a lock that records its ID (`worker_known_issues.rs`), or under Go. Go's runtime handles a signal on any thread, so only C code inside a Go program can notice.
+Forwarding from the idle leader would not help: it would hand a signal that the main thread blocks to that thread, and never to the one that waits for it.
 
 ## Event loops
 

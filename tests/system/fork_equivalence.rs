@@ -173,12 +173,7 @@ async fn c_handlers_run_with_each_linkage_and_no_two_workers_share_a_pid() {
     for (name, compiler, build, handler_count) in variants {
         let build = format!("CC='{compiler}'; {build}");
         deploy_c(&cluster, name, &build, "default", handler_count).await;
-        let expected_repeats = name.starts_with("musl").then_some("main_thread_id");
-        pids.extend(
-            check_clones(&cluster, name, expected_repeats.as_slice())
-                .await
-                .list_pids(),
-        );
+        pids.extend(check_clones(&cluster, name, &[]).await.list_pids());
     }
     assert_eq!(pids.iter().collect::<HashSet<_>>().len(), pids.len());
 }
@@ -193,6 +188,24 @@ async fn main_thread_keeps_its_id_if_it_owns_a_lock() {
         tokio::join!(
             deploy_c_with_lock(&cluster, kind),
             deploy_c_with_lock(&control, kind)
+        );
+        check_clones(&cluster, kind, &["main_thread_id"]).await;
+        let clones = Clones::invoke_function(&control, kind, 1).await;
+        assert_eq!(clones.list_failed_checks(), ["lock"].into(), "{kind}");
+    }
+}
+
+#[tokio::test]
+async fn main_thread_keeps_its_id_if_it_owns_a_lock_of_musl() {
+    let (cluster, control) = tokio::join!(
+        Cluster::create_builder().set_host_count(1).start_cluster(),
+        Cluster::start_with_faults(&["ignore_held_locks"])
+    );
+    let build = format!("CC=musl-gcc; {STATIC_BUILD}");
+    for kind in ["recursive", "errorcheck"] {
+        tokio::join!(
+            deploy_c(&cluster, kind, &build, kind, 0),
+            deploy_c(&control, kind, &build, kind, 0)
         );
         check_clones(&cluster, kind, &["main_thread_id"]).await;
         let clones = Clones::invoke_function(&control, kind, 1).await;

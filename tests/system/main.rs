@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod access;
+mod at_fork_handlers;
 mod audit;
 mod aws_runtimes;
 mod busy_threads;

@@ -43,6 +43,9 @@ pub(crate) struct ProcessImage {
     /// The main thread takes each worker's PID as its ID, and stores it at its `clear_tid_address`.
     #[serde(default)]
     pub replaces_main_thread_id: bool,
+    /// As `replaces_main_thread_id`, for a C library that stores the ID at this other address.
+    #[serde(default)]
+    pub main_thread_id_address: Option<u64>,
     #[serde(default)]
     pub fork_handlers: ForkHandlers,
     /// The number and the kernel's `struct sigaction` of each signal without the default action.

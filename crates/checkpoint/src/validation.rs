@@ -52,7 +52,11 @@ impl ProcessImage {
         };
         let vdso_length = PAGE_SIZE + self.vdso.bytes.len() as u64;
         is_available(self.vdso.address.wrapping_sub(PAGE_SIZE), vdso_length)
-            && (self.stored_pid_addresses.iter()).all(|address| is_available(*address, 4))
+            && (self
+                .stored_pid_addresses
+                .iter()
+                .chain(&self.main_thread_id_address))
+            .all(|address| is_available(*address, 4))
             && (self.random_ranges.iter()).all(|range| {
                 !range.is_empty() && is_available(range.start, range.end - range.start)
             })

@@ -128,8 +128,8 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         asyncio::find_stored_pids(&tracer.memory, &image).context("find running event loops")?;
     let start_sample = target.init_tracer.start_sample;
     tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
-    image.replaces_main_thread_id =
-        main_thread_id::is_replaceable(&tracer, &image).context("find the main thread's locks")?;
+    main_thread_id::plan_replacement(&tracer, &mut image)
+        .context("find the main thread's locks")?;
     let generators =
         Generators::find_in_process(&tracer, &modules, &image, preparation.python_records)
             .context("find random generators")?;

@@ -38,6 +38,16 @@ pub(super) fn add_threads(
     let mut leader_routine = None;
     for (index, thread) in process.threads.iter().enumerate() {
         let mut routine = build_thread_setup(thread, program);
+        // `clone` has one address, at which it both stores and clears the ID.
+        let id_address = (process.main_thread_id_address).filter(|_| thread.id == process.pid);
+        if id_address.is_some() {
+            let arguments = [thread.clear_tid_address];
+            routine.add_call(
+                "set the address to clear",
+                libc::SYS_set_tid_address,
+                &arguments,
+            );
+        }
         if thread.id == flags.first_thread_id {
             routine.append_steps(std::mem::take(&mut read_faults.first_thread_steps));
             flags.add_first_thread_steps(process, thread, program, &mut routine);
@@ -54,7 +64,7 @@ pub(super) fn add_threads(
         routine.return_to_context(add_signal_context(thread, vector_layout, program));
         let mut clone_arguments = CloneArguments {
             flags: libc::CLONE_SETTLS | libc::CLONE_CHILD_CLEARTID,
-            child_tid_address: thread.clear_tid_address,
+            child_tid_address: id_address.unwrap_or(thread.clear_tid_address),
             tls_address: thread.fs_base,
             id_address: Some(program.add_words(&[thread.id.into()])),
             ..CloneArguments::default()
@@ -107,8 +117,10 @@ impl StartFlags {
             .threads
             .iter()
             .any(|thread| thread.id == process.pid);
-        let is_main_leader =
-            has_main_thread && (process.replaces_main_thread_id || is_injected("keep_pid"));
+        let is_main_leader = has_main_thread
+            && (process.replaces_main_thread_id
+                || process.main_thread_id_address.is_some()
+                || is_injected("keep_pid"));
         Self {
             first_thread_id: process.reseed_thread_id.unwrap_or(process.pid),
             init_ready: program.add_variable(4),

@@ -6,6 +6,7 @@ It then executes the SDK's `_generators.py` in `sdk_generators`.
 
 from __future__ import annotations
 
+import _thread
 import functools
 import gc
 import importlib
@@ -54,18 +55,18 @@ def search_heap(search: Callable[[], list[Any]]) -> list[Any]:
 
 
 def list_registered_handlers() -> list[list[Handler]]:
-    """Return the interpreter's lists of `before` and `after_in_child` handlers.
+    """Return the interpreter's lists of `before`, `after_in_parent` and `after_in_child`.
 
     No API returns them, but each is the only list that refers to a newly registered handler.
     """
-    markers = (lambda: None, lambda: None)
-    os.register_at_fork(before=markers[0], after_in_child=markers[1])
+    markers = (lambda: None, lambda: None, lambda: None)
+    os.register_at_fork(before=markers[0], after_in_parent=markers[1], after_in_child=markers[2])
     referrers = search_heap(functools.partial(gc.get_referrers, *markers))
 
     def count_markers(items: list[object]) -> int:
         return sum(item is marker for item in items for marker in markers)
 
-    # A list of the search itself has both markers.
+    # A list of the search itself has all markers.
     lists = [referrer for referrer in referrers if type(referrer) is list]
     lists = [handlers for handlers in lists if count_markers(handlers) == 1]
     lists_by_marker = {handlers.pop(): handlers for handlers in lists}
@@ -84,13 +85,57 @@ def is_skipped(handler: Handler) -> bool:
     }
 
 
-def run_handlers(handlers: list[Handler]) -> None:
-    for handler in handlers:
-        try:
-            handler()
-        except BaseException as error:
-            # `os.fork` also prints the exception and continues.
-            sys.__excepthook__(type(error), error, error.__traceback__)
+def is_dead_reference(error: BaseException) -> bool:
+    """Return whether a handler has called a weak reference's target, which has been collected."""
+    is_none_called = isinstance(error, TypeError) and "'NoneType' object is not callable" in str(
+        error
+    )
+    return is_none_called or isinstance(error, ReferenceError)
+
+
+def exit_after_failure(error: BaseException) -> None:
+    # The exception's message could hold a secret, and a stopped thread the lock of `sys.stderr`.
+    lines = [f"an at-fork child handler raised {type(error).__name__}:"]
+    entry = error.__traceback__
+    while entry := entry and entry.tb_next:
+        code = entry.tb_frame.f_code
+        lines.append(f"  {code.co_filename}:{entry.tb_lineno} in {code.co_name}")
+    lines.append("These handlers cannot open connections. Use an after-restore hook for that.\n")
+    try:
+        os.write(2, "\n".join(lines).encode(errors="replace"))
+    finally:
+        os._exit(1)
+
+
+def unblock_threads(before_handlers: list[Handler], parent_handlers: list[Handler]) -> None:
+    """Call the parent handlers that only undo `Event.clear` or a lock's `acquire`.
+
+    The threads that wait for those survive. A child handler may have released the lock already.
+    """
+
+    def identify_method(handler: Handler) -> tuple[int, object]:
+        return id(getattr(handler, "__self__", None)), getattr(handler, "__name__", None)
+
+    called_methods = set(map(identify_method, before_handlers))
+    event_type = getattr(sys.modules.get("threading"), "Event", None)
+    for handler in parent_handlers:
+        owner: Any = getattr(handler, "__self__", None)
+        name = identify_method(handler)[1]
+        if type(owner) is event_type:
+            if name == "set" and (id(owner), "clear") in called_methods:
+                handler()
+        elif type(owner) in (_thread.LockType, _thread.RLock) and name == "release":
+            is_held = owner.locked if type(owner) is _thread.LockType else owner._is_owned
+            if (id(owner), "acquire") in called_methods and is_held():
+                handler()
+
+
+def adopt_finalizers(image_pid: int) -> None:
+    """`multiprocessing` ends a pool's threads only in the process that has started them."""
+    registry = getattr(sys.modules.get("multiprocessing.util"), "_finalizer_registry", {})
+    for finalizer in list(registry.values()):
+        if finalizer._pid == image_pid:
+            finalizer._pid = os.getpid()
 
 
 def hash_state(generator: Any) -> int:
@@ -141,7 +186,7 @@ def prepare_reseeding() -> None:
 
 def run_before_handlers() -> None:
     prepare_reseeding()
-    before_handlers, registered_child_handlers = (
+    before_handlers, parent_handlers, registered_child_handlers = (
         [handler for handler in handlers if not is_skipped(handler)]
         for handlers in list_registered_handlers()
     )
@@ -149,12 +194,25 @@ def run_before_handlers() -> None:
     # The calling thread may get another ID.
     if threading and (update_id := getattr(threading.current_thread(), "_set_native_id", None)):
         child_handlers.append(update_id)
+    child_handlers.append(functools.partial(adopt_finalizers, os.getpid()))
     child_handlers.extend(registered_child_handlers)
-    run_handlers(before_handlers[::-1])
+    child_handlers.append(functools.partial(unblock_threads, before_handlers, parent_handlers))
+    for handler in reversed(before_handlers):
+        try:
+            handler()
+        except BaseException as error:
+            # `os.fork` also prints the exception and continues.
+            sys.__excepthook__(type(error), error, error.__traceback__)
 
 
 def run_child_handlers() -> None:
-    run_handlers(child_handlers)
+    """Exit if a handler fails, because the worker would keep state that it was to replace."""
+    for handler in child_handlers:
+        try:
+            handler()
+        except BaseException as error:
+            if not is_dead_reference(error):
+                exit_after_failure(error)
 
 
 def replace_default_executor(loop: AbstractEventLoop) -> None:
