@@ -44,6 +44,8 @@ required: ChaCha's constants, a `ReseedingRng`'s two equal lengths, or a counter
 | Refuse a program that links one | Most never use the generator before the checkpoint, and work. |
 | **Reset the variable to its initial value** | Chosen. It needs no layout, and an unused variable is left alone. |
 
+At first a constant seed of Polars was compared together with the variable's padding, and was lost in 1 of 4 deployments.
+
 The SDKs called `srand` after the restore had replaced all 64 bits of musl's `rand`, which left 32. They now skip it if the at-fork handlers have run.
 No test runs an SDK under musl.
 

@@ -39,7 +39,7 @@ pub(super) fn find_generators(memory: &File, modules: &Modules) -> Vec<Generator
                 let mut value = initial_value.clone();
                 memory.read_exact_at(&mut value, address).ok()?;
                 (value != initial_value).then(|| Generator {
-                    seed: has_chosen_seed.then_some(value),
+                    seed: has_chosen_seed.then(|| select_state_words(&value)),
                     initial_value: Some((address, initial_value)),
                     ..Generator::default()
                 })
@@ -48,6 +48,14 @@ pub(super) fn find_generators(memory: &File, modules: &Modules) -> Vec<Generator
     };
     let modules = modules.list_all_modules();
     modules.filter_map(find_in_module).flatten().collect()
+}
+
+/// Omits the words of the variable's locks. Each is a small 32-bit number, and then padding that
+/// differs between initializations.
+fn select_state_words(value: &[u8]) -> Vec<u8> {
+    let words = value.as_chunks::<8>().0.iter();
+    let state_words = words.filter(|word| word[1..4] != [0; 3]);
+    state_words.flatten().copied().collect()
 }
 
 /// Returns the bytes of `symbol` after relocation. Its only pointer is to the function that seeds it.
