@@ -21,7 +21,7 @@ slowly: a run takes about 5 minutes, and each race loses once in hundreds of run
 |---|---|---|
 | A process has stopped when `kill` returns | Its other threads run on until the signalled one is scheduled. | The harness waits for every thread. |
 | A request runs once, on the worker of the previous one | A hedge starts after 100 ms. A host waits 50 ms for a worker to become ready. | `hedge = false`, or the fault `extend_ready_grace_period` |
-| PostgreSQL restarts within a call's 8 s | Crash recovery synchronizes every file. Beside the suite, 25 starts took 224 to 1,044 ms after a crash, and 120 to 238 ms after a shutdown. | A server that only has to be absent is shut down. One that has to crash recovers without `fsync`, on another port. |
+| PostgreSQL restarts within a call's 8 s | Crash recovery synchronizes every file. Beside the suite, 25 starts took 224 to 1,044 ms after a crash, and 120 to 238 ms after a shutdown. | A server that only has to be absent is shut down. One that has to crash has its data in memory, and recovers with `fsync` while the services try to connect. |
 | A credential lasts for the whole test | Its key lasts 15 s. | Long tests refresh the key. |
 
 A longer call timeout in tests was rejected, because it would also hide a slow reconnection. So was a paused

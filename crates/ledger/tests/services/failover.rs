@@ -171,7 +171,7 @@ async fn calls_in_flight_move_from_a_silent_primary_to_the_promoted_standby() {
 
 #[tokio::test]
 async fn database_outage_delays_calls_and_expires_no_lease() {
-    let mut server = Member::prepare_directory(None);
+    let mut server = Member::prepare_in_memory();
     server.start_server().await;
     let services = Services::start_nodes(server.get_url(), DEFAULT_LEASE_TTL).await;
     let host = services.start_host("host").await;
@@ -181,7 +181,6 @@ async fn database_outage_delays_calls_and_expires_no_lease() {
     let commit = host.spawn_commit(0, &item);
     let (renewal, _) = tokio::join!(host.renew_lease(), async {
         tokio::time::sleep(Duration::from_secs(2)).await;
-        server.recover_without_fsync().await;
         server.start_server().await
     });
     assert_eq!(renewal.unwrap().epoch, host.lease.epoch);

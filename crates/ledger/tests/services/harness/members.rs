@@ -32,7 +32,16 @@ fn copy_directory(source: PathBuf, destination: PathBuf) {
 impl Member {
     /// Returns a stopped server, with a copy of the disk of `source` if there is one.
     pub fn prepare_directory(source: Option<&Member>) -> Self {
-        let (directory, port) = (TempDir::new().unwrap(), ReservedPort::pick().unwrap());
+        Self::prepare_server(TempDir::new().unwrap(), source)
+    }
+
+    /// Returns a stopped server whose crash recovery takes a time that does not depend on a shared disk.
+    pub fn prepare_in_memory() -> Self {
+        Self::prepare_server(TempDir::new_in("/dev/shm").unwrap(), None)
+    }
+
+    fn prepare_server(directory: TempDir, source: Option<&Member>) -> Self {
+        let port = ReservedPort::pick().unwrap();
         let path = directory.path().join("postgres");
         if let Some(source) = source {
             copy_directory(source.directory.path().join("postgres"), path.clone());
@@ -74,23 +83,6 @@ impl Member {
     /// of the data directory, which on a busy disk takes longer than a call to a service may wait.
     pub fn shut_down_server(&mut self) {
         self.end_server(Signal::INT);
-    }
-
-    /// Runs the crash recovery of a killed server in a time that does not depend on the disk, and
-    /// shuts it down. It listens on another port, because the services refuse `fsync = off`.
-    pub async fn recover_without_fsync(&mut self) {
-        let port = ReservedPort::pick().unwrap();
-        let mut command = self.server.create_command().unwrap();
-        command.arg("--fsync=off");
-        command.arg(format!("--port={}", port.get_address().port()));
-        self.postmaster = Some(command.stderr(Stdio::null()).spawn().unwrap());
-        let pid_path = self.get_data_path().join("postmaster.pid");
-        wait_until("the server has recovered", async || {
-            let text = std::fs::read_to_string(&pid_path).unwrap_or_default();
-            text.lines().any(|line| line.trim_end() == "ready")
-        })
-        .await;
-        self.shut_down_server();
     }
 
     fn end_server(&mut self, signal: Signal) {
