@@ -34,3 +34,10 @@ A term is therefore unique together with its history ID.
 
 A new file in restored data. All members must run this version before a restore: one of 488863d ignores the ID on its own disk, and so counts as
 another database. A member with an earlier directory counts as down until the operator empties it.
+
+## A repeated command on a stopped member
+
+It still started a history at once, which separated that member from a working database until the operator emptied it. Now the agent marks the data on which it
+runs, with a file that `pg_basebackup` omits. For such data the command leaves only its consent, whether the member runs or not. A restored disk snapshot has the mark too, so
+its history starts once both peers are empty; while they have data, the database continues from theirs.
+**Test:** `restore::repeated_consent_on_a_stopped_member_does_not_split_the_database`.

@@ -12,3 +12,16 @@
 To its peers, an agent that starts again is an ordinary restart, so the election's rules are unchanged.
 
 **Tests:** `failover::unrecognized_data`. The second row needs two installed versions, so only the tester's script shows it.
+
+## A server that fails without provable damage
+
+Such a member blocked an election that needs all three. It cannot vote as an empty one: its disk may be intact, and have the only current copy beside an old disk.
+
+The agent now finds the last valid WAL record with `pg_waldump`, and takes the recorded flush position if that is later. While a peer has replayed that far, the
+member reports a position just below that peer's. Its vote is then the one that its server would have caused, it is never the candidate, and it keeps its data.
+Discarding the data under the same condition was rejected: the peer could return with an old disk before the election ends.
+
+**Tests:** `failover::missing_position`. The simulation has failing servers under its other faults, and loses commits if they overlook their WAL.
+
+**Open:** a failing member with more WAL than both others still blocks the election. Nothing shows whether an old disk once acknowledged that WAL, so only
+the operator can give it up (`known_issue_member_with_the_most_wal_blocks_an_election_while_its_server_fails`).

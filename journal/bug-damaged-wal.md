@@ -15,5 +15,18 @@ The record misses a loss of only the last 250 ms. So the agent also takes the hi
 (`damaged_pages::crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt`). An index build writes pages before it flushes their WAL,
 so a primary that crashes during one can be copied needlessly. The record costs a primary four small syncs a second.
 
-A member whose server fails for an unknown reason still has no vote, and now says so. Its disk may be intact and hold the only current
-copy beside an old disk, so treating it as empty could lose commits.
+A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
+
+## WAL that is damaged before it is sent
+
+This lead loses commits with one damaged byte on one disk. A WAL sender reads the primary's files, and a standby flushes and acknowledges
+without verifying. With both standbys behind, all three members got the same unreadable record, and every commit after it was lost in the next election.
+
+Members now use `synchronous_commit = remote_apply`, so a standby has verified a commit and all WAL before it.
+Rebuilding the standbys from the primary's pages would leave a window in which the primary's crash loses the same commits.
+`commit_whose_wal_is_damaged_before_it_is_sent_is_not_acknowledged_and_lost` shows it. Its first version damaged the WAL's last page, which
+the primary writes again from memory.
+
+**Cost:** a commit also waits for one standby's replay, so it is delayed when both replay a burst of WAL. With `pgbench` inserting 10 rows per commit
+on four shared cores, three alternating runs gave 2,116, 1,954 and 2,032 commits a second from 8 clients, against 2,509, 2,211 and 2,100. One client had
+1.9 to 2.3 ms against 1.9 to 2.1. The manual's figures for three members are from before this change.

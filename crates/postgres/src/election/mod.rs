@@ -10,6 +10,7 @@
 //!   the old primary no standby, and includes an intact copy of every acknowledged commit.
 //! - A member that starts may have an old disk. It is *trusted* only after it has caught up with a
 //!   primary, and it follows none before both peers have told it their terms.
+//! - A member whose server gives no position may vote for a peer that has replayed all its WAL.
 //! - A standby receives WAL only once its own is known to be a prefix of the primary's.
 //!
 //! Safety does not depend on timing, on how stale a peer's status is, or on etcd and Patroni.
@@ -26,7 +27,7 @@ mod status;
 
 pub(crate) use action::Action;
 pub(crate) use elector::{Elector, Safeguards};
-pub(crate) use server_state::{ServerState, StandbyState};
+pub(crate) use server_state::{ServerState, StandbyState, WalEnd};
 pub use status::{DiskState, Role, Status};
 pub(crate) use status::{History, Incarnation, Position, Statuses};
 

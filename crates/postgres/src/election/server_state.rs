@@ -36,3 +36,10 @@ pub(crate) struct StandbyState {
     pub(crate) position: Option<Position>,
     pub(crate) is_seed: bool,
 }
+
+/// What the WAL files show. Replay that reaches it has every record of this member, or a later timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WalEnd {
+    pub(crate) timeline: u32,
+    pub(crate) lsn: u64,
+}

@@ -38,6 +38,10 @@ struct Member {
     /// How many more probes find the server replaying its local WAL, without a position.
     replay_probe_count: u8,
     has_unreadable_page: bool,
+    /// Whether the server gives no position until its data is replaced or its agent restarts.
+    is_broken: bool,
+    /// Whether the server answers no probe until it is restarted.
+    is_hanging: bool,
 }
 
 struct Simulation {
@@ -48,6 +52,8 @@ struct Simulation {
     has_incomplete_rewinds: bool,
     /// Whether a member gets an unreadable page with each snapshot.
     has_unreadable_pages: bool,
+    /// If servers can fail at their start or hang, how many records their members overlook in the WAL files.
+    overlooked_record_count: Option<usize>,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
@@ -66,6 +72,12 @@ impl Member {
                 segment: lsn,
                 is_incomplete: true,
             };
+        }
+        if self.is_hanging {
+            return ServerState::Unavailable;
+        }
+        if self.is_broken {
+            return ServerState::Broken;
         }
         if self.is_primary {
             let forks = wal
@@ -100,6 +112,7 @@ impl Member {
         self.streaming_timeline = None;
         self.permitted_term = None;
         self.is_primary = false;
+        self.is_hanging = false;
         self.reported_flush_lsn = 0;
         self.replay_probe_count = 3;
     }
@@ -138,6 +151,8 @@ impl Simulation {
             reported_flush_lsn: 0,
             replay_probe_count: 0,
             has_unreadable_page: false,
+            is_broken: false,
+            is_hanging: false,
         };
         Self {
             random: fastrand::Rng::with_seed(seed),
@@ -145,6 +160,7 @@ impl Simulation {
             has_fence,
             has_incomplete_rewinds: false,
             has_unreadable_pages: false,
+            overlooked_record_count: None,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -155,6 +171,17 @@ impl Simulation {
     fn run_step(&mut self, index: usize) {
         let member = &mut self.members[index];
         (member.elector).set_has_unreadable_page(member.has_unreadable_page);
+        let has_no_position = member.is_broken || member.replay_probe_count > 0;
+        let disk = member.disk.as_ref().filter(|disk| {
+            has_no_position && !disk.is_incomplete && member.upstream_index.is_none()
+        });
+        let wal_end = disk
+            .zip(self.overlooked_record_count)
+            .map(|(disk, count)| WalEnd {
+                timeline: disk.wal[disk.wal.len() - 1],
+                lsn: disk.wal.len().saturating_sub(count).max(1) as u64,
+            });
+        member.elector.set_wal_end(wal_end);
         let action = member.elector.run_step(
             &member.probe_server(),
             &member.peers,
@@ -205,6 +232,7 @@ impl Simulation {
             self.members[index].elector.record_rewind(source);
         } else {
             self.members[index].has_unreadable_page = false;
+            self.members[index].is_broken = false;
         }
     }
 
@@ -264,6 +292,8 @@ impl Simulation {
             member_index,
             id: self.random.u64(..),
         };
+        member.is_broken =
+            self.overlooked_record_count.is_some() && member.disk.is_some() && self.random.bool();
         let timeline = member.disk.as_ref().map_or(1, |disk| disk.newest_timeline);
         member.elector = Elector::new(incarnation, timeline, self.safeguards);
     }
@@ -282,6 +312,8 @@ impl Simulation {
                 2..4 => {
                     let member = &mut self.members[index];
                     member.snapshot = member.disk.clone();
+                    member.is_hanging |=
+                        member.is_primary && self.overlooked_record_count.is_some();
                     member.has_unreadable_page |= self.has_unreadable_pages;
                 }
                 4..7 if self.damaged_index.is_none() && !self.acknowledged_wal.is_empty() => {
@@ -422,6 +454,31 @@ fn no_commit_is_lost_when_members_with_unreadable_pages_are_replaced() {
     }
 }
 
+fn run_with_broken_servers(seed: u64, overlooked_record_count: usize) -> Simulation {
+    let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+    simulation.overlooked_record_count = Some(overlooked_record_count);
+    simulation.run_with_faults();
+    (simulation.members.iter_mut()).for_each(|member| member.is_broken = false);
+    (0..300).for_each(|_| simulation.run_round(true));
+    simulation
+}
+
+#[test]
+fn no_commit_is_lost_when_members_vote_by_their_wal_files_and_hanging_primaries_restart() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = run_with_broken_servers(seed, 0);
+        assert!(
+            simulation.run_without_faults() && !simulation.has_lost_commit,
+            "no recovery, or a lost commit, with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn commits_are_lost_when_a_member_without_a_server_overlooks_its_wal() {
+    assert!((0..SEED_COUNT).any(|seed| run_with_broken_servers(seed, usize::MAX).has_lost_commit));
+}
+
 #[test]
 fn primary_is_replaced_only_if_its_disk_has_failed_and_both_standbys_have_a_better_one() {
     use DiskState::{Full, Healthy, LowOnSpace, Stalled};
@@ -485,6 +542,45 @@ fn primary_is_replaced_if_only_its_statuses_reach_the_standbys() {
         "a standby restarted"
     );
     assert!(simulation.run_without_faults() && !simulation.has_lost_commit);
+}
+
+#[test]
+fn primary_is_replaced_only_if_it_alone_is_paused_for_most_of_the_time() {
+    // The rounds of 100 ms in which the primary and one standby run, in a cycle of ten rounds.
+    for (primary_rounds, standby_rounds, expects_failover) in [
+        (0..1, 0..10, true),
+        (0..2, 0..10, true),
+        (0..7, 0..10, false),
+        (0..2, 4..6, false),
+        (0..10, 0..2, false),
+    ] {
+        let mut simulation = Simulation::new(0, SAFEGUARDS, true);
+        assert!(simulation.run_without_faults());
+        let primary_index = simulation.members.iter().position(|m| m.is_primary);
+        let primary_index = primary_index.unwrap();
+        let term = simulation.members[0].elector.get_status().term;
+        for round in (0..10).cycle().take(600) {
+            let is_running = |index: &usize| match (index + MEMBER_COUNT - primary_index) % 3 {
+                0 => primary_rounds.contains(&round),
+                1 => standby_rounds.contains(&round),
+                _ => true,
+            };
+            for index in (0..MEMBER_COUNT).filter(is_running) {
+                (0..MEMBER_COUNT).for_each(|peer| simulation.deliver_status(index, peer));
+                simulation.run_step(index);
+                simulation.write_record(index);
+                simulation.replicate_wal(index);
+            }
+        }
+        let case = format!("{primary_rounds:?}, {standby_rounds:?}");
+        assert!(
+            simulation.run_without_faults() && !simulation.has_lost_commit,
+            "no recovery, or a lost commit, with {case}"
+        );
+        let expected = term + u32::from(expects_failover);
+        let term = simulation.members[0].elector.get_status().term;
+        assert_eq!(term, expected, "another term with {case}");
+    }
 }
 
 #[test]

@@ -18,17 +18,19 @@ use super::flush_record::{record_flushed_lsn, record_page_lsn};
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
 use super::identity::{
-    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, is_seed, read_database_id,
-    read_identity, start_history,
+    CONTROL_FILE, Contents, MEMBER_MARKER, inspect_contents, is_consent_pending, is_seed,
+    read_database_id, read_identity, start_history,
 };
 use super::leadership::publish_leadership;
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
+use super::wal_end::find_wal_end;
 use super::wal_files::WalFiles;
 use super::{data, fence, timeline};
 use crate::election::{
     Action, Elector, Incarnation, MEMBER_COUNT, Role, Safeguards, ServerState, Status, Statuses,
+    WalEnd,
 };
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{remove_path, write_private_file};
@@ -36,6 +38,10 @@ use crate::orphans::{escalate_shutdown, kill_server_processes};
 
 pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a member whose server fails postpones the next start for an election that it can join.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a member waits for its replay before it votes by its WAL files.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// A rewind needs a clean shutdown, and the alternative is a full copy.
 const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
@@ -195,6 +201,10 @@ impl<'a> Agent<'a> {
             )?;
             self.report.send_modify(|report| report.has_had_data = true);
         }
+        let marker_path = self.context.get_path(MEMBER_MARKER);
+        if !marker_path.exists() {
+            write_private_file(&marker_path, "", &self.context.account)?;
+        }
         let control_data = read_control_data(self.context).await?;
         let wal_files = WalFiles::new(self.context, &control_data);
         if let Some(description) = self.last_damage.take() {
@@ -208,7 +218,12 @@ impl<'a> Agent<'a> {
         if let Some(description) = damage {
             return self.wait_with_damage(description).await;
         }
+        let wal_end = match wal_files.is_backup(&control_data) {
+            true => None,
+            false => find_wal_end(self.context, &wal_files).await,
+        };
         if is_broken {
+            self.elector.set_wal_end(wal_end);
             self.start_failure_count -= 1;
             let state = if self.has_new_data {
                 ServerState::Unavailable
@@ -229,7 +244,7 @@ impl<'a> Agent<'a> {
         let monitor = Arc::new(FileMonitor::new(check));
         self.file_monitor = Some(monitor.clone());
         tokio::select! {
-            action = self.control_server(&wal_files, &monitor) => action,
+            action = self.control_server(&wal_files, &monitor, wal_end) => action,
             description = monitor.monitor_files(context) => {
                 self.last_damage = Some(description);
                 Ok(Action::Restart)
@@ -301,7 +316,11 @@ impl<'a> Agent<'a> {
             _ => RETRY_DELAY,
         };
         let start_time = Instant::now();
-        while start_time.elapsed() < timeout
+        let is_voting = |agent: &Self| {
+            agent.elector.get_status().get_position().is_some()
+                && start_time.elapsed() < ELECTION_TIMEOUT
+        };
+        while (start_time.elapsed() < timeout || is_voting(self))
             && !self.has_data_changed()
             && !self.context.is_outdated(false)
         {
@@ -333,8 +352,10 @@ impl<'a> Agent<'a> {
         &mut self,
         wal_files: &WalFiles,
         monitor: &FileMonitor,
+        mut wal_end: Option<WalEnd>,
     ) -> Result<Action> {
         let mut pending_upstream = None;
+        let start_time = Instant::now();
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
                 tracing::warn!("PostgreSQL exited");
@@ -384,7 +405,10 @@ impl<'a> Agent<'a> {
                 }
             }
             self.apply_consent()?;
+            let is_slow = start_time.elapsed() > REPLAY_TIMEOUT;
+            self.elector.set_wal_end(wal_end.filter(|_| is_slow));
             let action = self.run_step(&state);
+            wal_end.take_if(|_| action.is_some());
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());
             match action {

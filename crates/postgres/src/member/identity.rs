@@ -17,6 +17,8 @@ use crate::files::{generate_secret, remove_path, write_private_file};
 pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
 /// `pg_basebackup` and `pg_rewind` copy it. Data that was never restored has none.
 const HISTORY_FILE: &str = "data/clonesafe_history";
+/// Marks data on which a member has run. Because of its name's prefix, `pg_basebackup` omits it.
+pub(super) const MEMBER_MARKER: &str = "data/global/pgsql_tmp_clonesafe_member";
 /// `PG_CONTROL_MAX_SAFE_SIZE`. The checksum's offset below it depends on the version.
 const MAX_CONTROL_BYTES: usize = 512;
 

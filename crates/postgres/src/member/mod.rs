@@ -26,6 +26,7 @@ mod probe;
 mod process_group;
 mod removals;
 mod timeline;
+mod wal_end;
 mod wal_files;
 mod wal_search;
 
@@ -39,7 +40,9 @@ pub use self::config::{MemberAddress, ReplicationConfig};
 use self::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use self::heartbeat::Heartbeat;
 pub use self::heartbeat::fetch_statuses;
-use self::identity::{CONTROL_FILE, Contents, inspect_contents, is_seed, start_history};
+use self::identity::{
+    CONTROL_FILE, Contents, MEMBER_MARKER, inspect_contents, is_seed, start_history,
+};
 pub use self::postmaster::read_postmaster_pid;
 use crate::account::Account;
 use crate::error::{PostgresError, Result};
@@ -85,9 +88,9 @@ async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()
 }
 
 /// Starts a new history from the member in `directory`, although it may lack acknowledged commits.
-/// Empty members copy it, and members with the earlier history are ignored. A running member does so
-/// once both peers are empty, and not at all if there is a primary. A stopped one first replays the WAL
-/// archive, if its data has `recovery.signal`.
+/// Empty members copy it, and members with the earlier history are ignored. Unless the data is a
+/// restored backup, the agent does so once both peers are empty, and not at all if there is a primary.
+/// A stopped member first replays the WAL archive, if its data has `recovery.signal`.
 pub fn accept_data_loss(directory: &Path) -> Result<()> {
     if directory.join(CONTROL_FILE).exists()
         && let Ok(lock) = LockedDirectory::open(directory)
@@ -102,15 +105,18 @@ pub fn accept_data_loss(directory: &Path) -> Result<()> {
         });
     }
     let account = Account::select(&find_postgres_directory(&data_directory)?, [])?;
-    match LockedDirectory::open(directory) {
-        Ok(_lock) => start_history(directory, &account),
-        // The agent knows whether the database works, and whether a peer is copying the data.
-        Err(PostgresError::DirectoryInUse { .. }) if !is_seed(directory) => {
-            write_private_file(&directory.join(SEED_MARKER), "", &account)
-        }
-        Err(PostgresError::DirectoryInUse { .. }) => Ok(()),
-        Err(error) => Err(error),
+    let lock = match LockedDirectory::open(directory) {
+        Err(PostgresError::DirectoryInUse { .. }) => None,
+        result => Some(result?),
+    };
+    if lock.is_some() && !directory.join(MEMBER_MARKER).exists() {
+        return start_history(directory, &account);
     }
+    if is_seed(directory) {
+        return Ok(());
+    }
+    // The agent knows whether the database works, and whether a peer is copying the data.
+    write_private_file(&directory.join(SEED_MARKER), "", &account)
 }
 
 /// Returns whether the member in `directory` has an accepted loss that no election has used yet.

@@ -25,9 +25,12 @@ const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
-const REPLICATION_SETTINGS: [(&str, &str); 10] = [
+const REPLICATION_SETTINGS: [(&str, &str); 11] = [
     ("hot_standby", "on"),
     ("ssl", "on"),
+    // A standby flushes WAL without verifying it, so a record that the primary's disk has damaged would
+    // be acknowledged, and then be unreadable on all three members.
+    ("synchronous_commit", "remote_apply"),
     ("wal_log_hints", "on"),
     // A member recycles no segment until it has `wal_keep_size`. Filling each new one with zeros
     // would stall commits twice, on the primary and on a standby. See journal/commit-tail.md.

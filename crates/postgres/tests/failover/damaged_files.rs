@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
@@ -11,6 +10,7 @@ use tokio_postgres::Client;
 use tokio_postgres::types::PgLsn;
 
 use crate::cluster::{Cluster, POLLER};
+use crate::processes::send_signal;
 use crate::writer::start_writing;
 
 pub async fn query_text(client: &Client, query: &str) -> String {
@@ -169,6 +169,8 @@ async fn member_with_a_damaged_checkpoint_record_votes_as_an_empty_one() {
 #[tokio::test]
 async fn standby_with_a_damaged_unreplayed_record_is_not_elected() {
     let (mut cluster, writer, [primary, damaged, behind]) = start_writing("").await;
+    writer.accept_unreplayed_commits();
+    writer.wait_for_writes().await;
     cluster.signal_child(damaged, "startup", Signal::STOP);
     writer.wait_for_writes().await;
     let client = cluster.connect_member(primary).await;
@@ -224,22 +226,57 @@ async fn former_primary_that_lost_the_end_of_its_wal_is_rebuilt() {
     );
 }
 
-/// Its disk may be intact and have the only current copy, so it cannot vote as an empty member.
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_member_that_fails_without_damage_blocks_an_election_of_all_three() {
-    let mut cluster = Cluster::start("").await;
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
-    fs::write(
-        cluster.get_directory(2).join("data/postgresql.auto.conf"),
-        "unknown = 1",
-    )
-    .unwrap();
-    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
-    cluster.wait_for_reason(2, "exits at each start").await;
-    let result = cluster
-        .config
-        .wait_until_ready(Duration::from_secs(15))
+async fn commit_whose_wal_is_damaged_before_it_is_sent_is_not_acknowledged_and_lost() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    let waiting_client = cluster.connect_member(primary).await;
+    // Both agents stop first, so that neither starts an election.
+    for index in [first, second] {
+        cluster.signal_agent(index, Signal::STOP);
+    }
+    for index in [first, second] {
+        cluster.isolate_standby(index, primary).await;
+    }
+    let query = "SELECT pg_logical_emit_message(false, '', '')::text";
+    let (path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
+    // The primary writes its last page again from memory, so the damage must be on an earlier one.
+    let statement = "SELECT pg_logical_emit_message(false, '', repeat('x', 10000))";
+    client.batch_execute(statement).await.unwrap();
+    let commit = tokio::spawn(async move {
+        let statement = "INSERT INTO rows VALUES (-1)";
+        waiting_client.batch_execute(statement).await.is_ok()
+    });
+    let is_waiting = async || {
+        let query = "SELECT count(*)::text FROM pg_stat_activity
+            WHERE wait_event = 'SyncRep' AND query LIKE '%(-1)'";
+        query_text(&client, query).await == "1"
+    };
+    POLLER.wait_until("the commit waits", is_waiting).await;
+    invert_byte(cluster.get_directory(primary).join(path), offset + 4);
+    // The agents stay paused, so the primary stays in place while the standbys receive the record.
+    for index in [first, second] {
+        let pids = cluster.list_processes(index).into_iter().skip(1);
+        pids.for_each(|pid| send_signal(pid, Signal::CONT));
+    }
+    let has_failed = async || {
+        let log = cluster.read_log(first) + &cluster.read_log(second);
+        log.matches("incorrect resource manager data checksum")
+            .count()
+            > 10
+    };
+    POLLER
+        .wait_until("the failures of replay", has_failed)
         .await;
-    assert!(result.is_ok(), "no primary was elected");
+    cluster.kill_member(primary);
+    let is_acknowledged = commit.await.unwrap();
+    for index in [first, second] {
+        cluster.signal_agent(index, Signal::CONT);
+    }
+    cluster.start_member(primary);
+
+    writer.assert_recovery(&cluster).await;
+    let query = "SELECT count(*)::text FROM rows WHERE id = -1";
+    let row_count = query_text(&cluster.connect_member(first).await, query).await;
+    assert!(!is_acknowledged || row_count == "1", "the commit was lost");
 }

@@ -9,6 +9,7 @@ mod damaged_files;
 mod damaged_pages;
 mod divergence;
 mod fork_segment;
+mod missing_position;
 mod outages;
 mod processes;
 mod rebuild;

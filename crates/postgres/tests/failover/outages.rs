@@ -54,3 +54,18 @@ async fn patroni_stops_no_server_when_it_exits_or_loses_etcd() {
         "the server was stopped: {log}"
     );
 }
+
+/// `VACUUM FULL` takes this lock. No standby can log in to acknowledge the commit that releases it.
+#[tokio::test]
+async fn primary_that_hangs_restarts_for_an_election_of_all_three() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    cluster.kill_member(first);
+    cluster.kill_member(second);
+    let statement = "BEGIN; CREATE TABLE unreplicated (); LOCK pg_authid";
+    client.batch_execute(statement).await.unwrap();
+    tokio::spawn(async move { client.batch_execute("COMMIT").await });
+    cluster.start_member(first);
+    cluster.start_member(second);
+    writer.assert_recovery(&cluster).await;
+}

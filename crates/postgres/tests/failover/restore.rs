@@ -63,6 +63,9 @@ async fn empty_member_does_not_copy_a_seed_beside_a_primary() {
     let [primary, standbys @ ..] = cluster.wait_until_healthy().await;
     let (seed, emptied) = (standbys[0].min(standbys[1]), standbys[0].max(standbys[1]));
     cluster.kill_member(seed);
+    // A restored base backup lacks this file.
+    let marker_path = "data/global/pgsql_tmp_clonesafe_member";
+    fs::remove_file(cluster.get_directory(seed).join(marker_path)).unwrap();
     accept_data_loss(&cluster.get_directory(seed)).unwrap();
     cluster.start_member(seed);
     cluster.wait_for_reason(primary, "accept-data-loss").await;
@@ -100,4 +103,31 @@ async fn running_member_ignores_the_consent_while_there_is_a_primary() {
             .await;
     }
     writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn repeated_consent_on_a_stopped_member_does_not_split_the_database() {
+    let (mut cluster, writer, [survivor, first, second]) = start_writing("").await;
+    for index in [survivor, first, second] {
+        cluster.kill_member(index);
+    }
+    for index in [first, second] {
+        fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+        cluster.start_member(index);
+    }
+    accept_data_loss(&cluster.get_directory(survivor)).unwrap();
+    cluster.start_member(survivor);
+    writer.assert_recovery(&cluster).await;
+
+    cluster.kill_member(survivor);
+    let history_path = cluster
+        .get_directory(survivor)
+        .join("data/clonesafe_history");
+    let history_id = fs::read(&history_path).unwrap();
+    accept_data_loss(&cluster.get_directory(survivor)).unwrap();
+    cluster.start_member(survivor);
+    let is_unchanged = || fs::read(&history_path).unwrap() == history_id;
+    assert!(is_unchanged(), "the command started another history");
+    writer.assert_recovery(&cluster).await;
+    assert!(is_unchanged(), "the agent started another history");
 }

@@ -23,6 +23,7 @@ struct Acknowledgement {
 struct State {
     next_row_id: AtomicI64,
     is_paused: AtomicBool,
+    accepts_unreplayed_commits: AtomicBool,
     acknowledgements: Mutex<Vec<Acknowledgement>>,
 }
 
@@ -72,6 +73,11 @@ impl Writer {
 
     pub fn set_paused(&self, is_paused: bool) {
         self.state.is_paused.store(is_paused, Ordering::SeqCst);
+    }
+
+    /// Counts a commit as acknowledged once a standby has flushed it, as on a member of version 0.1.0.
+    pub fn accept_unreplayed_commits(&self) {
+        (self.state.accepts_unreplayed_commits).store(true, Ordering::SeqCst);
     }
 
     /// Returns the longest time without an acknowledgement since `start_time`.
@@ -164,6 +170,9 @@ async fn write_rows(url: &str, state: &State) -> Result<(), tokio_postgres::Erro
         .prepare("INSERT INTO rows VALUES ($1, repeat('x', 200))")
         .await?;
     loop {
+        if state.accepts_unreplayed_commits.load(Ordering::SeqCst) {
+            client.batch_execute("SET synchronous_commit = on").await?;
+        }
         if !state.is_paused.load(Ordering::SeqCst) {
             let row_id = state.next_row_id.fetch_add(1, Ordering::SeqCst);
             client.execute(&statement, &[&row_id]).await?;

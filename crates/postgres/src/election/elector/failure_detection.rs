@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::intermittence::Intermittence;
 use super::{Elector, LEADER_TIMEOUT};
 use crate::election::quorum::has_better_standbys;
 use crate::election::{DiskState, MEMBER_COUNT, Role, ServerState, Status};
@@ -70,12 +71,30 @@ impl Elector {
             self.progress = (0, segment);
             self.stall_duration = Duration::ZERO;
         }
+        let is_intermittent = self.detect_intermittent_leader(peers, elapsed);
         let suspected_leader = self.status.suspects_leader;
-        self.status.suspects_leader =
-            self.leader_silence > LEADER_TIMEOUT || (has_restarted && leader.is_none());
+        self.status.suspects_leader = self.leader_silence > LEADER_TIMEOUT
+            || is_intermittent
+            || (has_restarted && leader.is_none());
         // A lack of progress while the leader was silent is no reason for a new copy.
         if suspected_leader && !self.status.suspects_leader {
             self.stall_duration = Duration::ZERO;
         }
+    }
+
+    /// Returns whether the leader is mostly paused while both standbys run. A shortage of CPU time or a
+    /// lossy network that the members share is no reason for a failover.
+    fn detect_intermittent_leader(&mut self, peers: &[&Status], elapsed: Duration) -> bool {
+        let caught_up = Role::Standby { is_caught_up: true };
+        let standby = peers.iter().find(|peer| peer.role == caught_up);
+        let Some(standby) = standby.filter(|_| self.status.role == caught_up) else {
+            self.leader_intermittence = Intermittence::default();
+            return false;
+        };
+        let (sequence, intermittence) = &mut self.standby_activity;
+        let has_stepped = std::mem::replace(sequence, standby.sequence) != standby.sequence;
+        intermittence.record_step(elapsed, has_stepped);
+        (self.leader_intermittence).record_step(elapsed, self.leader_silence.is_zero());
+        self.leader_intermittence.is_mostly_paused() && intermittence.is_steady()
     }
 }

@@ -2,12 +2,14 @@
 
 mod failure_detection;
 mod following;
+mod intermittence;
 mod voting;
 
 use std::time::Duration;
 
+use self::intermittence::Intermittence;
 use super::status::{DiskState, Incarnation, Role, Status, Statuses};
-use super::{Action, MEMBER_COUNT, ServerState, StandbyState};
+use super::{Action, MEMBER_COUNT, ServerState, StandbyState, WalEnd};
 
 /// How long a leader may send neither a new status nor WAL. It is most of a failover's duration.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -46,10 +48,15 @@ pub(crate) struct Elector {
     has_heard_from: [bool; MEMBER_COUNT],
     /// The primary to whose history the data was rewound just before this incarnation.
     rewind_source: Option<Incarnation>,
+    /// Known only while this incarnation has received no WAL.
+    wal_end: Option<WalEnd>,
     leader_sequence: u64,
     /// The local received and replayed LSN.
     progress: (u64, u64),
     leader_silence: Duration,
+    leader_intermittence: Intermittence,
+    /// The other standby's last sequence number, and its intermittence.
+    standby_activity: (u64, Intermittence),
     /// For how long streaming or the promotion has made no progress.
     stall_duration: Duration,
     /// For how long data with an unreadable page could have been replaced.
@@ -86,9 +93,12 @@ impl Elector {
             safeguards,
             has_heard_from,
             rewind_source: None,
+            wal_end: None,
             leader_sequence: 0,
             progress: (0, 0),
             leader_silence: Duration::ZERO,
+            leader_intermittence: Intermittence::default(),
+            standby_activity: Default::default(),
             stall_duration: Duration::ZERO,
             replacement_wait: Duration::ZERO,
         }
@@ -106,6 +116,11 @@ impl Elector {
         self.status.has_unreadable_page = has_unreadable_page;
     }
 
+    /// Lets the member vote without a position. It must be `None` after this incarnation's first action.
+    pub(crate) fn set_wal_end(&mut self, wal_end: Option<WalEnd>) {
+        self.wal_end = wal_end;
+    }
+
     /// Records that the server has stopped or will be stopped, and that the next one starts
     /// detached. Later steps must get only statuses that were requested after it stopped.
     pub(crate) fn start_incarnation(&mut self) {
@@ -114,6 +129,7 @@ impl Elector {
         self.set_phase(Phase::Detached);
         self.leader_silence = Duration::ZERO;
         self.rewind_source = None;
+        self.wal_end = None;
         self.status.has_unreadable_page = false;
     }
 
@@ -170,9 +186,10 @@ impl Elector {
             return Some(action);
         }
         if self.phase == Phase::Leading {
-            return self.lead_term(server);
+            return self.lead_term(server, &peers);
         }
         self.update_role(server);
+        self.substitute_wal_end(&peers);
         self.detect_leader_failure(server, &peers, elapsed);
         let is_seed = matches!(server, ServerState::Standby(standby) if standby.is_seed);
         if is_seed && self.status.suspects_leader && self.phase != Phase::Detached {
@@ -205,7 +222,7 @@ impl Elector {
         self.leader_silence = Duration::ZERO;
     }
 
-    fn lead_term(&mut self, server: &ServerState) -> Option<Action> {
+    fn lead_term(&mut self, server: &ServerState, peers: &[&Status]) -> Option<Action> {
         self.status.role = match server {
             ServerState::Primary {
                 timeline,
@@ -219,7 +236,7 @@ impl Elector {
                 }
             }
             ServerState::Standby(_) if self.stall_duration < PROMOTION_TIMEOUT => Role::Elected,
-            ServerState::Unavailable => Role::Unavailable,
+            ServerState::Unavailable if !self.is_blocking_election(peers) => Role::Unavailable,
             _ => return Some(Action::Restart),
         };
         None

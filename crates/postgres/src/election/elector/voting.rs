@@ -2,9 +2,45 @@
 
 use super::{Elector, LEADER_TIMEOUT, Phase};
 use crate::election::quorum::{explain_missing_quorum, is_quorum, select_candidate};
-use crate::election::{Action, Role, Status};
+use crate::election::{Action, MEMBER_COUNT, Position, Role, Status, WalEnd};
+
+fn can_vote(member: &Status) -> bool {
+    matches!(member.role, Role::Detached { .. } | Role::Empty)
+}
 
 impl Elector {
+    /// Lets a member without a position complete a quorum of all three, while a peer has replayed all
+    /// its WAL. It ranks below that peer, so its vote is the one that its server would have caused.
+    pub(super) fn substitute_wal_end(&mut self, peers: &[&Status]) {
+        let Some(WalEnd { timeline, lsn }) = self.wal_end else {
+            return;
+        };
+        let mut positions = peers.iter().filter_map(|peer| peer.get_position());
+        if self.status.role == Role::Unavailable
+            && peers.iter().filter(|peer| can_vote(peer)).count() == MEMBER_COUNT - 1
+            && positions.any(|other| (other.timeline, other.replayed_lsn) >= (timeline, lsn))
+        {
+            let position = Position {
+                timeline,
+                flushed_lsn: lsn,
+                replayed_lsn: 0,
+            };
+            self.status.role = Role::Detached {
+                position,
+                is_seed: false,
+            };
+        }
+    }
+
+    /// Returns whether both peers have given up on this leader, and could elect one with its vote.
+    pub(super) fn is_blocking_election(&self, peers: &[&Status]) -> bool {
+        let is_waiting = |peer: &&Status| peer.suspects_leader && peer.role != Role::Unavailable;
+        let members: Vec<&Status> = (peers.iter().copied().filter(is_waiting))
+            .chain([&self.status])
+            .collect();
+        members.len() == MEMBER_COUNT && is_quorum(&members)
+    }
+
     pub(super) fn run_election(&mut self, peers: &[&Status]) -> Option<Action> {
         let own_status = self.status.clone();
         let members: Vec<&Status> = peers.iter().copied().chain([&own_status]).collect();
@@ -15,7 +51,6 @@ impl Elector {
                 .filter(|member| test(member))
                 .collect()
         };
-        let can_vote = |member: &Status| matches!(member.role, Role::Detached { .. } | Role::Empty);
         let own_vote = Some(own_status.incarnation);
 
         if can_vote(&own_status) && own_status.vote.is_none() {
