@@ -43,6 +43,7 @@ What failed on the way:
 - A primary with an unreadable page handed over just after a standby had died, whose status was still recent. The condition must now hold for 3 s.
 - A crash lost the record of an abort that had removed a new table's file, and the primary counted as damaged. A new file's size is now stored only
   once it has a durable page. A running primary flushes its WAL before it believes a missing file.
+- The model tester of this fix removed `pg_wal`. The check then failed before each start, and the member was never rebuilt. Such an error now counts as a failed start.
 - Pages that a crash or a base backup tore fail their checksums until the next checkpoint. They are ignored if the WAL will repair them.
 
 A damaged page made every base backup of the primary fail. A member now copies the standby instead, from a checkpoint that the primary made after the

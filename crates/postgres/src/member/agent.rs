@@ -211,7 +211,14 @@ impl<'a> Agent<'a> {
             return self.wait_with_damage(description).await;
         }
         let is_broken = self.start_failure_count >= MAX_START_FAILURES;
-        let (check, mut damage) = self.check_files(control_data).await?;
+        let (check, mut damage) = match self.check_files(control_data).await {
+            Ok(result) => result,
+            Err(error) if is_broken => return self.wait_as_broken(error.to_string()).await,
+            Err(error) => {
+                self.start_failure_count += 1;
+                return Err(error);
+            }
+        };
         if damage.is_none() && is_broken {
             damage = find_wal_damage(self.context).await;
         }
@@ -224,15 +231,8 @@ impl<'a> Agent<'a> {
         };
         if is_broken {
             self.elector.set_wal_end(wal_end);
-            self.start_failure_count -= 1;
-            let state = if self.has_new_data {
-                ServerState::Unavailable
-            } else {
-                ServerState::Broken
-            };
-            self.data_problem =
-                Some("PostgreSQL exits at each start; see this member's log".to_owned());
-            return self.wait_for_action(state).await;
+            let problem = "PostgreSQL exits at each start; see this member's log";
+            return self.wait_as_broken(problem.to_owned()).await;
         }
         self.postmaster = Some(Postmaster::start(self.context)?);
         let (context, heartbeat, reports) = (self.context, self.heartbeat, self.report.subscribe());
@@ -294,6 +294,18 @@ impl<'a> Agent<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Waits for a primary to copy, and else permits one more start.
+    async fn wait_as_broken(&mut self, problem: String) -> Result<Action> {
+        self.start_failure_count -= 1;
+        self.data_problem = Some(problem);
+        let state = if self.has_new_data {
+            ServerState::Unavailable
+        } else {
+            ServerState::Broken
+        };
+        self.wait_for_action(state).await
     }
 
     async fn wait_with_damage(&mut self, description: String) -> Result<Action> {

@@ -78,8 +78,9 @@ impl FileCheck {
             highest_page_lsn: 0,
             has_torn_pages: false,
         };
-        if has_record {
-            check.update_removals(context, true).await?;
+        // Only a page that is gone needs the result, but a later search would delay an election.
+        if has_record && let Err(error) = check.update_removals(context, true).await {
+            tracing::warn!(%error, "cannot search the WAL");
         }
         // A file that has just changed would be due again and again.
         let files = check.files.values_mut();
@@ -87,7 +88,10 @@ impl FileCheck {
         loop {
             let damage = check.find_damage(context).await?;
             if damage.is_some() || check.schedule.is_idle() {
-                check.has_torn_pages = check.are_unreadable_pages_torn(context).await?;
+                check.has_torn_pages = check
+                    .are_unreadable_pages_torn(context)
+                    .await
+                    .unwrap_or(true);
                 return Ok((check, damage));
             }
         }

@@ -280,3 +280,21 @@ async fn commit_whose_wal_is_damaged_before_it_is_sent_is_not_acknowledged_and_l
     let row_count = query_text(&cluster.connect_member(first).await, query).await;
     assert!(!is_acknowledged || row_count == "1", "the commit was lost");
 }
+
+#[tokio::test]
+async fn member_whose_files_cannot_be_checked_is_rebuilt() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    let table_path = query_text(&client, "SELECT pg_relation_filepath('rows')").await;
+    wait_for_size_records(&cluster, primary, &table_path).await;
+    for (index, is_table_removed) in [(first, false), (second, true)] {
+        cluster.kill_member(index);
+        let directory = cluster.get_directory(index).join("data");
+        fs::remove_dir_all(directory.join("pg_wal")).unwrap();
+        if is_table_removed {
+            fs::remove_file(directory.join(&table_path)).unwrap();
+        }
+        cluster.start_member(index);
+        writer.assert_recovery(&cluster).await;
+    }
+}
