@@ -17,6 +17,8 @@ count too, except for catalogs and the runner's tables.
 | Follow views | A function can create a view of any table that it can name. So `LOCK` on a granted view still suspends. |
 | 503 during a suspension | The offending request would be retried without end, and renew the suspension. |
 
-**Test.** `catalog_locks::locks_that_an_administrator_has_permitted_terminate_no_backend`.
+The model tester for the fix found that a trigger's routine needs no `USAGE` on its schema. A definer routine that only another one can call still does not count.
+
+**Tests.** The two tests in `catalog_locks` whose names end in `terminate_no_backend` and `terminates_no_backend`.
 
 **Cost.** The catalog queries run only for a function's strong table locks. An administrator's definer routine opens all of its owner's tables to lock requests.

@@ -84,10 +84,11 @@ const CHECK_SQL: &str = "
                     UNION
                     SELECT proowner FROM pg_proc
                     WHERE oid >= 16384 AND prosecdef
-                        AND pronamespace <> 'clonesafe_api'::regnamespace
-                        AND has_schema_privilege(usesysid, pronamespace, 'USAGE')
+                        AND pronamespace NOT IN (
+                            'clonesafe'::regnamespace, 'clonesafe_api'::regnamespace)
                         AND (prorettype = 'trigger'::regtype
-                            OR has_function_privilege(usesysid, oid, 'EXECUTE'))
+                            OR has_schema_privilege(usesysid, pronamespace, 'USAGE')
+                                AND has_function_privilege(usesysid, oid, 'EXECUTE'))
                         AND NOT EXISTS (SELECT FROM tables JOIN pg_class ON pg_class.oid = table_id
                             WHERE relnamespace = 'clonesafe'::regnamespace)
                 )

@@ -73,6 +73,14 @@ impl Runner {
             .await
     }
 
+    async fn create_function_transaction(&self, function_name: &str) -> Transaction {
+        let ring = self.keys.get_ring();
+        let migration =
+            apply_migrations(&self.database, &ring, function_name, &[], || async { true });
+        migration.await.unwrap();
+        self.begin_transaction(function_name).await.unwrap()
+    }
+
     /// A new function reads `source` in one transaction, and requests the exclusive lock of
     /// `relation` in another, so that every later request for that relation waits.
     async fn check_suspension(&self, source: &str, relation: &str) {
@@ -176,6 +184,16 @@ async fn function_gets_no_backend_before_the_monitor_holds_its_locks() {
     POLLER.wait_until("a backend is opened", has_backend).await;
 }
 
+async fn assert_success(transaction: &mut Transaction, statement: &str) {
+    let commands = [create_command(statement.to_owned())];
+    let result = transaction.run_statements(&commands).await;
+    let has_error = result.map(|output| output.has_error);
+    assert!(
+        matches!(has_error, Ok(false)),
+        "{statement} failed: {has_error:?}"
+    );
+}
+
 /// The suspension of another function shows that a check has seen the permitted locks.
 #[tokio::test]
 async fn locks_that_an_administrator_has_permitted_terminate_no_backend() {
@@ -192,19 +210,7 @@ async fn locks_that_an_administrator_has_permitted_terminate_no_backend() {
         GRANT ALL ON staged, report_view TO PUBLIC;
         GRANT SELECT ON counter TO PUBLIC";
     administrator.batch_execute(script).await.unwrap();
-    let ring = runner.keys.get_ring();
-    let migration = apply_migrations(&runner.database, &ring, "orders", &[], || async { true });
-    migration.await.unwrap();
-    let mut transaction = runner.begin_transaction("orders").await.unwrap();
-    let mut assert_success = async |statement: &str| {
-        let commands = [create_command(statement.to_owned())];
-        let result = transaction.run_statements(&commands).await;
-        let has_error = result.map(|output| output.has_error);
-        assert!(
-            matches!(has_error, Ok(false)),
-            "{statement} failed: {has_error:?}"
-        );
-    };
+    let mut transaction = runner.create_function_transaction("orders").await;
 
     let address = runner.server.get_url().split_once('@').unwrap().1;
     let url = format!("postgresql://reporting:password@{address}");
@@ -212,16 +218,34 @@ async fn locks_that_an_administrator_has_permitted_terminate_no_backend() {
     tokio::spawn(connection);
     let script = "BEGIN; LOCK report_view";
     other_application.batch_execute(script).await.unwrap();
-    assert_success("TRUNCATE public.staged").await;
+    assert_success(&mut transaction, "TRUNCATE public.staged").await;
     (runner.check_suspension("public.counter", "counter")).await;
-    assert_success("SELECT 1").await;
+    assert_success(&mut transaction, "SELECT 1").await;
     let result = other_application.batch_execute("END").await;
     result.expect("another application's backend was terminated");
 
     let script = "CREATE FUNCTION lock_counter() RETURNS void LANGUAGE sql SECURITY DEFINER
         AS 'LOCK public.counter IN EXCLUSIVE MODE'";
     administrator.batch_execute(script).await.unwrap();
-    assert_success("SELECT public.lock_counter()").await;
+    assert_success(&mut transaction, "SELECT public.lock_counter()").await;
     runner.check_suspension("pg_roles", "pg_authid").await;
-    assert_success("SELECT 2").await;
+    assert_success(&mut transaction, "SELECT 2").await;
+}
+
+#[tokio::test]
+async fn lock_of_a_trigger_in_a_private_schema_terminates_no_backend() {
+    let runner = Runner::start("SUPERUSER").await;
+    let script = "
+        CREATE SCHEMA numbering;
+        CREATE TABLE numbering.counter (number integer);
+        CREATE FUNCTION numbering.lock_counter() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN LOCK numbering.counter IN EXCLUSIVE MODE; RETURN NULL; END';
+        CREATE TABLE public.invoices (id integer);
+        CREATE TRIGGER number AFTER INSERT ON public.invoices EXECUTE FUNCTION numbering.lock_counter();
+        GRANT INSERT ON public.invoices TO PUBLIC";
+    runner.administrator.batch_execute(script).await.unwrap();
+    let mut transaction = runner.create_function_transaction("orders").await;
+    assert_success(&mut transaction, "INSERT INTO public.invoices VALUES (1)").await;
+    runner.check_suspension("pg_roles", "pg_authid").await;
+    assert_success(&mut transaction, "SELECT 1").await;
 }
