@@ -25,4 +25,11 @@ Shares alone failed because one commit from each ledger node kept the replicatio
 and the pause, because a function's trigger can make it wait. Shared lookups defer each response above 256 KiB. The gateway fetches those one to a call on other connections, and the
 ledger reads them in other batches. Such a replay costs a second lookup. Tests: `shared_lookup_leaves_a_large_response_to_a_separate_one` and `large_transaction_waits_for_its_turn`.
 
+One run of each on a development build, with one database, four shared cores and 24 clients of a SQL function with 6 MB responses:
+
+| Load for 15 s | Another function's p50 and maximum, before | After | Large responses, before and after |
+|---|---|---|---|
+| New requests | 183 and 820 ms | 15 and 110 ms | 148 and 80 |
+| Replays of one request | 52 and 130 ms | 37 and 100 ms | 3,037 and 4,316 |
+
 **What remains.** Nothing else is acknowledged during the replication of one 6 MB commit, because WAL is one stream. A host's SQL calls to one ledger node share a stream too.

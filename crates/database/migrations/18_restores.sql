@@ -207,3 +207,6 @@ BEGIN
     END IF;
     CALL clonesafe.commit_with_marker(marker);
 END $$;
+
+-- A server's default privileges can withhold this. Only functions' roles may use the schema.
+GRANT EXECUTE ON ALL ROUTINES IN SCHEMA clonesafe_api TO PUBLIC;

@@ -12,6 +12,9 @@ use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey
 
 use crate::unique_values::{UniqueValue, hash_unique_values};
 
+/// `jsonb` writes a number without its exponent, so the 8 bytes of `1e131071` are read back as 128 KiB.
+const MAX_EXPONENT_SUM: u64 = 64 * 1024 * 1024;
+
 /// A commit that is authentic and that cannot fail the statement of its batch.
 pub(crate) struct ValidCommit {
     pub(crate) host_id: String,
@@ -129,9 +132,65 @@ fn check_content(
             "the ledger entries exceed {MAX_ENTRY_COUNT} items or {MAX_ENTRIES_BYTES} bytes"
         ));
     }
+    if entries
+        .iter()
+        .map(|entry| sum_exponents(entry))
+        .sum::<u64>()
+        > MAX_EXPONENT_SUM
+    {
+        return Err(format!(
+            "the numbers in the ledger entries exceed {MAX_EXPONENT_SUM} digits without their exponents"
+        ));
+    }
     // PostgreSQL rejects this byte while it reads the parameters, before the procedure runs.
     match entries.iter().position(|entry| entry.contains('\0')) {
         Some(index) => Err(format!("ledger entry {index} contains a NUL byte")),
         None => Ok(()),
+    }
+}
+
+/// Returns the sum of the magnitudes of the exponents in `json`.
+fn sum_exponents(json: &str) -> u64 {
+    let (mut sum, mut is_in_string, mut bytes) = (0, false, json.bytes().enumerate());
+    while let Some((index, byte)) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => drop(bytes.next()),
+            b'e' | b'E' if !is_in_string => {
+                let rest = json[index + 1..].trim_start_matches(['+', '-']);
+                let length = rest.bytes().take_while(u8::is_ascii_digit).count();
+                // PostgreSQL refuses an exponent that does not fit.
+                sum += u64::from(rest[..length].parse::<u32>().unwrap_or(0));
+            }
+            _ => {}
+        }
+    }
+    sum
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_whose_numbers_expand_beyond_the_limit_are_refused() {
+        assert_eq!(
+            sum_exponents(r#"[1e5, 2E-007, true, "1e9", "\"1e9\\", 1e+30]"#),
+            42
+        );
+        let key = RequestKey {
+            function_name: "f".into(),
+            request_id: "r".into(),
+            ..RequestKey::default()
+        };
+        let check_numbers = |count| {
+            check_content(
+                &key,
+                &StoredResponse::default(),
+                &vec!["1e131071".to_owned(); count],
+            )
+        };
+        assert_eq!(check_numbers(512), Ok(()));
+        assert!(check_numbers(513).is_err(), "the entries were accepted");
     }
 }

@@ -17,6 +17,7 @@ use tokio_postgres::NoTls;
 const INSTALLATION_SQL: &str = "
     CREATE ROLE runner LOGIN PASSWORD 'password';
     CREATE SCHEMA clonesafe AUTHORIZATION runner;
+    ALTER DEFAULT PRIVILEGES FOR ROLE runner REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;
     CREATE SCHEMA clonesafe_api AUTHORIZATION runner";
 
 const REGISTRATION_SQL: &str = "
