@@ -19,11 +19,14 @@ custom settings nor shows a value's scope. So where the sources leave either ope
 
 Refusing every such function was rejected, since `set_tenant(id, is_local)` on one connection is ordinary SQL. A wrapper function with a `SET` clause would show the scope, but only a superuser can name a custom setting there.
 
-**Limit.** A setting that a view, a policy or a default changes is not followed.
+The first version observed every write once any trigger had a computed name. A model tester showed that a schema's own `round()` then replaced the built-in one, and that 150 triggers made an insert ten times slower. Only the statement's
+own triggers count now, and a path with such a homonym is not changed.
+
+**Limit.** A setting that a view, a policy or a default changes is not followed. A connection that reads a value of unknown scope after its block is refused, although a server would answer.
 
 **Mistake.** The first version stored every name in a called function's source. A model tester showed that a `set_config(..., false)` that had not run then made a `SET LOCAL` tenant the session's.
 Such a name is now stored only if its value has changed. The sources also included functions of the same name in other functions' schemas.
 
 **Tests.** `sql::session_state::settings_last_as_on_a_server_and_are_reported`, and `sql::comparison`.
 
-**Cost.** Two catalog queries in an invocation's first write or call, and in each later one if any function of the database changes a setting. A value from `set_config()` no longer reaches other connections, and now outlives its invocation, as on a server.
+**Cost.** Two catalog queries in an invocation's first write or call, and in each later one if the database has any function. A value from `set_config()` no longer reaches other connections, and now outlives its invocation, as on a server.

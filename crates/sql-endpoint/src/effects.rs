@@ -83,6 +83,8 @@ pub(crate) struct Effects {
     pub(crate) source: Option<Target>,
     /// The names in the `SET` clause of an `UPDATE` that has a `target`.
     pub(crate) assigned_names: Option<BTreeSet<String>>,
+    /// Includes the names of the tables that it writes, unless they are too many.
+    pub(crate) table_names: BTreeSet<String>,
     /// Its text may change a setting in a way that `setting_calls` does not describe.
     pub(crate) has_setting_code: bool,
     pub(crate) reads_setting: bool,
@@ -220,6 +222,10 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
     } else if effects.kind == Kind::Read && !effects.has_subquery {
         effects.source = parse_target(text, false);
     }
+    if effects.kind >= Kind::Write {
+        let range = effects.target.as_ref().map(|target| target.name.clone());
+        effects.table_names = list_names(&text[range.unwrap_or(0..text.len())]).unwrap_or_default();
+    }
     if let Some(Target {
         rows: TargetRows::Selected([table, condition]),
         ..
@@ -255,15 +261,28 @@ pub(crate) fn list_names(text: &[u8]) -> Option<BTreeSet<String>> {
     Some(names)
 }
 
-/// Returns the query that `text` runs or declares a cursor for, without a semicolon.
-pub(crate) fn find_query(text: &[u8]) -> &[u8] {
+/// Returns the query that `text` runs, inserts or declares a cursor for, without a semicolon.
+pub(crate) fn find_query(text: &[u8]) -> Option<&[u8]> {
     let mut tokens = list_outer_tokens(Lexer::new(text));
-    let start = match starts_with(text, &["declare"]) {
-        true => tokens.find(|(token, _)| token.is_keyword("for")),
-        false => None,
-    };
-    let start = start.map_or(0, |(_, range)| range.end);
-    &text[start..tokens.last().map_or(start, |(_, range)| range.end)]
+    let mut find_keyword = |keyword| Some(tokens.find(|(token, _)| token.is_keyword(keyword))?.1);
+    let (is_insert, mut range) = (starts_with(text, &["insert"]), 0..0);
+    if is_insert {
+        range = find_keyword("select")?;
+    } else if starts_with(text, &["declare"]) {
+        range.start = find_keyword("for")?.end;
+    }
+    let query = tokens.take_while(|(token, _)| !token.is_keyword("returning"));
+    Some(&text[range.start..query.last()?.1.end])
+}
+
+/// Returns the names outside the range `table` of `query`, or `None` if it selects all columns.
+pub(crate) fn list_column_names(query: &[u8], table: Range<usize>) -> Option<BTreeSet<String>> {
+    let mut pairs = Lexer::new(query).zip(Lexer::new(query).skip(1));
+    let has_star =
+        pairs.any(|(first, second)| second == Token::Symbol(b'*') && first != Token::Symbol(b'('));
+    let names = list_names(&[&query[..table.start], b" ", &query[table.end..]].concat())?;
+    // The table's own name stands for a whole row.
+    (!has_star && names.is_disjoint(&list_names(&query[table])?)).then_some(names)
 }
 
 fn is_any_keyword(token: Token, keywords: &[&str]) -> bool {

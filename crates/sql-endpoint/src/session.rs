@@ -16,7 +16,7 @@ use crate::error::{
 };
 use crate::frames::ConnectionId;
 use crate::setting_changes::list_set_config_names;
-use crate::settings::{REPORTED_SETTINGS, Scope, Settings};
+use crate::settings::{REPORTED_SETTINGS, Scope, Settings, UNLISTED_NAME};
 use crate::transaction::{Attempt, Caller, SharedTransaction, Transaction};
 
 const MAX_SAVEPOINT_COUNT: usize = 256;
@@ -328,6 +328,10 @@ impl Session {
                 "SET"
             }
             Command::Reset(name) => {
+                if name.is_some() && self.settings.get_value(UNLISTED_NAME).is_some() {
+                    self.run_statement(statement, &Effects::default(), &[])
+                        .await?;
+                }
                 self.reset_settings(name.as_deref());
                 "RESET"
             }
@@ -463,12 +467,38 @@ impl Session {
         setting_names: &[(Scope, String)],
     ) -> Result<Bytes, GuestError> {
         self.set_in_statement(true);
-        let result = self
-            .repeat_statement(statement, effects, setting_names)
-            .await;
+        let result = async {
+            self.load_unlisted_values(setting_names).await?;
+            self.repeat_statement(statement, effects, setting_names)
+                .await
+        }
+        .await;
         self.set_in_statement(false);
         self.worker.membership.record_statement_end(self.id);
         result
+    }
+
+    /// Reads the session values that only the backend knows, before local ones hide them.
+    async fn load_unlisted_values(&mut self, names: &[(Scope, String)]) -> Result<(), GuestError> {
+        let settings = &self.settings;
+        if settings.get_value(UNLISTED_NAME).is_none() || settings.has_unknown_values(Scope::Block)
+        {
+            return Ok(());
+        }
+        let is_new = |(scope, name): &&(Scope, String)| {
+            *scope == Scope::Block && settings.list_local_names().all(|local| local != name)
+        };
+        let names = Vec::from_iter(
+            names
+                .iter()
+                .filter(is_new)
+                .map(|(_, name)| (Scope::Session, name.clone())),
+        );
+        if !names.is_empty() {
+            self.repeat_statement(create_command(""), &Effects::default(), &names)
+                .await?;
+        }
+        Ok(())
     }
 
     /// Runs the statement once no other connection's block is in its way.

@@ -9,7 +9,7 @@ use clonesafe_protocol::rpc::SqlStatement;
 
 use crate::binding::Binding;
 use crate::budget::Budget;
-use crate::effects::{Argument, Effects, Kind};
+use crate::effects::{Argument, Effects};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
 use crate::frames::ConnectionId;
 use crate::literals::{list_values, quote_text, quote_texts};
@@ -56,7 +56,7 @@ pub(crate) struct SettingQueries {
 }
 
 impl SettingQueries {
-    /// `has_setting_code` is false if no function of the database changes a setting.
+    /// `has_setting_code` is false if the database has no function.
     pub(crate) fn new(caller: &Caller, statement: &SqlStatement, has_setting_code: bool) -> Self {
         let (effects, names) = (caller.effects, caller.setting_names);
         let (mut watch, mut reads) = (None, Vec::new());
@@ -67,7 +67,7 @@ impl SettingQueries {
                 "{}, {}, {}",
                 quote_text(&String::from_utf8_lossy(&statement.text[..length])),
                 quote_texts(&effects.called_names),
-                effects.kind >= Kind::Write,
+                quote_texts(&effects.table_names),
             );
             let local_names = quote_texts(caller.settings.list_local_names());
             watch = Some(create_command(format!(
@@ -122,12 +122,14 @@ pub(crate) fn add_queried_settings(
         // A command in a source may not have run. Only a local value can hide that it has.
         let is_unchanged =
             !origin.is_empty() && settings.get_value(&name).unwrap_or_default() == value;
+        let is_session_value = settings.get_session_value(&name).unwrap_or_default() == value;
         let is_hidden = scope != Some(Scope::Block)
             && settings.list_local_names().any(|local| local == name)
-            && settings.get_session_value(&name).unwrap_or_default() != value;
+            && !is_session_value;
         match scope {
             _ if is_unchanged && !is_hidden => {}
             Some(scope) if !is_unchanged => settings.add_setting(scope, &name, &value, budget)?,
+            _ if is_session_value => settings.add_setting(Scope::Block, &name, &value, budget)?,
             _ => settings.add_unscoped_setting(&name, &value, budget)?,
         }
     }

@@ -14,7 +14,7 @@ use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::image_sessions::SavedSetting;
 use crate::literals::quote_text;
 
-const MAX_SETTING_COUNT: usize = 64;
+const MAX_SETTING_COUNT: usize = 512;
 /// Stands for the settings whose names are unknown, which exist only on the backend. Its value tells
 /// whose they are.
 pub(crate) const UNLISTED_NAME: &str = "";
@@ -133,9 +133,11 @@ impl Settings {
         self.0.retain(|setting| !setting.is_unknown());
     }
 
-    /// Returns whether a value in effect is unknown.
-    pub(crate) fn has_lost_value(&self) -> bool {
-        (self.0.iter()).any(|setting| self.get_value(&setting.name).is_none())
+    /// Returns the names of the settings whose value in effect is unknown.
+    pub(crate) fn list_lost_names(&self) -> impl Iterator<Item = &str> {
+        let settings = self.0.iter().filter(|setting| setting.value == LOST_VALUE);
+        let names = settings.map(|setting| setting.name.as_str());
+        names.filter(|name| self.get_value(name).is_none())
     }
 
     /// Returns whether `create_change` can lead from `applied` to these settings.

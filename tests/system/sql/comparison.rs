@@ -209,6 +209,32 @@ const PROGRAMS: &[&str] = &[
     "a BEGIN; UPDATE servers SET port = 1 WHERE id = 1
      b UPDATE servers SET port = 2 WHERE id IN (2, 3)
      a COMMIT",
+    // Queries skip the inserts of an open block, and can read the columns that it has not updated.
+    "b INSERT INTO items VALUES ('before')
+     a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1; INSERT INTO items VALUES ('a')
+     b BEGIN; INSERT INTO items VALUES ('b'); SELECT name FROM items ORDER BY 1
+     c INSERT INTO items VALUES ('c'); SELECT count(*) FROM items AS i WHERE i.name < 'b' OR true GROUP BY ()
+     a SELECT name FROM items ORDER BY 1; SELECT id FROM accounts WHERE id = 1
+     c SELECT id FROM accounts WHERE id = 1
+     b COMMIT
+     c SELECT name FROM items ORDER BY 1
+     a COMMIT",
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b INSERT INTO audits (note) SELECT balance FROM accounts WHERE id = 2
+     a UPDATE accounts SET balance = 1 WHERE id = 1; COMMIT",
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 2
+     b INSERT INTO deposits VALUES (5)
+     a COMMIT",
+    "a BEGIN; INSERT INTO items VALUES ('a')
+     b SELECT pg_advisory_unlock_all()
+     a ROLLBACK",
+    "a BEGIN; SELECT get_fee()
+     b INSERT INTO items VALUES ('b')
+     a ROLLBACK",
+    "a SELECT set_session_context('tenant', 'x')
+     a BEGIN; SET LOCAL app.tenant = 'y'; COMMIT; SHOW app.tenant
+     a SELECT set_session_context('region', 'x'); RESET app.region; SHOW app.region",
+    "a BEGIN; SELECT set_scoped_tenant('x', true); COMMIT; SELECT count(*) FROM items",
     // A reader's rollback keeps what others have written meanwhile.
     "a SET app.tenant = 'x'
      a BEGIN; SET app.tenant = 'y'; SELECT get_balance(1); SAVEPOINT s; SELECT 1
@@ -249,6 +275,12 @@ const REFUSED_PROGRAMS: &[&str] = &[
     "a BEGIN; DECLARE rows CURSOR FOR SELECT id FROM accounts ORDER BY id FOR UPDATE; FETCH rows
      b UPDATE accounts SET balance = 0 WHERE id = 3
      a FETCH ALL rows; COMMIT",
+    "a BEGIN; SELECT 1 ### 1
+     b INSERT INTO items VALUES ('b')
+     a ROLLBACK",
+    "a BEGIN; UPDATE cards SET credit = 0
+     b SELECT count(*) FROM cards WHERE NOT is_empty
+     a ROLLBACK",
     "a BEGIN; SELECT set_local_context('tenant', 'x')
      b INSERT INTO audits (note) VALUES (nullif(current_setting('app.tenant', true), ''))
      a SHOW app.tenant; COMMIT",
@@ -389,4 +421,31 @@ async fn random_queries_beside_an_open_block_have_the_results_of_a_server_or_are
         accepted_count += usize::from(compare_program(&cluster, &program).await);
     }
     assert!(accepted_count > 0, "every program was refused");
+}
+
+/// Three connections insert and list rows of one table, in blocks that overlap.
+fn generate_inserting_program(seed: u64) -> Program {
+    let (mut generator, mut program) = (fastrand::Rng::with_seed(seed), String::new());
+    for number in 0..30 {
+        let text = match generator.usize(..9) {
+            0 | 1 => "BEGIN".to_owned(),
+            2 => "COMMIT".to_owned(),
+            3 => format!("BEGIN; SAVEPOINT s; INSERT INTO items VALUES ('{number}'); RELEASE s"),
+            4 | 5 => format!("INSERT INTO items VALUES ('{number}')"),
+            _ => "SELECT name FROM items ORDER BY 1".to_owned(),
+        };
+        program += &format!("{} {text}\n", generator.usize(..3));
+    }
+    program + "0 COMMIT\n1 COMMIT\n2 COMMIT"
+}
+
+#[tokio::test]
+async fn random_queries_skip_the_inserts_of_open_blocks() {
+    let cluster = start_comparison_cluster().await;
+    for program in (0..30).map(generate_inserting_program) {
+        assert!(
+            compare_program(&cluster, &program).await,
+            "the program was refused:\n{program}"
+        );
+    }
 }

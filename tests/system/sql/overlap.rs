@@ -65,6 +65,10 @@ async fn statement_waits_for_the_lock_of_another_connection() {
             "SELECT FROM accounts, generate_series(1, 1) FOR UPDATE OF accounts",
         ),
         (ROW_LOCK, "LOCK accounts"),
+        (
+            "SELECT add_amount(1, 0)",
+            "BEGIN; SELECT 1; SELECT add_amount(1, 0); COMMIT",
+        ),
         (ROW_LOCK, "TABLE locked_accounts"),
         ("TABLE locked_accounts", ROW_LOCK),
         ("TABLE locked_accounts", "TABLE locked_accounts"),

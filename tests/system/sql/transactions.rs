@@ -63,7 +63,7 @@ async fn check_blocks(cluster: &Cluster) {
         [insert_item("undone"), INSERTED],
         [insert_item("b"), "error 23505"],
         ["SELECT 1", "error 25P02"],
-        [["b", "SELECT count(*) FROM items WHERE name <> 'b'"], 1],
+        [["b", "SELECT count(*) FROM items"], 1],
         ["ROLLBACK TO first", "ROLLBACK"],
         [insert_item("c"), INSERTED],
         ["RELEASE first", "RELEASE"],
@@ -121,9 +121,9 @@ async fn check_overlapping_blocks(cluster: &Cluster) {
         [insert_item("c"), INSERTED],
         ["COMMIT", "COMMIT"],
         [["b", "COMMIT"], "COMMIT"],
-        // Another connection's reads of other rows, failed writes and rolled-back writes prevent no rollback.
+        // Another connection's reads, failed writes and rolled-back writes prevent no rollback.
         [format!("BEGIN; {}", insert_item("undone")), INSERTED],
-        [["b", "SELECT count(*) FROM items WHERE name < 'd'"], 3],
+        [["b", "SELECT count(*) FROM items"], 3],
         [["b", insert_item("a")], "error 23505"],
         [
             ["b", format!("BEGIN; {}; ROLLBACK", insert_item("other"))],

@@ -87,7 +87,7 @@ impl Transaction {
             return Ok(Some(end));
         }
         let message = "a block has committed with a deferred trigger that writes, which cannot run \
-            while another connection's open block has deferred triggers or constraints; do not overlap such blocks";
+            while another connection's open block has deferred constraints or its locks; do not overlap such blocks";
         Err(self.fail_invocation(message, true))
     }
 
@@ -131,7 +131,15 @@ impl Transaction {
                 return Ok(None);
             }
             if !self.try_triggers(caller).await? {
-                return is_writing.then(|| self.block_statement(caller)).transpose();
+                // The other block may belong to the same thread, so the triggers then wait for its end instead.
+                let remaining =
+                    (self.remote.begin.handler_deadline).duration_since(caller.started_at);
+                let end = caller.started_at + remaining / 2;
+                if is_writing && Instant::now() < end {
+                    return self.block_statement(caller).map(|_| Some(end));
+                }
+                self.block_ends.has_writing_trigger |= is_writing;
+                return Ok(None);
             }
         }
         self.locks.blocks.entry(id).or_default().has_run_triggers = true;

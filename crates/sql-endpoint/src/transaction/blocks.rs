@@ -12,7 +12,7 @@ use super::reads::Dependents;
 use super::row_check::RowLock;
 use super::usage::{ADVISORY_ID, Overlap, TableId, Usage};
 use crate::budget::Charge;
-use crate::effects::{CursorUse, Kind, MAX_NAME_COUNT, Target, TargetRows};
+use crate::effects::{CursorUse, Effects, Kind, MAX_NAME_COUNT, TargetRows};
 use crate::frames::ConnectionId;
 use crate::settings::Settings;
 
@@ -42,7 +42,9 @@ pub(super) struct Block {
     pub(super) written_ids: HashSet<TableId>,
     /// The columns that it may have updated, among other names.
     pub(super) assigned_names: BTreeSet<String>,
-    /// It may have deleted rows, or have updated other columns than those.
+    /// What its statements have done to each table, by the table's name.
+    pub(super) writes: HashMap<String, Writes>,
+    /// It may have written in other ways than those.
     pub(super) has_unknown_writes: bool,
     pub(super) dependents: Dependents,
     /// Its `COMMIT` has no deferred trigger left to run.
@@ -52,10 +54,19 @@ pub(super) struct Block {
     pub(super) row_locks: Vec<RowLock>,
     /// It may have locked other rows than those of `row_locks` and those that it has written.
     pub(super) has_unknown_locks: bool,
-    has_expired_grace: bool,
+    /// For explicit and for implicit callers.
+    has_expired_grace: [bool; 2],
     pub(super) is_waiting: bool,
     /// Other connections' statements that have failed while they saw this block's writes.
     pub(super) failed_statements: Vec<FailedStatement>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Writes {
+    pub(super) has_inserts: bool,
+    pub(super) has_updates: bool,
+    /// `DELETE`, or `INSERT` with `ON CONFLICT`.
+    pub(super) has_replacements: bool,
 }
 
 pub(super) struct FailedStatement {
@@ -75,13 +86,21 @@ pub(super) struct Locks {
     pub(super) finished_ids: Vec<u32>,
     /// The letters of `classify_routines` for each called name.
     pub(super) capabilities: HashMap<String, String>,
-    /// The blocks that have run a query since the last check for locking views.
+    /// The blocks that have run a statement since the database was asked whether they have written.
     pub(super) reader_ids: HashSet<ConnectionId>,
+    /// Those for which it has denied that, and which have run no statement since.
+    pub(super) verified_ids: HashSet<ConnectionId>,
+    /// A statement beside another block may have written in savepoints of its own, whose IDs are unknown.
+    pub(super) has_unrecorded_ids: bool,
     /// Whether the catalog has a view or a policy that locks or writes, once that was needed.
     pub(super) has_locking_relations: Option<bool>,
     pub(super) has_expired_long_grace: bool,
     last_active_at: Option<Instant>,
-    expired_grace_count: usize,
+    expired_grace_counts: [usize; 2],
+    /// The last connection that has begun to wait for the other blocks, and until when.
+    last_wait: Option<(ConnectionId, Instant)>,
+    /// Two connections have waited at once, so an idle block is likely to belong to another thread.
+    is_concurrent: bool,
     /// They must fail again, since the block whose writes they saw is rolled back.
     pub(super) unverified_failures: Vec<FailedStatement>,
 }
@@ -97,8 +116,24 @@ pub(super) enum Capability {
 }
 
 impl Block {
-    /// Records that it has used a view that locks or writes, with rows that are unknown.
-    pub(super) fn record_locking_view(&mut self) {
+    fn record_writes(&mut self, effects: &Effects) {
+        let (Some(target), Some(name)) = (&effects.target, effects.table_names.first()) else {
+            self.has_unknown_writes |= effects.kind >= Kind::Write;
+            return;
+        };
+        let writes = self.writes.entry(name.clone()).or_default();
+        match &effects.assigned_names {
+            Some(names) if self.assigned_names.len() < MAX_NAME_COUNT => {
+                writes.has_updates = true;
+                self.assigned_names.extend(names.iter().cloned());
+            }
+            _ if target.rows == TargetRows::Inserted => writes.has_inserts = true,
+            _ => writes.has_replacements = true,
+        }
+    }
+
+    /// Records that it has locked or written in a way that its statements do not show.
+    pub(super) fn record_hidden_locks(&mut self) {
         (self.has_locks, self.has_row_locks, self.may_have_written) = (true, true, true);
         (self.has_unknown_locks, self.has_unknown_writes) = (true, true);
     }
@@ -180,21 +215,9 @@ impl Locks {
             block.row_locks.extend(lock);
         }
         block.has_unknown_locks |= effects.kind == Kind::Other;
-        match (&effects.assigned_names, &effects.target) {
-            (Some(names), _) if block.assigned_names.len() < MAX_NAME_COUNT => {
-                block.assigned_names.extend(names.iter().cloned());
-            }
-            (
-                _,
-                Some(Target {
-                    rows: TargetRows::Inserted,
-                    ..
-                }),
-            ) => {}
-            _ => block.has_unknown_writes |= effects.kind >= Kind::Write,
-        }
+        block.record_writes(effects);
         if self.usage.has_locking_view {
-            block.record_locking_view();
+            block.record_hidden_locks();
         }
         block.may_have_written |= effects.kind >= Kind::Write || !effects.called_names.is_empty();
         block
@@ -237,6 +260,10 @@ impl Locks {
         {
             return false;
         }
+        self.has_unrecorded_ids |= overlap.has_volatile_call
+            || caller.effects.kind == Kind::Other
+            || usage.has_locking_view
+            || usage.has_code(&usage.list_written_ids(&self.usage).collect());
         let block = self.blocks.entry(caller.id).or_default();
         block.has_locks = true;
         block.record_usage(&usage, &self.usage);
@@ -263,24 +290,33 @@ impl Locks {
 
     /// Returns the end of the caller's wait for the other blocks, unless that is over.
     pub(super) fn find_grace_end(&mut self, caller: &Caller) -> Option<Instant> {
+        let (index, now) = (usize::from(caller.is_implicit), Instant::now());
         if self.blocks.contains_key(&caller.id)
-            || self.expired_grace_count == MAX_EXPIRED_GRACE_COUNT
-            || self.blocks.values().all(|block| block.has_expired_grace)
+            || self.expired_grace_counts[index] == MAX_EXPIRED_GRACE_COUNT
+            || self
+                .blocks
+                .values()
+                .all(|block| block.has_expired_grace[index])
         {
             return None;
         }
-        let period = match caller.is_implicit {
-            true => IMPLICIT_GRACE_PERIOD,
-            false => EXPLICIT_GRACE_PERIOD,
+        self.is_concurrent |= self
+            .last_wait
+            .is_some_and(|(id, end)| id != caller.id && now < end);
+        let period = match (caller.is_implicit, self.is_concurrent) {
+            (true, _) => IMPLICIT_GRACE_PERIOD,
+            (false, false) => EXPLICIT_GRACE_PERIOD,
+            (false, true) => MAX_GRACE_PERIOD,
         };
         let end = (self.last_active_at? + period).min(caller.started_at + MAX_GRACE_PERIOD);
-        if Instant::now() < end {
+        if now < end {
+            self.last_wait = Some((caller.id, end));
             return Some(end);
         }
-        self.expired_grace_count += 1;
-        self.blocks
-            .values_mut()
-            .for_each(|block| block.has_expired_grace = true);
+        self.expired_grace_counts[index] += 1;
+        for block in self.blocks.values_mut() {
+            block.has_expired_grace[index..].fill(true);
+        }
         None
     }
 }

@@ -88,7 +88,9 @@ pub(crate) struct Transaction {
     block_ends: BlockEnds,
     temporary_tables: TemporaryTables,
     cursors: Cursors,
-    /// False once the database is known to have no function that changes a setting.
+    /// False once the database is known to have none.
+    has_functions: bool,
+    /// A function or trigger that a statement has reached can change a setting.
     has_setting_code: bool,
     /// The open block whose local settings another connection's statement would discard.
     unlisted_owner_id: Option<ConnectionId>,
@@ -118,7 +120,8 @@ impl Transaction {
             block_ends: BlockEnds::default(),
             temporary_tables: TemporaryTables::default(),
             cursors: Cursors::default(),
-            has_setting_code: true,
+            has_functions: true,
+            has_setting_code: false,
             unlisted_owner_id: None,
             block_end_signal: watch::Sender::default(),
             sequence_user_id: None,
@@ -191,16 +194,21 @@ impl Transaction {
             true => self.compute_digests(caller.id).await,
             false => Digests::default(),
         };
-        let target_ids = match self.admit_statement(caller, statement).await? {
+        let mut statement = statement.clone();
+        let target_ids = match self.admit_statement(caller, &mut statement).await? {
             Admission::Blocked(time) => return Ok(Attempt::Blocked(time)),
             Admission::Alone => None,
             Admission::Overlapping { target_ids } => Some(target_ids),
         };
+        let statement = &statement;
         let (id, is_overlapping) = (caller.id, target_ids.is_some());
         let may_take_locks = self.may_take_locks(caller);
         let is_first_lock = may_take_locks && !self.locks.blocks.contains_key(&id);
         // So far the block has nothing to undo, and newer savepoints have no other write above them.
-        if !self.locks.blocks.contains_key(&id) && !self.frames.can_roll_back(id, 0) {
+        let is_verified = self.locks.verified_ids.remove(&id);
+        if !self.locks.blocks.contains_key(&id)
+            && (is_verified || !self.frames.can_roll_back(id, 0))
+        {
             self.frames.release_frames(id, 0);
         }
         let (frames, frame_count) = (&self.frames, self.frames.count_frames(id));
@@ -237,7 +245,7 @@ impl Transaction {
             statements.push(create_command("DISCARD SEQUENCES"));
         }
         statements.extend(self.apply_settings(caller.settings));
-        let mut setting_queries = SettingQueries::new(caller, statement, self.has_setting_code);
+        let mut setting_queries = SettingQueries::new(caller, statement, self.has_functions);
         statements.extend(setting_queries.watch.take());
         let read_only = caller.is_read_only.then_some("SET TRANSACTION READ ONLY");
         statements.extend(read_only.map(create_command));
@@ -269,7 +277,7 @@ impl Transaction {
             }
         };
         self.applied_settings.clone_from(&output.settings);
-        self.record_settings(caller, &output.settings)?;
+        self.record_settings(caller, &output.settings);
         let get_usage =
             |index: usize| Usage::parse(response.outputs.get(index).map_or(&[], |output| output));
         if let Some(target_ids) = &target_ids {
@@ -288,12 +296,10 @@ impl Transaction {
             self.locks.record_statement(caller, statement);
             self.block_ends.record_statement(caller.effects);
         }
-        self.locks
-            .reader_ids
-            .extend(caller.effects.may_use_tables().then_some(id));
+        self.locks.reader_ids.insert(id);
         self.cursors.record_statement(caller);
         if caller.effects.kind == Kind::Other {
-            (self.has_setting_code, self.locks.has_locking_relations) = (true, None);
+            (self.has_functions, self.locks.has_locking_relations) = (true, None);
         }
         if let Some(output) = table_index.and_then(|index| response.outputs.get(index))
             && self.temporary_tables.record_tables(id, output).is_err()
@@ -313,6 +319,7 @@ impl Transaction {
         }
         self.frames.release_frames(id, caller.depth);
         self.check_digests(digests).await?;
+        self.check_lost_settings(caller, &output.settings).await?;
         Ok(Attempt::Finished(output))
     }
 
@@ -407,6 +414,7 @@ impl Transaction {
 
     fn end_block(&mut self, owner: ConnectionId) -> Option<Block> {
         self.locks.reader_ids.remove(&owner);
+        self.locks.verified_ids.remove(&owner);
         let has_settings = self.unlisted_owner_id.take_if(|id| *id == owner).is_some();
         let block = self.locks.remove_block(owner);
         if has_settings || block.is_some() {

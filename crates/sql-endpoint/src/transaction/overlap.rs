@@ -72,30 +72,47 @@ impl Transaction {
             self.locks.has_locking_relations =
                 Some(list_values(&outputs.concat()).next().is_some());
         }
-        if has_reader && self.locks.has_locking_relations == Some(true) {
+        if has_block(&self.locks) {
+            self.resolve_calls(caller).await?;
+        }
+        let Locks {
+            reader_ids, blocks, ..
+        } = &self.locks;
+        // A write that is undone, to wait, would leave its ID on the caller's earlier savepoints.
+        let may_wait = has_block(&self.locks) && self.may_take_locks(caller);
+        let has_views = self.locks.has_locking_relations == Some(true);
+        if (reader_ids.iter())
+            .any(|id| (*id != caller.id || may_wait) && (has_views || !blocks.contains_key(id)))
+        {
             self.measure_usage(caller, None).await?;
             let Locks {
                 reader_ids,
+                verified_ids,
                 blocks,
                 usage,
                 ..
             } = &mut self.locks;
-            for id in reader_ids.drain().filter(|_| usage.has_locking_view) {
-                let block = blocks.entry(id).or_default();
-                block.record_locking_view();
-                block.record_usage(usage, &Usage::default());
+            for id in reader_ids.drain() {
+                // The transaction has the first ID, and a savepoint gets one with its first write.
+                let has_id = (self.frames.find_first_index(id))
+                    .is_some_and(|index| index + 1 < usage.transaction_ids.len());
+                if usage.has_locking_view || has_id && !blocks.contains_key(&id) {
+                    let block = blocks.entry(id).or_default();
+                    block.record_hidden_locks();
+                    block.record_usage(usage, &Usage::default());
+                } else if !blocks.contains_key(&id) {
+                    verified_ids.insert(id);
+                }
             }
-        }
-        if has_block(&self.locks) {
-            self.resolve_calls(caller).await?;
         }
         Ok(has_block(&self.locks))
     }
 
+    /// A query's text can be replaced with one that hides other blocks' rows.
     pub(super) async fn admit_statement(
         &mut self,
         caller: &Caller<'_>,
-        statement: &SqlStatement,
+        statement: &mut SqlStatement,
     ) -> Result<Admission, GuestError> {
         let effects = caller.effects;
         if !effects.may_use_tables() || is_injected("skip_overlap_check") {

@@ -1,22 +1,25 @@
 //! Keeps a statement from acting on the uncommitted writes of another connection's block.
 //!
-//! A query that selects a row of such a block waits for its end. One that has only scanned a table of
-//! the block waits for a while, and then becomes a *dependent* of it: the invocation fails if the
-//! block's later writes or its rollback change that query's result.
+//! A query of one table skips the rows that such a block has inserted, and waits for those that it has
+//! updated. Any other statement that has scanned a table of the block waits for a while, and then
+//! becomes a *dependent* of it: the invocation fails if the block's later writes or its rollback change its result.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 
+use bytes::Bytes;
 use clonesafe_protocol::rpc::SqlStatement;
 
-use super::blocks::{Block, Capability};
+use super::blocks::{Block, Capability, Writes};
 use super::overlap::{Admission, is_repeatable};
 use super::row_check::Selection;
 use super::usage::{TableId, Usage};
 use super::{Caller, Transaction};
 use crate::budget::Charge;
-use crate::effects::{CursorUse, Kind, TargetRows, list_names};
+use crate::effects::{CursorUse, Kind, Target, TargetRows, list_column_names, list_names};
 use crate::error::GuestError;
 use crate::frames::ConnectionId;
+use crate::lexer::Lexer;
 
 const MAX_QUERY_COUNT: usize = 32;
 /// Does not depend on the order of the rows.
@@ -26,9 +29,15 @@ const DIGEST_SQL: &str =
 /// Other connections' statements that may have seen a block's writes.
 #[derive(Default)]
 pub(super) struct Dependents {
-    queries: Vec<(Selection, Charge)>,
+    queries: Vec<Query>,
     /// The tables that were scanned by statements whose results cannot be compared.
     table_ids: HashSet<TableId>,
+}
+
+struct Query {
+    selection: Selection,
+    table_ids: HashSet<TableId>,
+    _charge: Charge,
 }
 
 /// A block's dependent queries, each with the digest of its result.
@@ -46,7 +55,7 @@ impl Transaction {
     pub(super) async fn admit_query(
         &mut self,
         caller: &Caller<'_>,
-        statement: &SqlStatement,
+        statement: &mut SqlStatement,
     ) -> Result<Admission, GuestError> {
         let (effects, locks) = (caller.effects, &self.locks);
         let may_lock = locks.has_locking_relations == Some(true);
@@ -67,23 +76,68 @@ impl Transaction {
         let writers = Vec::from_iter(self.locks.list_foreign_blocks(caller.id).filter(is_writer));
         if !writers.is_empty()
             && let Some(selection) = Selection::new(source, statement, caller.settings)
+            && let Some(Target {
+                name,
+                rows: TargetRows::Selected([table, condition]),
+            }) = source
         {
+            let text = statement.text.clone();
+            let table_name = list_names(&text[name.clone()])
+                .unwrap_or_default()
+                .pop_first()
+                .unwrap_or_default();
+            let has_writes = |is_kind: fn(&Writes) -> bool| {
+                writers
+                    .iter()
+                    .any(|block| block.writes.get(&table_name).is_some_and(is_kind))
+            };
+            let (has_inserts, has_updates) = (
+                has_writes(|writes| writes.has_inserts),
+                has_writes(|writes| writes.has_updates),
+            );
+            let is_opaque = has_writes(|writes| writes.has_replacements)
+                || writers.iter().any(|block| {
+                    block.has_unknown_writes
+                        || self.locks.has_volatile_call(&block.called_names)
+                        || self.locks.usage.has_code(&block.table_ids)
+                })
+                || writers
+                    .iter()
+                    .flat_map(|block| block.writes.values())
+                    .any(|writes| writes.has_updates || writes.has_replacements)
+                    && target_ids
+                        .iter()
+                        .any(|id| self.locks.usage.has_derived_values(*id));
+            let are_unchanged = |names: Option<BTreeSet<String>>| {
+                let is_unassigned = |names: BTreeSet<_>| {
+                    writers
+                        .iter()
+                        .all(|block| names.is_disjoint(&block.assigned_names))
+                };
+                !is_opaque && (!has_updates || names.is_some_and(is_unassigned))
+            };
             // The query cannot see a row that a block has deleted, or has moved out of its condition.
-            let names = list_names(selection.get_condition());
-            let may_miss_rows = writers.iter().any(|block| {
-                block.has_unknown_writes
-                    || self.locks.has_volatile_call(&block.called_names)
-                    || self.locks.usage.has_code(&block.table_ids)
-                    || (names.as_ref())
-                        .is_none_or(|names| !names.is_disjoint(&block.assigned_names))
-            });
+            let has_all_rows = are_unchanged(list_names(&text[condition.clone()]));
+            if has_updates && !has_inserts && are_unchanged(list_column_names(&text, table.clone()))
+            {
+                return Ok(Admission::Overlapping { target_ids });
+            }
+            let can_hide_rows =
+                has_inserts && !has_updates && !is_opaque && !self.locks.has_unrecorded_ids;
             let check = self.format_row_check(caller, "'0'");
             let column = format!("CASE WHEN pg_catalog.age(xmin) <= 0 THEN {check} END");
             match self.select_values(&selection, &column).await? {
+                Some(values) if values.contains("held") && can_hide_rows => {
+                    statement.text = add_condition(
+                        &text,
+                        condition.clone(),
+                        &format!("{column} IS DISTINCT FROM 'held'"),
+                    );
+                }
                 Some(values) if values.contains("held") => {
                     return self.block_statement(caller).map(Admission::Blocked);
                 }
-                Some(_) if !may_miss_rows => {}
+                Some(_) if has_all_rows => {}
                 _ => target_ids.clear(),
             }
             // That check has scanned tables too.
@@ -131,16 +185,29 @@ impl Transaction {
         statement: &SqlStatement,
         dirty_ids: &HashSet<TableId>,
     ) {
-        let is_query = !self.may_take_locks(caller);
+        let effects = caller.effects;
+        let is_insert = effects
+            .target
+            .as_ref()
+            .is_some_and(|target| target.rows == TargetRows::Inserted);
+        let is_comparable = !self.may_take_locks(caller)
+            || is_insert && !self.locks.has_volatile_call(&effects.called_names);
         let byte_count = 2 * statement.text.len() + statement.binding.len();
         for (id, block) in &mut self.locks.blocks {
             if *id == caller.id || block.written_ids.is_disjoint(dirty_ids) {
                 continue;
             }
             let Dependents { queries, table_ids } = &mut block.dependents;
-            match caller.worker.budget.charge_bytes(byte_count) {
-                Ok(charge) if is_query && queries.len() < MAX_QUERY_COUNT => {
-                    queries.push((Selection::from_query(statement, caller.settings), charge));
+            let selection = Selection::from_query(statement, caller.settings);
+            match (selection, caller.worker.budget.charge_bytes(byte_count)) {
+                (Some(selection), Ok(_charge))
+                    if is_comparable && queries.len() < MAX_QUERY_COUNT =>
+                {
+                    queries.push(Query {
+                        selection,
+                        table_ids: dirty_ids.clone(),
+                        _charge,
+                    });
                 }
                 _ => table_ids.extend(dirty_ids),
             }
@@ -149,23 +216,33 @@ impl Transaction {
 
     /// Call it before a write or a rollback of the block of `id`, and `check_digests` after that.
     pub(super) async fn compute_digests(&mut self, id: ConnectionId) -> Digests {
-        let queries = self
+        let take_dependents = |block: &mut Block| std::mem::take(&mut block.dependents);
+        let mut dependents = self
             .locks
             .blocks
-            .get(&id)
-            .into_iter()
-            .flat_map(|block| &block.dependents.queries);
+            .get_mut(&id)
+            .map(take_dependents)
+            .unwrap_or_default();
         let mut digests = Digests::default();
-        for selection in Vec::from_iter(queries.map(|(selection, _)| selection.clone())) {
-            let digest = self.select_digest(&selection).await;
-            digests.0.push((selection, digest));
+        for query in std::mem::take(&mut dependents.queries) {
+            let digest = self.select_digest(&query.selection).await;
+            // A result with random values cannot be compared.
+            if digest.is_some() && self.select_digest(&query.selection).await == digest {
+                digests.0.push((query.selection.clone(), digest));
+                dependents.queries.push(query);
+            } else {
+                dependents.table_ids.extend(query.table_ids);
+            }
+        }
+        if let Some(block) = self.locks.blocks.get_mut(&id) {
+            block.dependents = dependents;
         }
         digests
     }
 
     pub(super) async fn check_digests(&mut self, digests: Digests) -> Result<(), GuestError> {
         for (selection, digest) in digests.0 {
-            if digest.is_none() || self.select_digest(&selection).await != digest {
+            if self.select_digest(&selection).await != digest {
                 return Err(self.fail_dirty_read());
             }
         }
@@ -200,4 +277,23 @@ impl Transaction {
             connections, whose transaction block then changed them or rolled back; end that block first, or use its connection";
         self.fail_invocation(message, true)
     }
+}
+
+/// Returns `text` with a further condition. `clause` is the range of its `WHERE` clause, which can be empty.
+fn add_condition(text: &[u8], clause: Range<usize>, condition: &str) -> Bytes {
+    let mut lexer = Lexer::new(&text[clause.clone()]);
+    let old_condition = match lexer.next() {
+        Some(_) => &text[clause.start + lexer.get_offset()..clause.end],
+        None => b"true",
+    };
+    let parts = [
+        &text[..clause.start],
+        b" WHERE (",
+        old_condition,
+        b") AND ",
+        condition.as_bytes(),
+        b" ",
+        &text[clause.end..],
+    ];
+    parts.concat().into()
 }

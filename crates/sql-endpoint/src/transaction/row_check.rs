@@ -27,8 +27,6 @@ pub(super) struct Selection {
     statement: SqlStatement,
     /// The table and the condition.
     source: Bytes,
-    /// Where the condition starts in `source`.
-    condition_offset: usize,
     settings: Settings,
 }
 
@@ -53,26 +51,20 @@ impl Selection {
                 .map(|range| &statement.text[range])
                 .concat()
                 .into(),
-            condition_offset: ranges[0].len(),
             statement: statement.clone(),
             settings: settings.clone(),
         })
     }
 
     /// Returns the rows of the query in `statement`, as the table `clonesafe_result`.
-    pub(super) fn from_query(statement: &SqlStatement, settings: &Settings) -> Self {
-        let source =
-            Bytes::from([b"(", find_query(&statement.text), b") AS clonesafe_result"].concat());
-        Self {
-            condition_offset: source.len(),
-            source,
+    pub(super) fn from_query(statement: &SqlStatement, settings: &Settings) -> Option<Self> {
+        Some(Self {
+            source: [b"(", find_query(&statement.text)?, b") AS clonesafe_result"]
+                .concat()
+                .into(),
             statement: statement.clone(),
             settings: settings.clone(),
-        }
-    }
-
-    pub(super) fn get_condition(&self) -> &[u8] {
-        &self.source[self.condition_offset..]
+        })
     }
 }
 
@@ -156,7 +148,6 @@ impl Transaction {
             statement,
             source,
             settings,
-            ..
         } = selection;
         let Some(binding) = Binding::parse(&statement.binding) else {
             return Ok(None);

@@ -3,11 +3,12 @@
 
 use std::sync::atomic::Ordering;
 
+use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::SqlResponse;
 
 use super::{Caller, StatementOutput, Transaction, get_error};
 use crate::error::GuestError;
-use crate::literals::list_values;
+use crate::literals::{list_values, quote_texts};
 use crate::setting_changes::{SettingQueries, add_queried_settings, add_reported_settings};
 use crate::settings::{Scope, Settings};
 
@@ -27,7 +28,10 @@ impl Transaction {
             .iter()
             .take(queries.reads.len())
         {
-            self.has_setting_code &= list_values(output).next() != Some("none");
+            let first_row = list_values(output).next();
+            self.has_functions &= first_row != Some("none");
+            self.has_setting_code |=
+                first_row.is_some_and(|row| row == "observed" || row.ends_with("source"));
             add_queried_settings(&mut settings, output, caller.id, budget)?;
         }
         let scope = match caller.is_implicit {
@@ -47,11 +51,7 @@ impl Transaction {
     }
 
     /// Takes the caller's `settings` after a statement.
-    pub(super) fn record_settings(
-        &mut self,
-        caller: &Caller,
-        settings: &Settings,
-    ) -> Result<(), GuestError> {
+    pub(super) fn record_settings(&mut self, caller: &Caller, settings: &Settings) {
         if settings.has_unknown_values(Scope::Session) {
             // The connection could not continue in another invocation.
             caller.worker.is_inconsistent.store(true, Ordering::Relaxed);
@@ -59,18 +59,38 @@ impl Transaction {
         self.unlisted_owner_id = settings
             .has_unknown_values(Scope::Block)
             .then_some(caller.id);
-        match settings.has_lost_value()
-            && (caller.effects.may_use_tables() || caller.effects.reads_setting)
+    }
+
+    /// Fails the invocation if the caller's statement may have read one of `settings` that is lost.
+    pub(super) async fn check_lost_settings(
+        &mut self,
+        caller: &Caller<'_>,
+        settings: &Settings,
+    ) -> Result<(), GuestError> {
+        let effects = caller.effects;
+        if settings.list_lost_names().next().is_none()
+            || !effects.may_use_tables() && !effects.reads_setting
         {
-            true => Err(self.fail_unknown_setting()),
-            false => Ok(()),
+            return Ok(());
         }
+        // Any statement can depend on a built-in setting.
+        if !effects.reads_setting && settings.list_lost_names().all(|name| name.contains('.')) {
+            let names = quote_texts(&effects.called_names);
+            let query = create_command(format!(
+                "SELECT clonesafe_api.may_have_read_settings({names})"
+            ));
+            let response = self.run_isolated(settings, true, vec![query]).await;
+            if response.is_ok_and(|response| list_values(&response.outputs.concat()).eq(["f"])) {
+                return Ok(());
+            }
+        }
+        Err(self.fail_unknown_setting())
     }
 
     fn fail_unknown_setting(&mut self) -> GuestError {
-        let message = "a function has changed a setting whose name or scope cannot be determined, and its \
-            connection has continued after a COMMIT or after another connection; call set_config there with a \
-            constant name and a constant is_local, or without a schema name and a SET search_path clause";
+        let message = "a function may have changed a setting whose name or scope cannot be determined, and its \
+            connection has needed it after a COMMIT or after another connection; let that function set a constant \
+            name in one scope, or call set_config without a schema name and without a SET search_path clause";
         self.fail_invocation(message, true)
     }
 }

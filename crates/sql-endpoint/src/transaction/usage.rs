@@ -25,6 +25,8 @@ struct TableUsage {
     strong_lock_count: u64,
     /// It has rules, or triggers that use tables. For advisory locks: some function's source mentions them.
     has_code: bool,
+    /// A write can change other columns or rows than those that its text names.
+    has_derived_values: bool,
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +70,7 @@ impl Usage {
                     changed_count,
                     strong_lock_count,
                     has_code,
+                    has_derived_values,
                 ] => {
                     let table = TableUsage {
                         scan_count,
@@ -76,6 +79,7 @@ impl Usage {
                         changed_count,
                         strong_lock_count,
                         has_code: has_code > 0,
+                        has_derived_values: has_derived_values > 0,
                     };
                     usage.tables.extend(u32::try_from(id).map(|id| (id, table)));
                 }
@@ -127,6 +131,10 @@ impl Usage {
         tables.any(|(_, table)| table.has_code)
     }
 
+    pub(super) fn has_derived_values(&self, id: TableId) -> bool {
+        self.get_table(id).has_derived_values
+    }
+
     pub(super) fn has_advisory_locks(&self) -> bool {
         self.tables.contains_key(&ADVISORY_ID)
     }
@@ -142,7 +150,7 @@ impl Usage {
                 inserted_count: new.inserted_count.saturating_sub(old.inserted_count),
                 changed_count: new.changed_count.saturating_sub(old.changed_count),
                 strong_lock_count: new.strong_lock_count.saturating_sub(old.strong_lock_count),
-                has_code: false,
+                ..TableUsage::default()
             };
             (old, change)
         };

@@ -13,8 +13,9 @@ import weakref
 from typing import Any
 
 _COMPLETION_TIMEOUT_S = 1.0
-# Their threads and tasks run no statement of a handler. An executor's work counts as futures.
-_POOL_MODULES = ("concurrent.futures.thread", "psycopg_pool.")
+# Their threads and tasks run no statement of their own. A pool's jobs count as futures or tasks.
+_POOL_MODULES = ("anyio.", "concurrent.futures.thread", "psycopg_pool.", "sentry_sdk.", "tqdm.")
+_WAITER_MODULES = ("asyncio.locks", "asyncio.queues", "psycopg_pool.")
 # Their tasks cannot be listed.
 _SCHEDULER_MODULES = frozenset(["eventlet", "gevent", "trio", "twisted", "uvloop"])
 
@@ -48,14 +49,14 @@ def list_work() -> set[object]:
     """Return the unfinished threads, futures and tasks, except those of pools."""
     work: set[object] = {future for future in list(_futures) if not future.done()}
     for thread in threading.enumerate():
-        target = getattr(thread, "_target", None)
+        target = getattr(thread, "_target", None) or type(thread)
         is_pool_thread = str(getattr(target, "__module__", "")).startswith(_POOL_MODULES)
         if thread is not threading.current_thread() and not is_pool_thread:
             work.add(thread)
     for loop in _list_open_loops():
         for task in asyncio.all_tasks(loop):
             frame = getattr(task.get_coro(), "cr_frame", None)
-            if not (frame and frame.f_globals.get("__name__", "").startswith(_POOL_MODULES)):
+            if not (frame and frame.f_globals.get("__name__", "").startswith(_WAITER_MODULES)):
                 work.add(task)
     return work
 

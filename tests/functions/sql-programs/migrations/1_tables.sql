@@ -106,3 +106,18 @@ END $$;
 CREATE TRIGGER login AFTER INSERT ON logins FOR EACH ROW EXECUTE FUNCTION apply_login();
 
 CREATE FUNCTION send_event() RETURNS void LANGUAGE sql AS 'NOTIFY events';
+
+-- No statement's text shows this write.
+CREATE OPERATOR ### (LEFTARG = integer, RIGHTARG = integer, FUNCTION = add_amount);
+
+CREATE FUNCTION set_session_context(key text, value text) RETURNS text LANGUAGE sql
+RETURN set_config('app.' || key, value, false);
+
+CREATE FUNCTION get_fee() RETURNS integer LANGUAGE plpgsql AS $$
+BEGIN
+    -- Do not update this.
+    RETURN length('call');
+END $$;
+
+CREATE TABLE cards (id integer PRIMARY KEY, credit integer, is_empty boolean GENERATED ALWAYS AS (credit = 0) STORED);
+INSERT INTO cards VALUES (1, 100);
