@@ -10,10 +10,12 @@
 
 Ranking by the replayed LSN alone is not enough: the damaged standby may be the only one that acknowledged the last commits.
 
-The record misses a loss of only the last 250 ms. So the agent also takes the highest page LSN of a crashed primary, which it now
+The record misses a loss of only the last 250 ms. So the agent also takes the highest page LSN of each file of a crashed primary, which it now
 [reads anyway](bug-23-truncated-table-file.md), and stores it before the first replay. Data whose replay ends before it is damaged
-(`damaged_pages::crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt`). An index build writes pages before it flushes their WAL,
-so a primary that crashes during one can be copied needlessly. The record costs a primary four small syncs a second.
+(`damaged_pages::crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt`). The first version counted every file, but an index build or
+table rewrite writes pages before it flushes their WAL. The model tester of that fix showed that an intact primary then used up the one damaged disk that an
+election tolerates, and lost 20 of 20 rows beside one old disk. The agent now asks the catalog, after replay, whether the file is in use
+(`pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage`). The record costs a primary four small syncs a second.
 
 A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
 

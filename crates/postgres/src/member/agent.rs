@@ -14,7 +14,7 @@ use super::disk::DiskMonitor;
 use super::etcd_client::EtcdClient;
 use super::file_check::FileCheck;
 use super::file_monitor::FileMonitor;
-use super::flush_record::{record_flushed_lsn, record_page_lsn};
+use super::flush_record::record_flushed_lsn;
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
 use super::identity::{
@@ -22,6 +22,7 @@ use super::identity::{
     read_database_id, read_identity, start_history,
 };
 use super::leadership::publish_leadership;
+use super::page_lsns::record_page_lsns;
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
@@ -266,7 +267,7 @@ impl<'a> Agent<'a> {
             && !WalFiles::new(context, &control_data).is_backup(&control_data)
         {
             let timeline = timeline::trim_history_files(context)?;
-            record_page_lsn(context, timeline, check.get_highest_page_lsn())?;
+            record_page_lsns(context, timeline, &std::mem::take(&mut check.page_lsns))?;
         }
         Ok((check, damage))
     }

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::{ControlData, read_control_data};
@@ -16,14 +17,22 @@ use super::file_sizes::{
     run_in_data_directory, write_record,
 };
 use super::identity::CONTROL_FILE;
+use super::page_lsns::PageLsns;
 use super::page_schedule::PageSchedule;
 use super::pages::{PAGE_BYTES, Page, locate_file, read_pages};
+use super::process_group::ProcessGroup;
 use super::wal_files::WalFiles;
 use super::wal_search::{REMOVAL_FILTER, WalCursor};
 use crate::error::Result;
 
 /// Each round reads at most 32 MiB.
 const PAGES_PER_ROUND: u64 = 4096;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Damage {
+    pub(super) path: String,
+    pub(super) description: String,
+}
 
 /// What is known about the files during one run of the server.
 pub(super) struct FileCheck {
@@ -41,7 +50,9 @@ pub(super) struct FileCheck {
     schedule: PageSchedule,
     /// The index of one unreadable page in each file that has any.
     unreadable_pages: BTreeMap<String, u64>,
-    highest_page_lsn: u64,
+    /// Collected only before the server starts.
+    pub(super) page_lsns: PageLsns,
+    is_server_started: bool,
     /// Whether the unreadable pages at the start may all be torn ones, which replay repairs.
     pub(super) has_torn_pages: bool,
 }
@@ -75,7 +86,8 @@ impl FileCheck {
             record,
             schedule: PageSchedule::default(),
             unreadable_pages: BTreeMap::new(),
-            highest_page_lsn: 0,
+            page_lsns: PageLsns::new(),
+            is_server_started: false,
             has_torn_pages: false,
         };
         // Only a page that is gone needs the result, but a later search would delay an election.
@@ -92,7 +104,7 @@ impl FileCheck {
                     .are_unreadable_pages_torn(context)
                     .await
                     .unwrap_or(true);
-                return Ok((check, damage));
+                return Ok((check, damage.map(|damage| damage.description)));
             }
         }
     }
@@ -119,8 +131,9 @@ impl FileCheck {
         Ok(!self.unreadable_pages.is_empty())
     }
 
-    pub(super) fn get_highest_page_lsn(&self) -> u64 {
-        self.highest_page_lsn
+    /// Returns whether the data belongs to a primary that has not shut down.
+    pub(super) fn is_primary(&self) -> bool {
+        self.control_data.is_crashed_primary
     }
 
     pub(super) fn get_redo_lsn(&self) -> u64 {
@@ -148,7 +161,8 @@ impl FileCheck {
 
     /// Checks all sizes and some pages of a consistent server, and describes the first damage. The
     /// next round reads a damaged page again.
-    pub(super) async fn run_round(&mut self, context: &Context) -> Result<Option<String>> {
+    pub(super) async fn run_round(&mut self, context: &Context) -> Result<Option<Damage>> {
+        self.is_server_started = true;
         // Read first, so that the WAL from its redo LSN explains whatever shrinks after the measurement.
         let control_file = fs::read(context.get_path(CONTROL_FILE)).ok();
         if control_file != self.control_file {
@@ -201,7 +215,10 @@ impl FileCheck {
     async fn store_record(&mut self, context: &Context) -> Result<()> {
         // After a failure, the next round syncs every file and writes the record.
         let synced_sizes = self.synced_sizes.take().unwrap_or_default();
-        write_record(context, self.record.clone(), synced_sizes).await?;
+        let mut record = self.record.clone();
+        // An index build bypasses checkpoints, so its pages are durable only after the sync for their size.
+        (record.page_versions).retain(|path, _| record.sizes.contains_key(path));
+        write_record(context, record, synced_sizes).await?;
         (self.synced_sizes, self.has_new_versions) = (Some(self.record.sizes.clone()), false);
         Ok(())
     }
@@ -249,7 +266,7 @@ impl FileCheck {
         Ok(())
     }
 
-    async fn find_damage(&mut self, context: &Context) -> Result<Option<String>> {
+    async fn find_damage(&mut self, context: &Context) -> Result<Option<Damage>> {
         let redo_lsn = self.control_data.redo_lsn;
         let ranges = (self.schedule).select_pages(&self.files, redo_lsn, PAGES_PER_ROUND);
         let results = self.read_ranges(context, ranges).await?;
@@ -263,9 +280,14 @@ impl FileCheck {
         };
         if describe_damage(self).is_some() {
             self.update_removals(context, true).await?;
-            if let Some(description) = describe_damage(self) {
-                return Ok(Some(description));
-            }
+        }
+        // A primary removes the files of an aborted transaction before it flushes that record.
+        if self.is_server_started && self.is_primary() && describe_damage(self).is_some() {
+            flush_wal(context).await;
+            self.update_removals(context, true).await?;
+        }
+        if let Some(damage) = describe_damage(self) {
+            return Ok(Some(damage));
         }
         for (path, range, pages) in results {
             self.record_pages(&path, range, &pages);
@@ -289,14 +311,17 @@ impl FileCheck {
         .await
     }
 
-    fn find_short_file(&self, context: &Context) -> Option<String> {
+    fn find_short_file(&self, context: &Context) -> Option<Damage> {
         self.largest_sizes.iter().find_map(|(path, largest_size)| {
             let size = self.files.get(path).map_or(0, |file| file.size);
             let is_short = size < *largest_size
                 && size / PAGE_BYTES < self.record.removals.count_kept_pages(path)
                 && !is_unlogged(context, path);
-            is_short.then(|| {
-                format!("{DATA_DIRECTORY}/{path} has {size} bytes instead of {largest_size}")
+            is_short.then(|| Damage {
+                path: path.clone(),
+                description: format!(
+                    "{DATA_DIRECTORY}/{path} has {size} bytes instead of {largest_size}"
+                ),
             })
         })
     }
@@ -307,15 +332,18 @@ impl FileCheck {
         path: &str,
         first_index: u64,
         pages: &[Page],
-    ) -> Option<String> {
+    ) -> Option<Damage> {
         let versions = self.record.page_versions.get(path)?;
         let versions = versions.get(usize::try_from(first_index).ok()?..)?;
         let indexes = first_index..self.record.removals.count_kept_pages(path);
         let (index, _) = indexes.zip(pages.iter().zip(versions)).find(
             |(_, (page, minimum))| matches!(page, Page::Readable { version, .. } if version < minimum),
         )?;
-        (!is_unlogged(context, path)).then(|| {
-            format!("page {index} of {DATA_DIRECTORY}/{path} is zeroed, or older than it was")
+        (!is_unlogged(context, path)).then(|| Damage {
+            path: path.to_owned(),
+            description: format!(
+                "page {index} of {DATA_DIRECTORY}/{path} is zeroed, or older than it was"
+            ),
         })
     }
 
@@ -333,8 +361,10 @@ impl FileCheck {
                 continue;
             };
             has_recent_page |= version > durable_version;
-            if !path.starts_with(COMMIT_LOG_DIRECTORY) {
-                self.highest_page_lsn = self.highest_page_lsn.max(version);
+            let is_relation = !path.starts_with(COMMIT_LOG_DIRECTORY);
+            if is_relation && version > durable_version && !self.is_server_started {
+                let highest_lsn = self.page_lsns.entry(path.to_owned()).or_default();
+                *highest_lsn = version.max(*highest_lsn);
             }
             let index = usize::try_from(index).expect("a 64-bit machine");
             versions.resize(versions.len().max(index + 1), 0);
@@ -345,6 +375,15 @@ impl FileCheck {
         let next_index = Some(range.end).filter(|index| *index < page_count);
         (self.schedule).advance_pass(path, next_index, has_recent_page);
     }
+}
+
+/// Fails on a primary whose catalog is damaged.
+async fn flush_wal(context: &Context) {
+    let mut command = context.create_client_command("psql", context.member_index);
+    command.args(["-Xq", "--command=SET synchronous_commit = local"]);
+    command.arg("--command=SELECT pg_logical_emit_message(true, 'clonesafe', '')");
+    let flush = ProcessGroup::run_command("psql", command);
+    let _ = tokio::time::timeout(FLUSH_TIMEOUT, flush).await;
 }
 
 /// An unlogged index is built before its initialization fork, so a record can have it.

@@ -7,12 +7,10 @@ use tokio::sync::{Notify, watch};
 
 use super::context::Context;
 use super::file_check::FileCheck;
-use super::process_group::ProcessGroup;
 use crate::election::{Position, ServerState};
 use crate::error::Result;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Observation {
@@ -113,31 +111,27 @@ impl FileMonitor {
         let mut check = self.check.lock().await;
         log_failure(match check.run_round(context).await {
             Ok(None) => check.update_record(context, true).await,
+            // Without a shutdown checkpoint, the record of an abort can be lost.
+            Ok(Some(_)) if check.is_primary() => Ok(()),
             Ok(Some(_)) => check.record_largest_sizes(context).await,
             Err(error) => Err(error),
         });
     }
 
-    /// A primary removes the files of an aborted transaction before it flushes that record, and those
-    /// of a dropped database before it writes one.
+    /// A primary removes the files of a dropped database before it writes that record.
     async fn find_lasting_damage(
         &self,
         context: &Context,
         check: &mut FileCheck,
     ) -> Result<Option<String>> {
-        let mut previous_file_count = usize::MAX;
-        while let Some(description) = check.run_round(context).await? {
-            if check.count_files() >= previous_file_count {
-                return Ok(Some(description));
+        let (mut previous_path, mut previous_file_count) = (String::new(), 0);
+        while let Some(damage) = check.run_round(context).await? {
+            if damage.path == previous_path && check.count_files() >= previous_file_count {
+                return Ok(Some(damage.description));
             }
-            previous_file_count = check.count_files();
+            (previous_path, previous_file_count) = (damage.path, check.count_files());
             self.observation.lock().round_time = None;
             tokio::time::sleep(POLL_INTERVAL).await;
-            let mut command = context.create_client_command("psql", context.member_index);
-            command.args(["-Xq", "--command=SELECT pg_switch_wal()"]);
-            // This fails on a standby, and on a primary whose catalog is damaged.
-            let flush = ProcessGroup::run_command("psql", command);
-            let _ = tokio::time::timeout(FLUSH_TIMEOUT, flush).await;
         }
         Ok(None)
     }

@@ -1,8 +1,7 @@
 //! Records how far a primary has flushed its WAL.
 //!
 //! A standby's control file says how far its replay must get. A primary's does not: after a crash, its
-//! data counts as consistent wherever its WAL ends, although pages may hold later changes. The periodic
-//! record can be behind those pages, so the highest page LSN of a crashed primary is recorded too.
+//! data counts as consistent wherever its WAL ends, although pages may hold later changes.
 
 use std::fs::{self, File};
 use std::io;
@@ -19,29 +18,13 @@ use crate::files::write_private_file;
 
 /// Because of its name's prefix, `pg_basebackup` omits it and `pg_rewind` removes it.
 pub(super) const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_flushed_lsn";
-/// Outlasts the first replay, after which the control file no longer shows the crash.
-pub(super) const PAGE_LSN_FILE: &str = "data/global/pgsql_tmp_clonesafe_page_lsn";
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// The database account owns the directory, and the agent may be root.
 const NO_FOLLOW: i32 = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();
 
 /// Returns the timeline and the LSN that this data last flushed as a primary.
 pub(super) fn read_flushed_lsn(context: &Context) -> Option<(u32, u64)> {
-    read_lsn(context, RECORD_FILE)
-}
-
-/// Returns the timeline and the highest page LSN that this data had after its last crash as a primary.
-pub(super) fn read_page_lsn(context: &Context) -> Option<(u32, u64)> {
-    read_lsn(context, PAGE_LSN_FILE)
-}
-
-pub(super) fn record_page_lsn(context: &Context, timeline: u32, lsn: u64) -> Result<()> {
-    let path = context.get_path(PAGE_LSN_FILE);
-    write_private_file(&path, format!("{timeline} {lsn}"), &context.account)
-}
-
-fn read_lsn(context: &Context, path: &str) -> Option<(u32, u64)> {
-    let text = fs::read_to_string(context.get_path(path)).ok()?;
+    let text = fs::read_to_string(context.get_path(RECORD_FILE)).ok()?;
     let (timeline, lsn) = text.split_once(' ')?;
     Some((timeline.parse().ok()?, lsn.parse().ok()?))
 }

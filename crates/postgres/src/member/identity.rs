@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use super::context::{DATA_DIRECTORY, SEED_MARKER};
-use super::{file_sizes, flush_record};
+use super::{file_sizes, flush_record, page_lsns};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, remove_path, write_private_file};
@@ -109,7 +109,7 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     // The consent covers files and WAL that are shorter than they were.
     remove_path(&directory.join(file_sizes::RECORD_FILE))?;
     remove_path(&directory.join(flush_record::RECORD_FILE))?;
-    remove_path(&directory.join(flush_record::PAGE_LSN_FILE))?;
+    remove_path(&directory.join(page_lsns::RECORD_FILE))?;
     let history_id = generate_secret()?;
     paths
         .iter()

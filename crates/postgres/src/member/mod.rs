@@ -18,6 +18,7 @@ mod fork_segment;
 mod heartbeat;
 mod identity;
 mod leadership;
+mod page_lsns;
 mod page_schedule;
 mod pages;
 mod patroni;

@@ -10,8 +10,9 @@ use tokio_postgres::{Client, NoTls, Row, Statement};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::read_control_data;
-use super::flush_record::{read_flushed_lsn, read_page_lsn};
+use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
+use super::page_lsns::has_page_after;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
@@ -232,10 +233,6 @@ impl Probe {
         if position.flushed_lsn < standby.received_lsn {
             return None;
         }
-        if read_page_lsn(context) > Some((position.timeline, position.replayed_lsn)) {
-            self.has_lost_wal = true;
-            return None;
-        }
         if let Some((timeline, flushed_lsn)) = read_flushed_lsn(context)
             && (timeline, flushed_lsn) > (position.timeline, position.replayed_lsn)
         {
@@ -254,6 +251,14 @@ impl Probe {
                 self.has_lost_wal = true;
                 return None;
             }
+        }
+        let has_newer_page = has_page_after(context, position).await;
+        if has_newer_page
+            .inspect_err(|error| tracing::warn!(%error, "cannot check the pages' LSNs"))
+            .ok()?
+        {
+            self.has_lost_wal = true;
+            return None;
         }
         // A promotion would end at a damaged record, so the WAL after it must not win an election.
         let blocked_replay = self

@@ -1,7 +1,8 @@
 //! Finds how much WAL a member has without its server, which may fail or replay for a long time.
 
 use super::context::Context;
-use super::flush_record::{read_flushed_lsn, read_page_lsn};
+use super::flush_record::read_flushed_lsn;
+use super::page_lsns::read_page_lsns;
 use super::process_group::ProcessGroup;
 use super::timeline::parse_lsn;
 use super::wal_files::{DUMP_PROGRAM, WalFiles};
@@ -29,7 +30,12 @@ pub(super) async fn find_wal_end(context: &Context, wal_files: &WalFiles) -> Opt
         Err(_) => return None,
     };
     // WAL that the member has lost may have had acknowledged commits too.
-    let ends = [read_flushed_lsn(context), read_page_lsn(context)];
+    let (page_timeline, page_lsns) = read_page_lsns(context).unwrap_or_default();
+    let page_end = page_lsns
+        .into_values()
+        .max()
+        .map(|lsn| (page_timeline, lsn));
+    let ends = [read_flushed_lsn(context), page_end];
     let (timeline, lsn) = ends.into_iter().flatten().fold((timeline, lsn), Ord::max);
     Some(WalEnd { timeline, lsn })
 }

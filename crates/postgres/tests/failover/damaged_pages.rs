@@ -241,9 +241,9 @@ async fn zero_pages_that_postgresql_leaves_are_no_damage() {
     }
 }
 
-#[tokio::test]
-async fn crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt() {
-    let (mut scenario, [former, first, second]) = Scenario::start().await;
+/// Has the primary run `statements` and write their pages, crash, and lose their WAL. Returns its index.
+async fn lose_wal_of_statements(scenario: &mut Scenario, statements: &[&str]) -> usize {
+    let [former, first, second] = scenario.cluster.wait_until_healthy().await;
     let client = scenario.cluster.connect_member(former).await;
     let directory = scenario.cluster.get_directory(former);
     // The agent records no further LSN, and the standbys get no further WAL.
@@ -255,11 +255,11 @@ async fn crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt() {
     let (path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
     let control_path = directory.join("data/global/pg_control");
     let control_file = fs::read(&control_path).unwrap();
-    let statement = "SET synchronous_commit = local; UPDATE balance SET amount = 2";
-    client.batch_execute(statement).await.unwrap();
-    client.batch_execute("CHECKPOINT").await.unwrap();
+    for statement in ["SET synchronous_commit = local"].iter().chain(statements) {
+        client.batch_execute(statement).await.unwrap();
+    }
     scenario.cluster.kill_member(former);
-    // The checkpoint has written the page, and had not completed.
+    // A checkpoint among the statements had not completed.
     fs::write(control_path, control_file).unwrap();
     invert_byte(directory.join(path), offset + 4);
 
@@ -268,8 +268,77 @@ async fn crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt() {
     }
     scenario.writer.wait_for_writes().await;
     scenario.cluster.start_member(former);
+    former
+}
+
+#[tokio::test]
+async fn crashed_primary_with_a_page_that_is_newer_than_its_wal_is_rebuilt() {
+    let (mut scenario, _) = Scenario::start().await;
+    let statements = ["UPDATE balance SET amount = 2", "CHECKPOINT"];
+    let former = lose_wal_of_statements(&mut scenario, &statements).await;
     scenario.assert_amount_on_all_members("1").await;
     scenario.assert_damage_is_kept(former);
+}
+
+#[tokio::test]
+async fn pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage() {
+    let (mut scenario, _) = Scenario::start().await;
+    let statements = ["BEGIN", "CREATE INDEX ON balance (amount)"];
+    let former = lose_wal_of_statements(&mut scenario, &statements).await;
+    scenario.assert_amount_on_all_members("1").await;
+    let log = scenario.cluster.read_log(former);
+    assert!(
+        !log.contains("is damaged"),
+        "a page counted as damaged: {log}"
+    );
+}
+
+#[tokio::test]
+async fn files_of_aborted_transactions_are_no_damage() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    // No commit and no timer flushes the records of the aborts.
+    scenario.writer.set_paused(true);
+    scenario
+        .cluster
+        .signal_child(primary, "walwriter", Signal::STOP);
+    let mut tasks = tokio::task::JoinSet::new();
+    for index in 0..20 {
+        let client = scenario.cluster.connect_member(primary).await;
+        let seconds = 2.0 + f64::from(index) * 0.4;
+        let statement = format!(
+            "BEGIN; CREATE TABLE aborted_{index} AS SELECT 1; SELECT pg_sleep({seconds}); ROLLBACK"
+        );
+        tasks.spawn(async move { client.batch_execute(&statement).await });
+    }
+    let results = tasks.join_all().await;
+    let log = scenario.cluster.read_log(primary);
+    assert!(
+        results.iter().all(Result::is_ok) && !log.contains("is damaged"),
+        "a file counted as damaged: {log}"
+    );
+}
+
+/// Clearing a bit of the visibility map changes no LSN, so the map has no version.
+#[tokio::test]
+#[should_panic(expected = "a trusted standby returns a deleted row")]
+async fn known_issue_old_visibility_map_is_not_detected() {
+    let (mut scenario, [primary, standby, _]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let path = format!("{}_vm", scenario.get_table_file(standby).display());
+    let old_contents = fs::read(&path).unwrap();
+    let statement = "CREATE INDEX ON balance (amount); DELETE FROM balance";
+    client.batch_execute(statement).await.unwrap();
+    scenario.wait_for_records().await;
+    scenario.cluster.kill_member(standby);
+    fs::write(path, old_contents).unwrap();
+    scenario.cluster.start_member(standby);
+    scenario.cluster.wait_until_healthy().await;
+    let client = scenario.cluster.connect_member(standby).await;
+    let statement = "SET enable_seqscan = off; SET enable_bitmapscan = off";
+    client.batch_execute(statement).await.unwrap();
+    let query = "SELECT count(*)::text FROM balance WHERE amount = 1";
+    let row_count = query_text(&client, query).await;
+    assert_eq!(row_count, "0", "a trusted standby returns a deleted row");
 }
 
 /// PostgreSQL takes a page of zeros for an unused one, and logs its first row as a new page.
