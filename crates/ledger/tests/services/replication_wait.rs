@@ -71,7 +71,7 @@ async fn primary_is_unused_until_its_commits_wait_for_standbys() {
     drop(checkpointer);
     let waiting_commits = "pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'prune'";
     wait_until("the commit waits, and no probe does", async || {
-        sql.count_rows(waiting_commits).await == 1 && sql.count_replication_waiters().await >= 1
+        sql.count_rows(waiting_commits).await == 1 && sql.count_replication_waiters().await == 1
     })
     .await;
     assert!(!pool.is_finished(), "unreplicated commit acknowledged");
