@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{CredentialDirectory, FailedLogins};
 use crate::health::Health;
-use crate::http::{Admission, FailedAttempts, PayloadHasher};
+use crate::http::{Admission, PayloadHasher};
 pub use crate::http::{TlsCertificate, TlsError};
 use crate::image_store::ImageStore;
 pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
@@ -99,7 +99,6 @@ pub enum GatewayError {
 struct Gateway {
     credentials: CredentialDirectory,
     failed_logins: FailedLogins,
-    failed_attempts: FailedAttempts,
     admission: Admission,
     /// For the bodies of signed management requests, until their signatures are verified.
     unverified_uploads: Admission,
@@ -149,7 +148,6 @@ pub async fn run_gateway(
     let gateway = Arc::new(Gateway {
         credentials: CredentialDirectory::new(api_token),
         failed_logins: FailedLogins::default(),
-        failed_attempts: FailedAttempts::default(),
         admission: Admission::new(MAX_REQUEST_COUNT, MAX_BUFFERED_BYTES),
         unverified_uploads: Admission::new(MAX_REQUEST_COUNT, MAX_UNVERIFIED_BYTES),
         payload_hasher: PayloadHasher::default(),

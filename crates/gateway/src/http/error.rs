@@ -43,8 +43,8 @@ pub enum ApiError {
     ExecutionNameConflict,
     #[error(
         "another attempt has committed this Amz-Sdk-Invocation-Id, and this attempt committed \
-         nothing. Either another caller generated the same ID, or a proxy resent this call, so the \
-         commit may be your own. Check with `clonesafe request` before you call again, and send an \
+         nothing. Either another caller generated the same ID, or a proxy resent this call and the \
+         commit is your own. Check with `clonesafe request` before you call again, and send an \
          Idempotency-Key to prevent this"
     )]
     InvocationIdConflict,

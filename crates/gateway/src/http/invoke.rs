@@ -15,6 +15,7 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use clonesafe_protocol::identifiers::format_worker_id;
+use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::{PhaseTiming, RequestKey};
 use schemars::JsonSchema;
@@ -200,7 +201,7 @@ fn parse_options(headers: &HeaderMap, request_id: ParsedRequestId) -> Result<Opt
 
 /// The key of a large payload lacks its canonical digest, which is too expensive for a request that
 /// may yet be refused.
-fn create_request_key(target: Target<'_>, attempt_id: u64, payload: &[u8]) -> RequestKey {
+fn create_request_key(target: Target<'_>, payload: &[u8]) -> RequestKey {
     RequestKey {
         function_name: target.function_name.to_owned(),
         request_id: target.request_id.to_owned(),
@@ -209,7 +210,7 @@ fn create_request_key(target: Target<'_>, attempt_id: u64, payload: &[u8]) -> Re
             ..=MAX_INLINE_HASH_BYTES => compute_canonical_digest(payload),
             _ => Bytes::new(),
         },
-        attempt_id,
+        attempt_id: u64::from_ne_bytes(generate_random_bytes()).max(1),
     }
 }
 
@@ -264,7 +265,7 @@ async fn run_invocation(
     let requires_own_response = options.request_id.requires_own_response();
     let payload = (gateway.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
     let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
-    let mut key = create_request_key(target, options.request_id.attempt_id, &payload);
+    let mut key = create_request_key(target, &payload);
     let destination = limit_admission(receipt_time, find_destination(gateway, target)).await?;
     caller.confirm_credential(gateway, receipt_time).await?;
     let find_replay = |key| find_replay(gateway, &options.request_id, key, &payload, receipt_time);
@@ -324,10 +325,6 @@ async fn run_invocation(
     };
     let (version_id, log_tail, mut response) = match outcome {
         Outcome::Acknowledged(mut acknowledgement) => {
-            let committed_id = acknowledgement.response.attempt_id;
-            if (options.request_id).has_collision(&gateway.failed_attempts, committed_id) {
-                return Err(ApiError::InvocationIdConflict);
-            }
             observation.timings = take(&mut acknowledgement.timings);
             let stored = &mut acknowledgement.response;
             stored.body = admit_response(take(&mut stored.body))?;

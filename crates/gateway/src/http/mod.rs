@@ -26,7 +26,6 @@ mod request_id;
 mod retention;
 mod route;
 mod routes;
-mod sdk_attempts;
 mod secrets;
 mod server;
 mod stream;
@@ -39,7 +38,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::handler::Handler;
 use axum::http::request::Parts;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::{Json, Router};
 use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::identifiers::is_valid_function_name;
@@ -49,7 +48,6 @@ use self::authorization::{authorize_request, reauthorize_request};
 use self::error::ApiError;
 pub use self::payload_hasher::PayloadHasher;
 use self::route::{Access, Logging};
-pub use self::sdk_attempts::FailedAttempts;
 pub use self::server::serve_connections;
 pub use self::tls::{TlsCertificate, TlsError};
 use crate::Gateway;
@@ -77,10 +75,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
             handler = handler.route_layer(authorize(route.access));
         }
         if route.access == Access::Function(Scope::Invoke) {
-            handler = handler.route_layer(from_fn_with_state(
-                Arc::clone(&gateway),
-                request_id::identify_request,
-            ));
+            handler = handler.route_layer(from_fn(request_id::identify_request));
         }
         router = router.route(route.path, handler);
     }

@@ -1,18 +1,15 @@
 //! An invocation's request ID, and what its headers say about earlier attempts.
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::identifiers::is_valid_request_id;
-use scopeguard::ScopeGuard;
 use uuid::Uuid;
 
-use super::GatewayState;
 use super::error::ApiError;
-use super::sdk_attempts::{FailedAttempts, generate_attempt_id};
 use crate::access::SIGNATURE_SCHEME;
 
 pub(super) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
@@ -34,8 +31,6 @@ const RESPONSE_HEADERS: [HeaderName; 2] = [
 #[derive(Clone)]
 pub(super) struct RequestId {
     pub text: String,
-    pub attempt_id: u64,
-    call_hash: u64,
     /// `None` if the gateway generated the ID.
     header_name: Option<&'static str>,
     /// From 1, if an AWS SDK has sent it.
@@ -47,25 +42,10 @@ pub(super) struct RequestId {
 pub(super) type ParsedRequestId = Result<RequestId, String>;
 
 /// Precedes the authorization, so that its errors have the request ID too.
-pub(super) async fn identify_request(
-    State(gateway): GatewayState,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let attempts = &gateway.failed_attempts;
-    let parsed_id: ParsedRequestId = RequestId::parse_request(&request, attempts);
+pub(super) async fn identify_request(mut request: Request, next: Next) -> Response {
+    let parsed_id: ParsedRequestId = RequestId::parse_headers(request.headers());
     request.extensions_mut().insert(parsed_id.clone());
-    // A client that disconnects drops this future, and retries too.
-    let failure = (parsed_id.as_ref().ok()).map(|request_id| {
-        scopeguard::guard(request_id, |request_id| {
-            attempts.record_failure(request_id.call_hash, request_id.attempt_id);
-        })
-    });
     let mut response = next.run(request).await;
-    match (failure, response.status().as_u16()) {
-        (failure, 409 | 429 | 500..) => drop(failure),
-        (failure, _) => drop(failure.map(ScopeGuard::into_inner)),
-    }
     let Ok(request_id) = parsed_id else {
         return response;
     };
@@ -78,8 +58,7 @@ pub(super) async fn identify_request(
 }
 
 impl RequestId {
-    fn parse_request(request: &Request, attempts: &FailedAttempts) -> ParsedRequestId {
-        let headers = request.headers();
+    fn parse_headers(headers: &HeaderMap) -> ParsedRequestId {
         let header_name = [
             IDEMPOTENCY_KEY,
             EXECUTION_NAME,
@@ -104,13 +83,10 @@ impl RequestId {
             }
         };
         let authorization = headers.get(AUTHORIZATION).map(HeaderValue::as_bytes);
-        let attempt_number = parse_attempt_number(headers);
         Ok(Self {
-            attempt_id: generate_attempt_id(attempt_number.filter(|_| is_sdk_header(header_name))),
-            call_hash: attempts.hash_call(request.uri().path(), &text),
             text,
             header_name,
-            attempt_number,
+            attempt_number: parse_attempt_number(headers),
             is_signed: authorization
                 .is_some_and(|value| value.starts_with(SIGNATURE_SCHEME.as_bytes())),
         })
@@ -136,13 +112,10 @@ impl RequestId {
     /// were restored from one snapshot generate the same IDs, so another attempt's commit may be
     /// another call's.
     pub fn requires_own_response(&self) -> bool {
-        is_sdk_header(self.header_name) && self.attempt_number == Some(1)
-    }
-
-    /// Returns whether the commit of the attempt `committed_id` may be that of another call, which an
-    /// AWS SDK has given the same ID.
-    pub fn has_collision(&self, attempts: &FailedAttempts, committed_id: u64) -> bool {
-        attempts.has_collision(self.call_hash, self.attempt_id, committed_id)
+        matches!(
+            self.header_name,
+            Some(SDK_INVOCATION_ID | PHP_INVOCATION_ID)
+        ) && self.attempt_number == Some(1)
     }
 
     fn is_sdk_retry(&self) -> bool {
@@ -167,10 +140,6 @@ impl RequestId {
             _ => ApiError::Conflict,
         }
     }
-}
-
-fn is_sdk_header(header_name: Option<&str>) -> bool {
-    matches!(header_name, Some(SDK_INVOCATION_ID | PHP_INVOCATION_ID))
 }
 
 fn parse_attempt_number(headers: &HeaderMap) -> Option<u32> {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{RequestBuilder, Response};
 
 use crate::cluster::{
     Cluster, INVOKE_PATH, POLLER, TestResult, assert_error, create_deploy_request, get_header,
@@ -27,16 +27,13 @@ fn assert_replayed(response: &Response, expected_value: &str) {
 async fn first_sdk_attempt_does_not_get_the_response_of_another_call() -> TestResult {
     let cluster = Cluster::start_nodes(1).await?;
     assert_replayed(&create_sdk_request(&cluster, "a", 1).send().await?, "false");
-    assert_replayed(&create_sdk_request(&cluster, "a", 2).send().await?, "true");
     for payload in ["{}", "[]"] {
         let request = create_sdk_request(&cluster, "a", 1).body(payload);
         let response = request.send().await?;
         assert_eq!(get_header(&response, "clonesafe-request-id"), "a");
         assert_error(response, 409, "`clonesafe request`").await;
     }
-    // The second call retries if its 409 is lost.
-    let retry = create_sdk_request(&cluster, "a", 2).send().await?;
-    assert_error(retry, 409, "`clonesafe request`").await;
+    assert_replayed(&create_sdk_request(&cluster, "a", 2).send().await?, "true");
     let with_key = create_sdk_request(&cluster, "b", 1).header("idempotency-key", "a");
     assert_replayed(&with_key.send().await?, "true");
 
@@ -48,61 +45,6 @@ async fn first_sdk_attempt_does_not_get_the_response_of_another_call() -> TestRe
     assert_replayed(&send_php_request("0/0").await?, "false");
     assert_replayed(&send_php_request("1/20").await?, "true");
     assert_eq!(send_php_request("0/0").await?.status(), 409);
-    Ok(())
-}
-
-#[tokio::test]
-async fn sdk_retry_does_not_get_the_commit_of_an_attempt_with_its_own_number() -> TestResult {
-    let cluster = Cluster::start_nodes(1).await?;
-    // The first attempts of both calls were lost.
-    assert_replayed(&create_sdk_request(&cluster, "a", 2).send().await?, "false");
-    assert_replayed(&create_sdk_request(&cluster, "a", 3).send().await?, "true");
-    let second_call = create_sdk_request(&cluster, "a", 2).send().await?;
-    assert_error(second_call, 409, "`clonesafe request`").await;
-    Ok(())
-}
-
-#[tokio::test]
-async fn sdk_retry_after_a_refusal_gets_only_the_commit_of_its_own_call() -> TestResult {
-    let cluster = Cluster::start_nodes(1).await?;
-    let set_paused = async |method| {
-        let request = (cluster.gateway).create_request(method, "/v1/functions/echo/pause");
-        request.send().await?.error_for_status()
-    };
-    set_paused(Method::PUT).await?;
-    for id in ["single", "shared"] {
-        let response = create_sdk_request(&cluster, id, 1).send().await?;
-        assert_error(response, 429, "paused").await;
-    }
-    set_paused(Method::DELETE).await?;
-    assert_replayed(
-        &create_sdk_request(&cluster, "single", 2).send().await?,
-        "false",
-    );
-    assert_replayed(
-        &create_sdk_request(&cluster, "single", 3).send().await?,
-        "true",
-    );
-
-    let other_call = create_sdk_request(&cluster, "shared", 1).send().await?;
-    assert_replayed(&other_call, "false");
-    let retry = create_sdk_request(&cluster, "shared", 2).send().await?;
-    assert_error(retry, 409, "`clonesafe request`").await;
-    Ok(())
-}
-
-#[tokio::test]
-async fn sdk_retry_gets_the_commit_of_its_calls_failed_attempt() -> TestResult {
-    let cluster = Cluster::start_nodes(1).await?;
-    cluster.set_handlers_blocked(true);
-    tokio::select! {
-        result = create_sdk_request(&cluster, "a", 1).send() => panic!("the call did not wait: {result:?}"),
-        () = cluster.wait_for_dispatches(1) => {}
-    }
-    // The gateway notices the disconnection meanwhile.
-    cluster.gateway.wait_until_healthy().await;
-    cluster.set_handlers_blocked(false);
-    assert_replayed(&create_sdk_request(&cluster, "a", 2).send().await?, "true");
     Ok(())
 }
 
