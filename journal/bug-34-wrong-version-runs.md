@@ -22,7 +22,10 @@ only if no value fits. Three gaps of the same kind are closed with it:
 - The command line's own waits, as for a health check, did not count. It sends its age in a header.
 - A secret's order was checked before its commit. The commit now checks the ticket.
 
-Start times are exact to one kernel tick plus the network's delay; no order is defined below that. A host's state and the retention period still check their order just before their commit.
+Start times are exact to one kernel tick plus the network's delay; no order is defined below that. A command through a gateway of the first release has no start time, so a delayed one can undo it during an upgrade.
+
+The first version refused every overtaken `PUT` or `DELETE`, and so 5 of 36 equal concurrent revocations. Changes of hosts, credentials, tokens and the retention period are therefore refused only after a delay
+of 1 s, as before, and an overtaken `pause` succeeds if the function is paused.
 
 **Options that failed.** Ordering all commands by their start times would make a rollback depend on the database's clock across a failover. Comparing image IDs on the
 host leaves a window until the host learns of the publication.

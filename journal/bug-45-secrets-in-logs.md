@@ -79,5 +79,5 @@ One rule now precedes all exemptions: a run of digits, as 0.1.0 defined it, is r
 and a possible first digit. `valid_card_number_is_removed_between_any_digits_and_inside_any_format` shows it.
 
 **Cost.** A run of 17 digits has 15 such windows, so most floats at full precision and many times in µs or ns are redacted again, and the first table above no
-longer holds. Times in s and ms, ISO 8601 times and floats of up to 12 digits are kept. A card with a *wrong* check digit inside an exempt format can still be kept:
+longer holds. The model tester for the fix measured 26% of the SDKs' IDs, 0.5% of UUIDs, and about half of the lines in which a space joins two dates, or a time and a number. Single times in s and ms, ISO 8601 times and floats of up to 12 digits are kept. A card with a *wrong* check digit inside an exempt format can still be kept:
 nothing tells it from a fraction.

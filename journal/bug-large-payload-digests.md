@@ -10,6 +10,8 @@ made 6 payments instead of 56.
 **Fix.** A payload over 64 KiB gets that digest only once it is admitted. A refused request looks its ID up by the payload's bytes, and computes the digest only after a conflict.
 One function hashes on half of the cores at most, and a request waits 3 s for its turn.
 
+The first version gave 429 to a committed request with another key order if that digest took too long, which the model tester for the fix showed under overload. It now gets 503.
+
 Skipping the digest under load was rejected: a later retry with another key order would get 422.
 
 **Cost.** A gateway accepts about 2.5 such payloads a second for each core and function, and refuses more with 429.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clonesafe_protocol::rpc::FunctionTraffic;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Cluster, CommandOutput, ExtraNode, Pause, wait_until};
 
@@ -144,6 +144,19 @@ impl<'a> TlsGateway<'a> {
         crate::harness::run_command(command).await
     }
 
+    /// Returns the status for a function that does not exist, on a new connection to `address`.
+    async fn invoke_function(&self, address: &str) -> Option<u16> {
+        let certificate = fs::read(self.cluster.get_path().join("chain.pem")).unwrap();
+        let certificate = reqwest::Certificate::from_pem(&certificate).unwrap();
+        let builder = reqwest::Client::builder().no_proxy();
+        let client = builder.tls_certs_only([certificate]).build().unwrap();
+        let request = client.post(format!(
+            "https://{address}/2015-03-31/functions/absent/invocations"
+        ));
+        let request = request.bearer_auth(&self.cluster.get_client().api_token);
+        Some(request.send().await.ok()?.status().as_u16())
+    }
+
     /// Returns once the paused gateway has unread bytes.
     async fn wait_for_handshake(&self) {
         let port = self
@@ -207,27 +220,46 @@ async fn tls_handshake_counts_toward_the_deadline_of_an_invocation() {
         .start_cluster()
         .await;
     let gateway = TlsGateway::start_node(&cluster).await;
-    let certificate = fs::read(cluster.get_path().join("chain.pem")).unwrap();
-    let builder = reqwest::Client::builder().no_proxy();
-    let builder = builder.tls_certs_only([reqwest::Certificate::from_pem(&certificate).unwrap()]);
-    let client = builder.build().unwrap();
-    let url = format!(
-        "https://{}/2015-03-31/functions/app/invocations",
-        gateway.node.get_address()
-    );
+    let address = gateway.node.get_address();
     // A request that follows its handshake after a long delay does not count as having waited for it.
     wait_until(
         "a request is refused for its handshake's delay",
         async || {
-            let request = client.post(&url).header("connection", "close");
-            let request = request.bearer_auth(&cluster.get_client().api_token);
             let pause = Pause::stop_process(gateway.node.get_pid());
-            let (response, ()) = tokio::join!(request.send(), async {
+            let (status, ()) = tokio::join!(gateway.invoke_function(&address), async {
                 gateway.wait_for_handshake().await;
                 tokio::time::sleep(Duration::from_secs(6)).await;
                 drop(pause);
             });
-            response.is_ok_and(|response| response.status() == 429)
+            status == Some(429)
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn idle_time_before_a_tls_handshake_does_not_count_toward_the_deadline() {
+    let cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    let gateway = TlsGateway::start_node(&cluster).await;
+    // It connects to the gateway 6 s before it forwards the handshake.
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    // A busy machine can delay the handshake itself.
+    wait_until(
+        "a request on an idle connection is not refused",
+        async || {
+            let forward_connection = async {
+                let (mut client, _) = relay.accept().await.unwrap();
+                let mut upstream = TcpStream::connect(gateway.node.get_address())
+                    .await
+                    .unwrap();
+                tokio::time::sleep(Duration::from_secs(6)).await;
+                let _ = tokio::io::copy_bidirectional(&mut client, &mut upstream).await;
+            };
+            tokio::join!(gateway.invoke_function(&address), forward_connection).0 == Some(404)
         },
     )
     .await;

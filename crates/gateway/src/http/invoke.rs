@@ -228,28 +228,33 @@ async fn complete_request_key(
     Ok(())
 }
 
-/// Answers from the ledger alone. Returns `None` if the request ID is not committed.
-async fn find_replay(
+/// Returns what `outcome`, the result of a lookup with the incomplete `key`, means for the request.
+async fn resolve_replay(
     gateway: &Gateway,
     request_id: &RequestId,
+    mut outcome: Outcome,
     mut key: RequestKey,
     payload: &Bytes,
     receipt_time: Instant,
-) -> Option<Outcome> {
-    let deadline = receipt_time + REPLAY_TIMEOUT;
-    let mut outcome = gateway.invoker.find_replay(key.clone(), deadline).await?;
+) -> Outcome {
     if outcome == Outcome::Conflict && payload.len() > MAX_INLINE_HASH_BYTES {
-        outcome = match complete_request_key(gateway, &mut key, payload, receipt_time).await {
-            Ok(()) => gateway.invoker.find_replay(key, deadline).await?,
-            Err(_) => {
-                Outcome::Unavailable("the gateway cannot compare the payload in time".to_owned())
+        let replay = match complete_request_key(gateway, &mut key, payload, receipt_time).await {
+            Ok(()) => {
+                (gateway.invoker)
+                    .find_replay(key, receipt_time + REPLAY_TIMEOUT)
+                    .await
             }
+            Err(_) => None,
         };
+        // The request ID is committed, so this cannot be a refusal.
+        outcome = replay.unwrap_or_else(|| {
+            Outcome::Unavailable("the gateway cannot compare the payload in time".to_owned())
+        });
     }
-    Some(match outcome {
+    match outcome {
         Outcome::Acknowledged(_) if request_id.requires_own_response() => Outcome::ForeignCommit,
         outcome => outcome,
-    })
+    }
 }
 
 async fn run_invocation(
@@ -268,7 +273,17 @@ async fn run_invocation(
     let mut key = create_request_key(target, &payload);
     let destination = limit_admission(receipt_time, find_destination(gateway, target)).await?;
     caller.confirm_credential(gateway, receipt_time).await?;
-    let find_replay = |key| find_replay(gateway, &options.request_id, key, &payload, receipt_time);
+    let find_replay = |key| (gateway.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
+    let resolve_replay = |outcome, key| {
+        resolve_replay(
+            gateway,
+            &options.request_id,
+            outcome,
+            key,
+            &payload,
+            receipt_time,
+        )
+    };
     let destination = match destination? {
         Destination::Route(_)
             if !options.is_dry_run
@@ -306,17 +321,21 @@ async fn run_invocation(
                 }
                 Err(refusal) if is_request_id_new => return Err(refusal),
                 // A replay needs no worker.
-                Err(refusal) => timeout(REFUSAL_LOOKUP_TIMEOUT, find_replay(key))
-                    .await
-                    .unwrap_or_default()
-                    .filter(|outcome| !matches!(outcome, Outcome::Unavailable(_)))
-                    .ok_or(refusal)?,
+                Err(refusal) => {
+                    let outcome = timeout(REFUSAL_LOOKUP_TIMEOUT, find_replay(key.clone()))
+                        .await
+                        .unwrap_or_default()
+                        .filter(|outcome| !matches!(outcome, Outcome::Unavailable(_)));
+                    resolve_replay(outcome.ok_or(refusal)?, key).await
+                }
             }
         }
         Destination::ReplayOnly(error) if is_request_id_new || options.is_dry_run => {
             return Err(error);
         }
-        Destination::ReplayOnly(error) => find_replay(key).await.ok_or(error)?,
+        Destination::ReplayOnly(error) => {
+            resolve_replay(find_replay(key.clone()).await.ok_or(error)?, key).await
+        }
     };
     let admit_response = |content| {
         gateway

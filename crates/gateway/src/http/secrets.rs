@@ -76,6 +76,7 @@ async fn store_secret(
                 .to_owned(),
         ));
     }
+    let ticket = ticket.ok_or_else(create_superseded_error)?;
     let (database, ring) = (get_database(gateway)?, get_keys(gateway)?.get_ring());
     // A failure after the change would hide that the change has committed.
     let stored_versions = database.list_versions(&function_name).await?;

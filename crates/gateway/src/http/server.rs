@@ -172,8 +172,13 @@ struct Connection {
 
 impl Connection {
     async fn serve_tls(self, stream: TcpStream, acceptor: TlsAcceptor) {
-        let hello_time = ReceiptTime::read_from_socket(self.socket_fd).get_upper_bound();
-        if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
+        let handshake = async {
+            // A client can open its connection long before it needs it.
+            stream.peek(&mut [0]).await?;
+            let hello_time = ReceiptTime::read_from_socket(self.socket_fd).get_upper_bound();
+            std::io::Result::Ok((acceptor.accept(stream).await?, hello_time))
+        };
+        if let Ok(Ok((stream, hello_time))) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
             self.serve_http(stream, hello_time.elapsed()).await;
         }
     }

@@ -1,5 +1,7 @@
 //! The tickets that order the commands for one function. `2_catalog.sql` explains them.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::{Extension, Json};
 use clonesafe_protocol::api::Ticket;
@@ -14,6 +16,8 @@ use crate::versions::VersionError;
 /// Enough for four overtaken commands in any order. A restore assumes that the cluster has used less
 /// than one version ID per millisecond, so this has to stay small.
 const SPARE_TICKET_COUNT: u8 = 15;
+/// A younger request is left to its handler, so that equal concurrent revocations all succeed.
+const MAX_CONCURRENT_AGE: Duration = Duration::from_secs(1);
 
 pub(super) async fn create_ticket(
     State(gateway): GatewayState,
@@ -24,12 +28,13 @@ pub(super) async fn create_ticket(
     Ok(Json(Ticket { ticket }))
 }
 
-/// The extension of a `PUT` or `DELETE` request: its ticket among the requests for its path.
+/// The extension of a `PUT` or `DELETE` request: its ticket among the requests for its path, or
+/// `None` if a later one has overtaken it.
 #[derive(Clone, Copy)]
-pub(super) struct PathTicket(pub u64);
+pub(super) struct PathTicket(pub Option<u64>);
 
-/// Fails if a later `PUT` or `DELETE` for `path` has overtaken this one, which would otherwise bring
-/// back a replaced secret or setting.
+/// Fails if a `PUT` or `DELETE` has been delayed while a later one for `path` started. It would
+/// otherwise bring back a replaced setting.
 pub(super) async fn check_order(
     gateway: &Gateway,
     path: &str,
@@ -37,10 +42,13 @@ pub(super) async fn check_order(
 ) -> Result<PathTicket, ApiError> {
     // No function has such a name.
     let name = format!("/{}", blake3::hash(path.as_bytes()));
+    let is_delayed = start_time.elapsed() > MAX_CONCURRENT_AGE;
     let database = get_database(gateway)?;
     let ticket = database.reserve_ticket(&name, start_time.into_std(), 0);
-    let ticket = ticket.await.map_err(VersionError::from)?;
-    ticket.map(PathTicket).ok_or_else(create_superseded_error)
+    match ticket.await.map_err(VersionError::from)? {
+        None if is_delayed => Err(create_superseded_error()),
+        ticket => Ok(PathTicket(ticket)),
+    }
 }
 
 pub(super) fn create_superseded_error() -> ApiError {

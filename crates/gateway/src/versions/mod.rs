@@ -78,7 +78,8 @@ pub async fn set_paused(
         .set_paused(ticket, function_name, is_paused)
         .await?;
     let state = FunctionState::load_function(database, function_name).await?;
-    if !is_applied {
+    // A later command that has set the same value does not contradict this one.
+    if !is_applied && state.traffic.is_paused != is_paused {
         return Err(VersionError::Superseded(function_name.to_owned()));
     }
     tracing::info!(

@@ -8,7 +8,7 @@ use clonesafe_protocol::api::{COMMAND_AGE_HEADER, DeployEvent, Ticket};
 use clonesafe_protocol::keys::KeyRing;
 use reqwest::Method;
 
-use crate::cluster::{Cluster, TIMEOUT, TestResult, assert_error, create_deploy_request};
+use crate::cluster::{Cluster, POLLER, TIMEOUT, TestResult, assert_error, create_deploy_request};
 
 #[tokio::test]
 async fn image_of_an_abandoned_build_does_not_count_for_the_published_version() -> TestResult {
@@ -170,5 +170,52 @@ async fn secret_that_is_overtaken_after_its_ticket_is_not_stored() -> TestResult
     let set_secret = |ticket| database.set_secret(ticket, &ring, "echo", "KEY", Some("value"));
     assert_eq!(set_secret(tickets[1]).await?, SecretOutcome::Applied(1));
     assert_eq!(set_secret(tickets[0]).await?, SecretOutcome::Superseded);
+    Ok(())
+}
+
+#[tokio::test]
+async fn overtaken_request_for_the_same_state_succeeds() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    let gateway = &cluster.gateway;
+    let credential =
+        serde_json::json!({"name": "leaked", "scopes": ["invoke"], "lifetime_seconds": 600});
+    let creation = gateway
+        .create_post_request("/v1/credentials")
+        .json(&credential);
+    creation.send().await?.error_for_status()?;
+    // Every request is overtaken, and the later command has paused the function.
+    let sql = "CREATE OR REPLACE PROCEDURE clonesafe.reserve_ordered_ticket(
+            INOUT marker bigint[], name text, start_time_us bigint, spare_count integer,
+            INOUT new_ticket bigint DEFAULT NULL
+        ) LANGUAGE plpgsql AS $$
+        BEGIN
+            UPDATE clonesafe.functions SET is_paused = true, pause_ticket = 1000;
+            new_ticket := nullif(spare_count, 0);
+            CALL clonesafe.commit_with_marker(marker);
+        END $$";
+    cluster
+        .database
+        .query_rows(sql, parameters![], TIMEOUT)
+        .await?;
+    for (method, path, expected_status) in [
+        (Method::DELETE, "/v1/credentials/leaked", 200),
+        (Method::PUT, "/v1/functions/echo/pause", 200),
+        (Method::DELETE, "/v1/functions/echo/pause", 409),
+        (Method::PUT, "/v1/functions/echo/secrets/KEY", 409),
+    ] {
+        // A request that a busy machine delays by a second gets 409.
+        POLLER
+            .wait_until(
+                &format!("{method} {path} gets {expected_status}"),
+                async || {
+                    let request = gateway.create_request(method.clone(), path).body("value");
+                    request
+                        .send()
+                        .await
+                        .is_ok_and(|response| response.status() == expected_status)
+                },
+            )
+            .await;
+    }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use reqwest::{RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response};
 
 use crate::cluster::{
     Cluster, INVOKE_PATH, POLLER, TestResult, assert_error, create_deploy_request, get_header,
@@ -228,4 +228,32 @@ async fn large_payload_with_other_key_order_replays_while_new_requests_are_refus
     assert_replayed(&invoke(r#"{"b":2,"a":1}"#).await, "true");
     assert_error(invoke(r#"{"b":3,"a":1}"#).await, 422, "another payload").await;
     Ok(())
+}
+
+#[test]
+fn committed_request_is_not_refused_if_its_digest_is_late() -> TestResult {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().max_blocking_threads(1).build()?;
+    runtime.block_on(async {
+        let cluster = Cluster::start_nodes(1).await?;
+        let padding = " ".repeat(100_000);
+        let invoke = |json: &str| {
+            cluster
+                .gateway
+                .invoke_function("a", format!("{json}{padding}"))
+        };
+        assert_replayed(&invoke(r#"{"a":1,"b":2}"#).await, "false");
+        // No digest is computed while this occupies the only blocking thread.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        // The lookup of a refused request has a short timeout.
+        let is_unknown = async || {
+            let text = invoke(r#"{"b":2,"a":1}"#).await.text().await;
+            text.is_ok_and(|text| text.contains("cannot compare the payload"))
+        };
+        POLLER
+            .wait_until("the outcome is reported as unknown", is_unknown)
+            .await;
+        Ok(())
+    })
 }
