@@ -4,11 +4,12 @@
 -- Removes each comment, and each literal unless keeps_literals. A source with other kinds of
 -- quotation stays as it is.
 CREATE FUNCTION clonesafe_api.strip_source(source text, keeps_literals boolean) RETURNS text
-LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $body$
-    SELECT CASE WHEN source ~ E'\\$\\w*\\$|\\\\''' THEN source ELSE regexp_replace(source,
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+    RETURN CASE WHEN source ~ E'\\$\\w*\\$|\\\\''' THEN source ELSE regexp_replace(source,
         E'(''[^'']*'')|("[^"]*")|--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/',
         CASE WHEN keeps_literals THEN E'\\1\\2' ELSE E'\\2 ' END, 'g') END;
-$body$;
+END $body$;
 
 -- Returns the given functions and those that they call. The name of a call in a function with has_fixed_names
 -- is not resolved by the caller's search_path.
@@ -28,7 +29,7 @@ BEGIN
             SELECT oid FROM pg_proc WHERE oid::bigint >= 16384 AND pronamespace <> 'clonesafe_api'::regnamespace
                 AND (has_definer OR caller.prosecdef OR has_schema_privilege(pronamespace, 'USAGE')) AND proname = ANY (ARRAY(
                 SELECT coalesce(parts[1], lower(parts[2]))::name FROM regexp_matches(
-                    coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc),
+                    clonesafe_api.strip_source(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc), true),
                     E'(?:"([^"]+)"|(\\w+))\\s*\\(', 'g') AS parts))
             OFFSET 0
         ) AS callee
@@ -64,7 +65,11 @@ END $$;
 -- Older hosts call this one, whose first definition would take the set_config below for a write.
 CREATE OR REPLACE FUNCTION clonesafe_api.can_write(function_name text) RETURNS boolean
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT clonesafe_api.classify_routines(ARRAY[function_name], NULL) ~ 'w';
+    SELECT clonesafe_api.classify_routines(ARRAY[function_name], NULL) ~ 'w' OR EXISTS (
+        SELECT FROM pg_proc AS routine, pg_proc AS callee
+        WHERE routine.proname = function_name::name AND routine.provolatile = 'v' AND routine.oid >= 16384
+            AND callee.oid >= 16384 AND callee.provolatile = 'v' AND callee.pronamespace <> 'clonesafe_api'::regnamespace
+            AND strpos(lower(routine.prosrc), lower(callee.proname)) > 0);
 $$;
 
 -- Returns the views and the tables with policies through which a plain query can write or lock.
@@ -160,7 +165,8 @@ BEGIN
         CASE substring(arguments, E'^(?:[^()]|\\((?:[^()]|\\([^()]*\\))*\\))*,'
             '\\s*(true|false|''+(?:true|false|t|f|on|off)''+)(?:::\\w+)?\\s*\\)') ~ 't|on'
             WHEN true THEN 'block' WHEN false THEN 'session' END,
-        NOT is_fixed AND code !~ E'\\.\\s*"?set_config'
+        NOT is_fixed AND code !~ E'\\.\\s*"?set_config' AND NOT EXISTS (
+            SELECT FROM sources WHERE code ~ E'\\m(re)?set\\s+(local\\s+|session\\s+)?(search_path|schema)')
     FROM sources, regexp_split_to_table(code, E'\\mset_config"?\\s*\\(') WITH ORDINALITY AS part (arguments, number)
     WHERE number > 1
     UNION ALL

@@ -77,6 +77,8 @@ pub(crate) struct Effects {
     pub(crate) has_from_clause: bool,
     pub(crate) cursor_use: Option<CursorUse>,
     pub(crate) cursor_name: String,
+    /// It evaluates expressions, in which an operator or a default can hide a write.
+    pub(crate) is_query: bool,
     /// It has a query besides the statement itself.
     pub(crate) has_subquery: bool,
     /// The one table that a query without a locking clause reads.
@@ -203,6 +205,7 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
     if effects.kind != Kind::Other {
         effects.kind = kind;
     }
+    effects.is_query = is_query && !first_word.is_empty();
     effects.is_notifying |= first_word == "notify";
     effects.cursor_use = match first_word.as_str() {
         "declare" => Some(CursorUse::Declare),

@@ -42,3 +42,13 @@ async fn known_issue_blocks_share_a_transaction_id() {
     ]);
     assert_last_result(steps, "2", "two blocks have one transaction ID").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the program was not acknowledged")]
+async fn known_issue_session_value_of_an_unknown_scope_is_refused() {
+    let steps = json!([
+        ["a", "query", "SELECT set_scoped_tenant('x', false)"],
+        ["a", "query", "SHOW app.tenant"],
+    ]);
+    assert_last_result(steps, "x", "the session value is lost").await;
+}

@@ -42,8 +42,7 @@ async fn read_balance_after(
 
 #[tokio::test]
 async fn statement_waits_for_the_lock_of_another_connection() {
-    let builder = Cluster::create_builder().inject_faults(&["extend_sql_grace_period"]);
-    let mut cluster = start_program_cluster(builder).await;
+    let mut cluster = start_program_cluster(Cluster::create_builder()).await;
     let advisory_lock = "SELECT pg_advisory_xact_lock(5)";
     for (lock, statement) in [
         (ROW_LOCK, ROW_LOCK),
@@ -72,22 +71,8 @@ async fn statement_waits_for_the_lock_of_another_connection() {
         (ROW_LOCK, "TABLE locked_accounts"),
         ("TABLE locked_accounts", ROW_LOCK),
         ("TABLE locked_accounts", "TABLE locked_accounts"),
-        (
-            ROW_LOCK,
-            "BEGIN; DECLARE rows CURSOR FOR SELECT add_amount(1, 0); FETCH rows; COMMIT",
-        ),
-        (
-            "UPDATE accounts SET balance = 0 WHERE id = 1",
-            "SELECT sum(balance) FROM accounts",
-        ),
-        (
-            "UPDATE accounts SET balance = 0 WHERE id = 1",
-            "SELECT count(*) FROM accounts WHERE balance > 0",
-        ),
-        (
-            "UPDATE accounts SET balance = 0 WHERE id = 1",
-            "INSERT INTO audits (note) VALUES (get_balance(1))",
-        ),
+        (ROW_LOCK, "SELECT 1 ### 0"),
+        (advisory_lock, "LOCK items IN SHARE MODE"),
         ("SELECT add_amount(1, 0)", ROW_LOCK),
         (
             "LOCK items IN SHARE MODE",
@@ -117,6 +102,34 @@ async fn statement_waits_for_the_lock_of_another_connection() {
         read_balance_after(&cluster, "", ROW_LOCK, ROW_LOCK).await == "100"
     })
     .await;
+}
+
+/// These waits are bounded. The fault removes the bound, which a slow machine could exceed.
+#[tokio::test]
+async fn fetch_and_query_wait_for_the_block_of_another_connection() {
+    let builder = Cluster::create_builder().inject_faults(&["extend_sql_grace_period"]);
+    let cluster = start_program_cluster(builder).await;
+    for (lock, statement) in [
+        (
+            ROW_LOCK,
+            "BEGIN; DECLARE rows CURSOR FOR SELECT add_amount(1, 0); FETCH rows; COMMIT",
+        ),
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "SELECT sum(balance) FROM accounts",
+        ),
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "SELECT count(*) FROM accounts WHERE balance > 0",
+        ),
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "INSERT INTO audits (note) VALUES (get_balance(1))",
+        ),
+    ] {
+        let balance = read_balance_after(&cluster, "", lock, statement).await;
+        assert_eq!(balance, "7", "{statement} did not wait for {lock}");
+    }
 }
 
 #[tokio::test]
@@ -198,6 +211,12 @@ async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
     ]);
     run_program(&cluster, steps).await;
     for notification in ["NOTIFY events", "SELECT send_event()"] {
+        let steps = json!([
+            ["a", "query", "BEGIN; SELECT 1"],
+            ["b", "query", notification],
+            ["a", "query", "ROLLBACK"]
+        ]);
+        run_program(&cluster, steps).await;
         let steps = json!([
             ["a", "query", format!("BEGIN; {insert}")],
             ["b", "query", notification],

@@ -258,4 +258,12 @@ async fn deferred_trigger_refuses_a_commit_by_the_settings_of_its_block() {
         let steps = json!([["a", "query", block], ["b", "query", last_statement]]);
         assert_program_fails(&cluster, steps, expected_message).await;
     }
+    let posting = "BEGIN; INSERT INTO postings DEFAULT VALUES";
+    let steps = json!([
+        ["a", "query", format!("SET app.tenant = 'x'; {posting}")],
+        ["b", "query", format!("SET app.tenant = 'y'; {posting}")],
+        ["a", "query", "COMMIT"],
+        ["b", "query", "COMMIT"],
+    ]);
+    assert_program_fails(&cluster, steps, "have left deferred triggers").await;
 }

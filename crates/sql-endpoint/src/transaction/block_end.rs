@@ -45,17 +45,21 @@ impl BlockEnds {
 
 impl Transaction {
     /// Completes the blocks that have ended since the last statement.
-    pub(super) async fn finish_blocks(&mut self) -> Result<(), GuestError> {
+    pub(super) async fn finish_blocks(&mut self, caller: &Caller<'_>) -> Result<(), GuestError> {
         let ends = &mut self.block_ends;
         if ends.is_schema_plain {
             (ends.trigger_settings, ends.has_mixed_settings) = (None, false);
         }
+        let statement = self.temporary_tables.take_statement();
+        if ends.trigger_settings.is_some() || statement.is_some() {
+            self.verify_readers(caller, true).await?;
+        }
         // The triggers of an open block would run too, before that block is complete.
-        if ends.trigger_settings.is_some() && self.locks.blocks.is_empty() {
+        if self.block_ends.trigger_settings.is_some() && self.locks.blocks.is_empty() {
             self.release_readers();
             self.run_triggers(ISOLATED_ID).await?;
         }
-        if let Some(statement) = self.temporary_tables.take_statement() {
+        if let Some(statement) = statement {
             self.release_readers();
             self.frames.record_write(ISOLATED_ID);
             self.run_block_end(&self.applied_settings.clone(), vec![statement])
@@ -67,7 +71,7 @@ impl Transaction {
     /// Ends the savepoints of the blocks that hold nothing. Their rollback would undo what runs next.
     fn release_readers(&mut self) {
         for id in Vec::from_iter(self.frames.list_owners()) {
-            if !self.locks.blocks.contains_key(&id) {
+            if self.locks.verified_ids.contains(&id) {
                 self.frames.release_frames(id, 0);
             }
         }

@@ -237,9 +237,14 @@ impl Locks {
         usage: Usage,
     ) -> bool {
         let has_row_locks = |block: &Block| block.has_row_locks;
+        // The statement's own savepoint is the newest, and has an ID only if it has used one.
+        let own_id = usage.find_new_id(&self.usage);
+        let has_volatile_call = self.has_volatile_call(&caller.effects.called_names);
+        let has_hidden_write =
+            own_id.is_some() && !caller.effects.takes_locks() && !has_volatile_call;
         let overlap = Overlap {
             effects: caller.effects,
-            has_volatile_call: self.has_volatile_call(&caller.effects.called_names),
+            has_volatile_call: has_volatile_call || has_hidden_write,
             is_locking_fetch: caller.effects.has_locking_clause
                 && (is_continued || caller.effects.cursor_use == Some(CursorUse::Fetch)),
             target_ids,
@@ -268,9 +273,9 @@ impl Locks {
         block.has_locks = true;
         block.record_usage(&usage, &self.usage);
         block.table_ids.extend(target_ids);
-        // The statement's own savepoint is the newest, and has an ID only if it has used one.
-        let own_id = usage.transaction_ids.last();
-        let own_id = own_id.filter(|id| !self.usage.transaction_ids.contains(id));
+        if has_hidden_write {
+            block.record_hidden_locks();
+        }
         block.transaction_ids.extend(own_id);
         self.usage = usage;
         true

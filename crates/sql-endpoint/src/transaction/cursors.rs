@@ -108,6 +108,7 @@ fn create_fetch_effects(query: &Effects) -> Effects {
         has_locking_clause: query.has_locking_clause,
         is_notifying: query.is_notifying,
         has_from_clause: true,
+        is_query: true,
         cursor_use: Some(CursorUse::Fetch),
         ..Effects::default()
     }

@@ -173,7 +173,7 @@ impl Transaction {
         let closed_names = &mut self.cursors.closed_names;
         closed_names.append(&mut caller.worker.closed_portal_names.lock());
         self.verify_failures().await?;
-        self.finish_blocks().await?;
+        self.finish_blocks(caller).await?;
         if let Some(time) = self.wait_for_triggers(caller)? {
             return Ok(Attempt::Blocked(time));
         }
@@ -190,7 +190,7 @@ impl Transaction {
             self.has_foreign_block(caller).await?;
             self.resolve_calls(caller).await?;
         }
-        let digests = match self.may_take_locks(caller) {
+        let digests = match caller.effects.may_take_locks() || caller.effects.is_query {
             true => self.compute_digests(caller.id).await,
             false => Digests::default(),
         };
@@ -439,8 +439,8 @@ impl Transaction {
         owner: ConnectionId,
         kept_count: usize,
     ) -> Result<(), GuestError> {
-        // A block that has only read has nothing to undo, so other connections' later writes can stay.
-        if !self.locks.blocks.contains_key(&owner) && !self.frames.can_roll_back(owner, kept_count)
+        // A block that the database shows to have only read has nothing to undo, so other connections' later writes can stay.
+        if self.locks.verified_ids.contains(&owner) && !self.frames.can_roll_back(owner, kept_count)
         {
             self.frames.release_frames(owner, kept_count);
         }

@@ -19,6 +19,7 @@ use super::usage::{TableId, USAGE_SQL, Usage};
 use super::{Caller, Transaction};
 use crate::effects::CursorUse;
 use crate::error::{GuestError, find_error_code};
+use crate::frames::ConnectionId;
 use crate::literals::{list_values, quote_text, quote_texts};
 
 /// Bounds the wait of a statement that is likely to fail the invocation if it runs beside the other block.
@@ -75,37 +76,47 @@ impl Transaction {
         if has_block(&self.locks) {
             self.resolve_calls(caller).await?;
         }
-        let Locks {
-            reader_ids, blocks, ..
-        } = &self.locks;
         // A write that is undone, to wait, would leave its ID on the caller's earlier savepoints.
         let may_wait = has_block(&self.locks) && self.may_take_locks(caller);
+        self.verify_readers(caller, may_wait).await?;
+        Ok(has_block(&self.locks))
+    }
+
+    /// Asks the database whether the blocks that seem to have only read have written.
+    pub(super) async fn verify_readers(
+        &mut self,
+        caller: &Caller<'_>,
+        includes_caller: bool,
+    ) -> Result<(), GuestError> {
         let has_views = self.locks.has_locking_relations == Some(true);
-        if (reader_ids.iter())
-            .any(|id| (*id != caller.id || may_wait) && (has_views || !blocks.contains_key(id)))
-        {
-            self.measure_usage(caller, None).await?;
-            let Locks {
-                reader_ids,
-                verified_ids,
-                blocks,
-                usage,
-                ..
-            } = &mut self.locks;
-            for id in reader_ids.drain() {
-                // The transaction has the first ID, and a savepoint gets one with its first write.
-                let has_id = (self.frames.find_first_index(id))
-                    .is_some_and(|index| index + 1 < usage.transaction_ids.len());
-                if usage.has_locking_view || has_id && !blocks.contains_key(&id) {
-                    let block = blocks.entry(id).or_default();
-                    block.record_hidden_locks();
-                    block.record_usage(usage, &Usage::default());
-                } else if !blocks.contains_key(&id) {
-                    verified_ids.insert(id);
-                }
+        let is_unverified = |id: &ConnectionId| {
+            (*id != caller.id || includes_caller)
+                && (has_views || !self.locks.blocks.contains_key(id))
+        };
+        if !self.locks.reader_ids.iter().any(is_unverified) {
+            return Ok(());
+        }
+        self.measure_usage(caller, None).await?;
+        let Locks {
+            reader_ids,
+            verified_ids,
+            blocks,
+            usage,
+            ..
+        } = &mut self.locks;
+        for id in reader_ids.drain() {
+            // The transaction has the first ID, and a savepoint gets one with its first write.
+            let has_id = (self.frames.find_first_index(id))
+                .is_some_and(|index| index + 1 < usage.transaction_ids.len());
+            if usage.has_locking_view || has_id && !blocks.contains_key(&id) {
+                let block = blocks.entry(id).or_default();
+                block.record_hidden_locks();
+                block.record_usage(usage, &Usage::default());
+            } else if !blocks.contains_key(&id) {
+                verified_ids.insert(id);
             }
         }
-        Ok(has_block(&self.locks))
+        Ok(())
     }
 
     /// A query's text can be replaced with one that hides other blocks' rows.
@@ -115,7 +126,7 @@ impl Transaction {
         statement: &mut SqlStatement,
     ) -> Result<Admission, GuestError> {
         let effects = caller.effects;
-        if !effects.may_use_tables() || is_injected("skip_overlap_check") {
+        if !effects.may_use_tables() && !effects.is_query || is_injected("skip_overlap_check") {
             return Ok(Admission::Alone);
         }
         let has_foreign_block = self.has_foreign_block(caller).await?;
@@ -158,7 +169,12 @@ impl Transaction {
         output: &[u8],
         usage: Usage,
     ) -> Result<Option<Instant>, GuestError> {
-        let dirty_ids = self.list_dirty_ids(caller, target_ids, &usage);
+        let dirty_ids = self.list_dirty_ids(
+            caller,
+            !is_repeatable(caller, statement),
+            target_ids,
+            &usage,
+        );
         if !dirty_ids.is_empty()
             && is_repeatable(caller, statement)
             && let Some(end) = self.find_long_grace_end(caller)
@@ -166,7 +182,10 @@ impl Transaction {
             return Ok(Some(end));
         }
         self.check_dependent_tables(caller.id, Some(&usage))?;
-        if !self.may_take_locks(caller) && !usage.has_locking_view {
+        if !self.may_take_locks(caller)
+            && !usage.has_locking_view
+            && usage.find_new_id(&self.locks.usage).is_none()
+        {
             self.locks.usage = usage;
         } else if !(self.locks).accept_overlap(
             caller,
@@ -248,6 +267,7 @@ impl Transaction {
         for id in Vec::from_iter(self.locks.blocks.keys().copied()) {
             let block = &self.locks.blocks[&id];
             if !block.has_locks && !self.locks.has_volatile_call(&block.called_names) {
+                self.locks.reader_ids.insert(id);
                 self.locks.remove_block(id);
             }
         }

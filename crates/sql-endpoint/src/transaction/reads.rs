@@ -11,7 +11,7 @@ use bytes::Bytes;
 use clonesafe_protocol::rpc::SqlStatement;
 
 use super::blocks::{Block, Capability, Writes};
-use super::overlap::{Admission, is_repeatable};
+use super::overlap::Admission;
 use super::row_check::Selection;
 use super::usage::{TableId, Usage};
 use super::{Caller, Transaction};
@@ -58,18 +58,17 @@ impl Transaction {
         statement: &mut SqlStatement,
     ) -> Result<Admission, GuestError> {
         let (effects, locks) = (caller.effects, &self.locks);
-        let may_lock = locks.has_locking_relations == Some(true);
         let has_hidden_reads =
             effects.has_subquery || locks.has_capability(&effects.called_names, Capability::Read);
-        // A cursor has its snapshot from the statement that has opened it.
-        if !is_repeatable(caller, statement)
-            || !effects.has_from_clause && !has_hidden_reads
-            || !(locks.list_foreign_blocks(caller.id))
-                .any(|block| block.may_have_written || may_lock)
+        // It is measured all the same, since only the database can tell that it writes nothing.
+        if locks.list_foreign_blocks(caller.id).next().is_none() && !locks.has_dependents(caller.id)
         {
             return Ok(Admission::Alone);
         }
-        let source = effects.source.as_ref().filter(|_| !has_hidden_reads);
+        let source = effects
+            .source
+            .as_ref()
+            .filter(|_| !has_hidden_reads && !statement.is_continued);
         let source_name = source.map(|source| &statement.text[source.name.clone()]);
         let mut target_ids = self.measure_usage(caller, source_name).await?;
         let is_writer = |block: &&Block| target_ids.iter().any(|id| block.written_ids.contains(id));
@@ -117,7 +116,10 @@ impl Transaction {
                 !is_opaque && (!has_updates || names.is_some_and(is_unassigned))
             };
             // The query cannot see a row that a block has deleted, or has moved out of its condition.
-            let has_all_rows = are_unchanged(list_names(&text[condition.clone()]));
+            let has_all_rows = are_unchanged(list_column_names(
+                &text[table.start..condition.end],
+                0..table.len(),
+            ));
             if has_updates && !has_inserts && are_unchanged(list_column_names(&text, table.clone()))
             {
                 return Ok(Admission::Overlapping { target_ids });
@@ -150,6 +152,7 @@ impl Transaction {
     pub(super) fn list_dirty_ids(
         &self,
         caller: &Caller,
+        is_fetch: bool,
         target_ids: &[TableId],
         usage: &Usage,
     ) -> HashSet<TableId> {
@@ -160,7 +163,8 @@ impl Transaction {
                 target_ids.contains(id),
             );
             match effects.target.as_ref().map(|target| &target.rows) {
-                // The scans come later.
+                // A cursor has its snapshot from the statement that has opened it, and scans later.
+                _ if is_fetch && effects.kind == Kind::Read => false,
                 _ if effects.cursor_use == Some(CursorUse::Declare) => effects.kind == Kind::Read,
                 _ if effects.kind == Kind::Read => scan_count > 0 && !is_target,
                 // Any other scan is that of a constraint.

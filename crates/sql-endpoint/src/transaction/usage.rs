@@ -110,6 +110,12 @@ impl Usage {
         self.tables.iter().filter(is_written).map(|(id, _)| *id)
     }
 
+    /// Returns the ID of the newest savepoint, if that has first written since `before`.
+    pub(super) fn find_new_id(&self, before: &Self) -> Option<u32> {
+        let id = self.transaction_ids.last().copied();
+        id.filter(|id| !before.transaction_ids.contains(id))
+    }
+
     pub(super) fn count_scans(&self, before: &Self, id: TableId) -> u64 {
         (self.get_table(id).scan_count).saturating_sub(before.get_table(id).scan_count)
     }
