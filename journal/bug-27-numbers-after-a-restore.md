@@ -18,6 +18,9 @@ each history file, until 1,024 in a row are absent. That also works for archives
 some bound. Two other silent endings are refused before the data changes: a `restore_command` that finds nothing, and segments that a failed primary never archived.
 Data from a plain server is refused if its `restore_command` leads to a later timeline. A plain server whose settings were on its command line leaves no such evidence.
 
+The tester of this fix found that `up` checked only a member's backup, and paused for good at a recovery target. It now checks every archive, promotes at the target, and
+removes the target at its next start.
+
 `postgres --single` would need no polling, but makes no restartpoints, and so keeps the whole archive in `pg_wal`. The recovery runs with `archive_mode` off, or
 a recovery to an early target would archive a timeline that outranks the real one.
 

@@ -20,7 +20,8 @@ That fix needed `CLONESAFE_STATE_DIRECTORY`, and missed the last second. Now:
   A mapped file would need `unsafe`, and a page fault on a stalled disk would block a runtime thread.
 
 The model tester for the operator's tools started a node with another cluster's directory, and it declared the live database's commits lost. Markers now carry
-an ID of their database. With another ID, only that node refuses the database.
+an ID of their database. With another ID, only that node refuses the database. The tester of that fix got the same outage from a
+trial restore's directory, so the same now holds for the markers of a later restore.
 
 ## Tests
 

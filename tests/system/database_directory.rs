@@ -3,11 +3,37 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
 use std::process::Command;
 
 use clonesafe_postgres::find_postgres_directory;
 
 use crate::harness::{Cluster, Signal, run_command, wait_until};
+
+async fn back_up_database(cluster: &Cluster, backup_path: &Path) {
+    let data_path = cluster.get_data_directory().join("postgres/data");
+    let mut command = Command::new(
+        find_postgres_directory(&data_path)
+            .unwrap()
+            .join("pg_basebackup"),
+    );
+    let url = cluster.read_cluster_file().database_url;
+    command
+        .args(["--checkpoint=fast", "--dbname", &url, "--pgdata"])
+        .arg(backup_path);
+    run_command(command).await.assert_success();
+}
+
+async fn replace_data(data_path: &Path, backup_path: &Path) {
+    let mut command = Command::new("chown");
+    command
+        .args(["-R", "--reference"])
+        .arg(data_path)
+        .arg(backup_path);
+    run_command(command).await.assert_success();
+    fs::remove_dir_all(data_path).unwrap();
+    fs::rename(backup_path, data_path).unwrap();
+}
 
 #[tokio::test]
 async fn missing_database_is_refused_and_keeps_its_password() {
@@ -32,18 +58,7 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
         directory.join("postgres/data"),
         cluster.get_path().join("backup"),
     );
-    let mut command = Command::new(
-        find_postgres_directory(&data_path)
-            .unwrap()
-            .join("pg_basebackup"),
-    );
-    command.args([
-        "--checkpoint=fast",
-        "--dbname",
-        &cluster.read_cluster_file().database_url,
-    ]);
-    command.arg("--pgdata").arg(&backup_path);
-    run_command(command).await.assert_success();
+    back_up_database(&cluster, &backup_path).await;
     cluster.restart_nodes().await;
     // A marker that is saved from now on belongs to a process that started after the backup.
     let marker_path = directory.join("state/lease-0/commit-marker.json");
@@ -56,14 +71,7 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
         "archive_mode = on",
     )
     .unwrap();
-    let mut command = Command::new("chown");
-    command
-        .args(["-R", "--reference"])
-        .arg(&data_path)
-        .arg(&backup_path);
-    run_command(command).await.assert_success();
-    fs::remove_dir_all(&data_path).unwrap();
-    fs::rename(&backup_path, &data_path).unwrap();
+    replace_data(&data_path, &backup_path).await;
     let marker = fs::read(&marker_path).unwrap();
     cluster.restart_nodes().await;
     let events = cluster.run_client(&["events"]).await;
@@ -80,7 +88,8 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
 
     // The same marker in the current history is a commit that the database has lost.
     let mut lost_marker: serde_json::Value = serde_json::from_slice(&marker).unwrap();
-    lost_marker["restored_at_us"] = i64::MAX.into();
+    let query = "SELECT restored_at_us FROM clonesafe.history";
+    lost_marker["restored_at_us"] = cluster.query_count(query).await.into();
     cluster.allow_error("lacks commits that were acknowledged");
     // The node can replace the file before it is killed.
     let is_refused = async || {
@@ -113,6 +122,31 @@ async fn cluster_on_other_ports_does_not_contact_its_earlier_addresses() {
     assert!(
         listener.accept().is_err(),
         "a node used the earlier address"
+    );
+}
+
+#[tokio::test]
+async fn unreadable_archive_is_refused_and_a_recovery_target_ends_the_recovery() {
+    let mut cluster = Cluster::start_default().await;
+    let directory = cluster.get_data_directory().join("postgres");
+    let (data_path, backup_path) = (directory.join("data"), directory.join("backup"));
+    back_up_database(&cluster, &backup_path).await;
+    cluster.stop_nodes();
+    replace_data(&data_path, &backup_path).await;
+    fs::write(data_path.join("recovery.signal"), "").unwrap();
+    let settings_path = data_path.join("postgresql.auto.conf");
+    fs::write(&settings_path, "restore_command = 'cp unmounted/%f %p'").unwrap();
+    let output = run_command(cluster.create_up_command()).await;
+    output.assert_failure("the backup's first WAL segment");
+
+    let settings = "restore_command = 'cp pg_wal/%f %p'\nrecovery_target = immediate";
+    fs::write(&settings_path, settings).unwrap();
+    cluster.restart_nodes().await;
+    cluster.restart_nodes().await;
+    let settings = fs::read_to_string(settings_path).unwrap();
+    assert!(
+        !settings.contains("recovery_target"),
+        "the next backup would have the target"
     );
 }
 

@@ -2,14 +2,19 @@
 ALTER TABLE clonesafe.backfill_position REPLICA IDENTITY FULL;
 
 -- Exactly one row. It tells a node whether the markers on its disk are this database's.
-CREATE TABLE clonesafe.cluster_identity (cluster_id bigint PRIMARY KEY);
+CREATE TABLE clonesafe.cluster_identity (
+    cluster_id bigint PRIMARY KEY,
+    -- The latest restore that a node's disk has told of. It may have been a trial.
+    reported_restore_us bigint NOT NULL DEFAULT 0
+);
 INSERT INTO clonesafe.cluster_identity VALUES (1 + (random() * (1::bigint << 52))::bigint);
 
 -- Records a loss in the database, so that services that started after it refuse the database too. It
 -- also records the caller's last restore. If a clock that was behind has dated a later restore before
 -- that one, the next accept_restore then outranks it.
 --
--- The markers of another cluster_id prove no loss. With 0, the markers are this database's.
+-- Markers from a node's disk come with their cluster_id, and prove no loss if they are from another
+-- database or from a later restore, which may be a trial. With 0, the markers are this database's.
 CREATE PROCEDURE clonesafe.check_history_v2(
     writer_ids bigint[], sequences bigint[], INOUT restored_at_us bigint, INOUT cluster_id bigint,
     INOUT is_lost boolean DEFAULT NULL
@@ -19,7 +24,14 @@ DECLARE
     known_cluster_id bigint := cluster_id;
 BEGIN
     SELECT stored.cluster_id INTO cluster_id FROM clonesafe.cluster_identity AS stored;
-    IF known_cluster_id IN (0, cluster_id) AND EXISTS (
+    IF known_cluster_id = cluster_id
+        AND known_restore_us > (SELECT history.restored_at_us FROM clonesafe.history)
+    THEN
+        SET LOCAL synchronous_commit = local;
+        UPDATE clonesafe.cluster_identity SET reported_restore_us = known_restore_us
+        WHERE reported_restore_us < known_restore_us;
+        COMMIT;
+    ELSIF known_cluster_id IN (0, cluster_id) AND EXISTS (
         SELECT FROM unnest(writer_ids, sequences) AS known (id, last_sequence)
         WHERE last_sequence > 0 AND coalesce(
             -- Reads one row, unless prune_markers has left only a later marker.
@@ -60,9 +72,14 @@ END $$;
 CREATE OR REPLACE PROCEDURE clonesafe.accept_restore(highest_known_generation bigint DEFAULT 0)
 LANGUAGE plpgsql AS $$
 DECLARE
-    generation bigint := clonesafe.skip_lost_counters(highest_known_generation);
+    generation bigint;
     target_host_id text;
 BEGIN
+    -- This restore must outrank that one, and skip_lost_counters must see that the clock is behind.
+    UPDATE clonesafe.history SET restored_at_us = reported_restore_us, is_lost = true
+    FROM clonesafe.cluster_identity
+    WHERE reported_restore_us > greatest(restored_at_us, clonesafe.get_unix_time_us());
+    generation := clonesafe.skip_lost_counters(highest_known_generation);
     COMMIT;
     PERFORM clonesafe.extend_host_certificates();
     COMMIT;

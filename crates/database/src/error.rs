@@ -29,9 +29,9 @@ pub enum DatabaseError {
     )]
     LostHistory,
     #[error(
-        "this node's state directory has the commit markers of another database; correct the URL, empty \
-         the directory if the node has moved to another cluster or, after a restore from backup, run \
-         CALL clonesafe.accept_restore()"
+        "this node's state directory has the commit markers of another database, or of a later \
+         restore of this one; correct the URL, empty the directory if the node has left another \
+         cluster or a trial restore or, after a restore from backup, run CALL clonesafe.accept_restore()"
     )]
     ForeignMarkers,
     #[error(

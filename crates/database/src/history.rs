@@ -130,9 +130,8 @@ impl History {
             let (restored_at_us, cluster_id) =
                 check_markers(connection, &writer_ids, &sequences, origin).await?;
             // Only this node refuses. A restore of a backup that had no ID gives the database another.
-            if ![0, cluster_id].contains(&first.cluster_id)
-                && restored_at_us <= first.restored_at_us
-            {
+            let is_own = (restored_at_us, cluster_id) == origin || first.cluster_id == 0;
+            if !is_own && restored_at_us <= first.restored_at_us {
                 return Err(DatabaseError::ForeignMarkers);
             }
         }

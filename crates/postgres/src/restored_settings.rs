@@ -39,11 +39,15 @@ pub(crate) fn suspend_archiving(directory: &Path, account: &Account) -> Result<(
     })
 }
 
-/// A member is a standby at each start, and would stop its replay at the target or the timeline.
-pub(crate) fn remove_recovery_settings(directory: &Path, account: &Account) -> Result<()> {
+/// Removes the settings whose names start with one of `prefixes`.
+pub(crate) fn remove_settings(
+    directory: &Path,
+    account: &Account,
+    prefixes: &[&str],
+) -> Result<()> {
     let is_kept = |line: &&str| {
         let line = line.trim_start().to_ascii_lowercase();
-        !line.starts_with("recovery_target") && !line.starts_with("restore_command")
+        !prefixes.iter().any(|prefix| line.starts_with(prefix))
     };
     update_settings(directory, account, |text| {
         text.split_inclusive('\n').filter(is_kept).collect()

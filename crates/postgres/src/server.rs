@@ -15,7 +15,9 @@ use crate::installation::{find_postgres_directory, run_program};
 use crate::member::ArchiveRecovery;
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
-use crate::restored_settings::{has_recovery_signal, is_base_backup, suspend_archiving};
+use crate::restored_settings::{
+    has_recovery_signal, is_base_backup, read_settings, remove_settings, suspend_archiving,
+};
 use crate::settings::{ServerSize, USER_NAME, build_settings};
 use crate::writeback::TableWriteback;
 
@@ -29,8 +31,8 @@ pub struct PrivateServer {
     program_directory: PathBuf,
     account: Account,
     url: String,
-    /// The archive's newest timeline, while the backup of a member is recovered.
-    recovery_timeline: Option<u32>,
+    /// Empty unless the data is recovered from a WAL archive.
+    recovery_options: Vec<String>,
     _writeback: TableWriteback,
 }
 
@@ -59,14 +61,20 @@ impl PrivateServer {
         let password_path = directory.path.join(PASSWORD_FILE);
         let password = fs::read_to_string(&password_path).with_path("read", &password_path)?;
         suspend_archiving(&directory.path, &account)?;
-        // Only a member has this file, and only a member's archive skips timelines.
-        let is_member_data = data_directory.join("postgresql.base.conf").exists();
-        let recovery_timeline = match is_member_data && has_recovery_signal(&directory.path) {
-            true => ArchiveRecovery::open_directory(&directory)?.select_timeline()?,
-            false => None,
-        };
+        let mut recovery_options = Vec::new();
+        if has_recovery_signal(&directory.path) {
+            let timeline = ArchiveRecovery::open_directory(&directory)?.select_timeline()?;
+            recovery_options.extend(timeline.map(|id| format!("--recovery_target_timeline={id}")));
+            // By default, a recovery pauses at its target for good.
+            if !read_settings(&directory.path)?.contains("recovery_target_action") {
+                recovery_options.push("--recovery_target_action=promote".to_owned());
+            }
+        } else if !is_base_backup(&directory.path) {
+            // The next backup would have them, and its recovery would end at this one's target.
+            remove_settings(&directory.path, &account, &["recovery_target"])?;
+        }
         Ok(Self {
-            recovery_timeline,
+            recovery_options,
             directory,
             program_directory,
             account,
@@ -89,8 +97,7 @@ impl PrivateServer {
             .arg(self.directory.path.join(DATA_DIRECTORY));
         let settings_path = self.directory.path.join(SETTINGS_FILE);
         command.arg(format!("--config-file={}", settings_path.display()));
-        let timeline = self.recovery_timeline;
-        command.args(timeline.map(|timeline| format!("--recovery_target_timeline={timeline}")));
+        command.args(&self.recovery_options);
         Ok(command)
     }
 

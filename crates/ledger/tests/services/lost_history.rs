@@ -144,6 +144,31 @@ async fn restore_with_a_clock_that_is_behind_is_accepted_by_a_second_call() {
 }
 
 #[tokio::test]
+async fn saved_marker_of_a_later_restore_stops_no_other_node_and_dates_the_next_restore() {
+    let (_server, url, sql) = start_database().await;
+    Database::connect(&url).await.unwrap();
+    let trial_us = sql
+        .query_number("SELECT clonesafe.get_unix_time_us() + 3600000000")
+        .await;
+    let cluster_id = sql
+        .query_number("SELECT cluster_id FROM clonesafe.cluster_identity")
+        .await;
+    let check =
+        format!("CALL clonesafe.check_history_v2('{{7}}', '{{1}}', {trial_us}, {cluster_id})");
+    sql.execute_script(&check).await;
+    let lost_count = sql.count_rows("clonesafe.history WHERE is_lost").await;
+    assert_eq!(lost_count, 0, "a trial's marker has stopped the cluster");
+
+    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    let history = format!("clonesafe.history WHERE restored_at_us > {trial_us} AND NOT is_lost");
+    assert_eq!(
+        sql.count_rows(&history).await,
+        1,
+        "the node would still refuse the database"
+    );
+}
+
+#[tokio::test]
 async fn released_node_that_missed_a_restore_and_a_rotation_is_refused_alone() {
     let (_server, url, sql) = start_database().await;
     let database = Database::connect(&url).await.unwrap();

@@ -1,4 +1,4 @@
-//! Replays a WAL archive onto the base backup of a member.
+//! Replays a WAL archive onto the base backup of a member, and checks the archive of any backup.
 //!
 //! A term that promotes nobody leaves no history file in the archive, and PostgreSQL's search for the
 //! latest timeline ends at the first such gap without an error. So this module does that search.
@@ -20,7 +20,7 @@ use crate::files::{LockedDirectory, create_private_directory, remove_path};
 use crate::installation::{find_postgres_directory, run_program};
 use crate::orphans::kill_server_processes;
 use crate::restored_settings::{
-    has_recovery_signal, read_settings, remove_recovery_settings, suspend_archiving,
+    has_recovery_signal, read_settings, remove_settings, suspend_archiving,
 };
 
 /// The search ends after this many consecutive timelines without a history file.
@@ -36,7 +36,7 @@ const FETCH_SCRIPT: &str = r#"cd "$0" && for command; do
     output=$(sh -c "$command" 2>&1); status=$?
     [ $status -le 125 ] || { echo "$output" >&2; exit 1; }; echo $status; done"#;
 
-/// The stopped data of a member, and the archive that its settings name.
+/// The stopped data of a server, and the archive that its settings name.
 pub(crate) struct ArchiveRecovery {
     directory: PathBuf,
     program_directory: PathBuf,
@@ -66,7 +66,12 @@ impl ArchiveRecovery {
             self.check_recovered_timeline()?;
             suspend_archiving(&self.directory, &self.account)?;
         }
-        remove_recovery_settings(&self.directory, &self.account)
+        // A member is a standby at each start, and would stop its replay at the target or the timeline.
+        remove_settings(
+            &self.directory,
+            &self.account,
+            &["recovery_target", "restore_command"],
+        )
     }
 
     /// A plain server that ends its recovery at a missing segment still records the later timeline that
@@ -125,24 +130,24 @@ impl ArchiveRecovery {
                 .check_named_timeline(&setting, &control_data)
                 .map(|()| None);
         }
-        let segment_number = control_data.redo_lsn / control_data.wal_segment_bytes;
-        let name = format_segment_name(
-            control_data.checkpoint_timeline,
-            segment_number,
-            &control_data,
-        );
-        let later_timeline = self.find_later_timeline(&control_data)?;
-        if later_timeline.is_none() && !self.has_archived_file(&name)? {
-            return Err(PostgresError::IncompleteRecovery(format!(
-                "restore_command does not find {name}, the backup's first WAL segment; correct that \
-                 setting, or remove recovery.signal to restore the backup alone"
-            )));
-        }
-        let Some((timeline, history)) = later_timeline else {
-            return Ok(None);
+        let Some((timeline, history)) = self.find_later_timeline(&control_data)? else {
+            return self.check_first_segment(&control_data).map(|()| None);
         };
         self.check_timeline_switches(timeline, &history, &control_data)?;
         Ok(Some(timeline))
+    }
+
+    /// To PostgreSQL, an archive that it cannot read is one that ends with the backup.
+    fn check_first_segment(&self, control_data: &ControlData) -> Result<()> {
+        let number = control_data.redo_lsn / control_data.wal_segment_bytes;
+        let name = format_segment_name(control_data.checkpoint_timeline, number, control_data);
+        if self.has_archived_file(&name)? {
+            return Ok(());
+        }
+        Err(PostgresError::IncompleteRecovery(format!(
+            "restore_command does not find {name}, the backup's first WAL segment; correct that \
+             setting, or remove recovery.signal to restore the backup alone"
+        )))
     }
 
     fn check_named_timeline(&self, setting: &str, control_data: &ControlData) -> Result<()> {
@@ -150,10 +155,12 @@ impl ArchiveRecovery {
             Some(digits) => u32::from_str_radix(digits, 16),
             None => setting.parse(),
         };
-        // The other value is `current`, and PostgreSQL itself refuses a timeline without a history.
-        let Ok(timeline) = timeline else {
-            return Ok(());
-        };
+        // The other value is `current`.
+        let timeline = timeline.unwrap_or(control_data.checkpoint_timeline);
+        if timeline <= control_data.checkpoint_timeline {
+            return self.check_first_segment(control_data);
+        }
+        // PostgreSQL itself refuses a timeline without a history.
         let content = self
             .fetch_files(&[format!("{timeline:08X}.history")])?
             .remove(0);
@@ -164,13 +171,18 @@ impl ArchiveRecovery {
     /// Returns the archive's newest timeline and its history, if that is above the data's timeline.
     fn find_later_timeline(&self, control_data: &ControlData) -> Result<Option<(u32, History)>> {
         tracing::info!("searching the WAL archive for its newest timeline");
+        // Only a member has this file, and only a member's archive skips timelines.
+        let max_skipped_count = match self.directory.join("data/postgresql.base.conf").exists() {
+            true => MAX_SKIPPED_TIMELINE_COUNT,
+            false => 1,
+        };
         let mut newest = None;
         let mut first_timeline = control_data.checkpoint_timeline + 1;
         loop {
             let known_timeline = newest
                 .as_ref()
                 .map_or(control_data.checkpoint_timeline, |(timeline, _)| *timeline);
-            let timelines = first_timeline..known_timeline + 1 + MAX_SKIPPED_TIMELINE_COUNT;
+            let timelines = first_timeline..known_timeline + 1 + max_skipped_count;
             if timelines.is_empty() {
                 return Ok(newest);
             }
