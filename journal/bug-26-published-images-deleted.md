@@ -41,6 +41,9 @@ A trial restore on the bucket of a live cluster of 0.1.0 found no owner there, t
 takes an unowned store only after `claim_image_store()`. Without that call it cannot erase promptly either: a trial and a real restore have the same database, and see the same store
 while the original is down. `up` makes the call for a store in its own directory.
 
+The tester of this fix restored an early backup on the current store, claimed it, and then restored a later one. The first restore had revoked an old version and erased the objects
+that it shared with the current one. Such a version's remaining objects now stay for a day. `up`'s own call of `accept_restore` had also voided the operator's claim, and now keeps it.
+
 The manual's `cp -a` exited 1 when a temporary file vanished. Expired files vanish too, so no naming helps; the manual now uses `tar`, whose status tells that from an error.
 
 **Tests.** `system::restored_store` and `database::image_store`. **Cost.** One more write for each collected object. A backup that ran beside a revocation may lack that version.

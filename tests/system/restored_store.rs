@@ -88,6 +88,21 @@ async fn deletion_during_a_backup_erases_objects_and_the_restore_revokes_their_v
     fs::write(directory.join("restore-pending"), "").unwrap();
     cluster.allow_error("is not in the image store");
     cluster.restart_nodes().await;
+    let query = "SELECT count(*) FROM clonesafe.image_pins WHERE is_released";
+    wait_until("the version is released", async || {
+        cluster.query_count(query).await == 1
+    })
+    .await;
+    let query = "SELECT count(*) FROM clonesafe.image_objects";
+    let object_count = usize::try_from(cluster.query_count(query).await).unwrap();
+    assert!(
+        object_count > kept_count,
+        "objects that a later version may have were collected"
+    );
+    let client = cluster.connect_database().await;
+    let script = "SELECT clonesafe.lock_image_index();
+        UPDATE clonesafe.image_objects SET expires_at = now() WHERE expires_at IS NOT NULL";
+    client.batch_execute(script).await.unwrap();
     wait_until("the restored cluster has erased that version", async || {
         list_objects(&cluster).len() == kept_count
     })
@@ -175,4 +190,32 @@ async fn restored_database_erases_nothing_in_the_store_of_a_released_cluster_unt
         list_objects(&cluster).is_empty()
     })
     .await;
+}
+
+#[tokio::test]
+async fn up_claims_a_linked_store_only_if_the_operator_has() {
+    let mut cluster = Cluster::start_default().await;
+    cluster.stop_nodes();
+    let (directory, store) = (
+        cluster.get_data_directory(),
+        cluster.get_path().join("store"),
+    );
+    fs::rename(directory.join("store"), &store).unwrap();
+    std::os::unix::fs::symlink(&store, directory.join("store")).unwrap();
+    let query = "SELECT count(*) FROM clonesafe.image_store, clonesafe.history
+        WHERE claimed_restore_us = restored_at_us";
+    for expected_count in [0, 1] {
+        fs::write(directory.join("restore-pending"), "").unwrap();
+        cluster.restart_nodes().await;
+        assert_eq!(
+            cluster.query_count(query).await,
+            expected_count,
+            "the claim is wrong"
+        );
+        let client = cluster.connect_database().await;
+        client
+            .batch_execute("CALL clonesafe.claim_image_store()")
+            .await
+            .unwrap();
+    }
 }

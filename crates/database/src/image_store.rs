@@ -105,6 +105,14 @@ impl Database {
             .collect())
     }
 
+    /// Keeps the objects of `version_id` for a day, also if the version is revoked.
+    pub async fn delay_collection(&self, version_id: u64) -> Result<(), DatabaseError> {
+        let parameters = parameters![version_id.cast_signed()];
+        let call =
+            self.call_procedure("clonesafe.delay_image_collection", parameters, CALL_TIMEOUT);
+        call.await.map(drop)
+    }
+
     /// Returns the functions whose active versions need one of `missing_names`. If there is none, the
     /// restore at `restored_at_us` counts as verified.
     pub async fn conclude_store_check(

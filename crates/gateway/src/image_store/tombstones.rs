@@ -56,6 +56,8 @@ impl ImageStore {
                 version_id,
                 "revoking a version that was revoked or deleted after the backup"
             );
+            let delay = database.delay_collection(version_id);
+            delay.await.map_err(convert_database_error)?;
             let revocation = database.revoke_version(version_id);
             revocation.await.map_err(convert_database_error)?;
         }

@@ -163,8 +163,10 @@ pub async fn accept_pending_restore(
     let path = directory.get_path(RESTORE_MARKER);
     if path.exists() {
         tracing::info!("accepting the restore of the database");
+        // A claim holds for one call of `accept_restore`, and the operator's came before this one.
+        let is_claimed = database.load_store_identity().await?.is_claimed;
         database.accept_restore().await?;
-        if !has_bucket && has_own_store(directory) {
+        if is_claimed || (!has_bucket && has_own_store(directory)) {
             database.claim_store().await?;
         }
         fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
