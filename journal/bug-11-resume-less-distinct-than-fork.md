@@ -55,8 +55,8 @@ executable allows no marker, and a musl node is too plain to recognize without o
 
 - Child handlers alone would unlock what was never locked, so the checkpoint runs the prepare handlers. At first the other threads ran
   meanwhile, because OpenBLAS's joins its pool. A model tester showed that one then waits forever for a lock that the child handler replaces, in 10 of 10 workers.
-  They now run only once a handler waits for an event, or has slept for 5 s, as one that polls for a thread does. A thread that reaches the lock during such a wait is still
-  lost (`worker_known_issues.rs`). Nothing says which thread the handler waits for, and a thread in a replaced lock looks like an idle one of a pool. Parent handlers would release such a lock, but also
+  They now run only once a handler blocks, and a thread that reaches the lock then is still lost (`worker_known_issues.rs`). Keeping them stopped through a timed sleep was
+  built and undone: a model tester's handler that polled for a flush timed out, so every worker held the unflushed records. Nothing says which thread the handler waits for, and a thread in a replaced lock looks like an idle one of a pool. Parent handlers would release such a lock, but also
   one that the child handler has released.
 - A pool that resets its condition variable breaks if the old waiters continue. The restore compares each waiter count after the
   handlers, and leaves those threads stopped.

@@ -86,4 +86,5 @@ glibc's heaps, which need no zeros, and whose untrimmed chunks would make `mallo
 ## What remains
 
 A call whose number is computed can still be interrupted, as in musl's `syscall` function (`interrupted_discards.rs`), and so can any call in an image of format 1.
+A writable mapping that extends beyond the end of a deleted and closed file is taken for anonymous memory, and a discard zeroes it: denying that shape would deny most allocators' arenas.
 Those images keep the denial for the mappings above. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.

@@ -30,10 +30,11 @@ refuses it unless the manifest has `reseeds_itself = true`. An allowlist is impo
 
 Model testers found two groups. `set_word_pos` and a late `set_stream` leave a counter that is no multiple of four. And `rand_chacha` 0.10, an unused `ThreadRng` 0.9 and a `ThreadRng` after
 `reseed` had unknown layouts. The search now accepts any counter and stream next to an index. That makes more candidates, so each costs one read, and the last bytes of the
-buffer's words rule out arrays of numbers before any ChaCha block is computed.
+buffer's words rule out arrays of numbers before any ChaCha block is computed. The first version took every zero for an index, and needed 15 s more for 256 MiB of `f64` with 10% zeros. A zero now counts only with a small counter or after random words.
 
 An emptied buffer holds output that the key no longer proves. Accepting any random bytes before the number 64 could overwrite a secret key, so a further mark is
-required: ChaCha's constants, a `ReseedingRng`'s two equal lengths, or a counter or stream below 2^48.
+required: ChaCha's constants, a `ReseedingRng`'s two equal lengths, or the key's output at an early position. A small counter was accepted too, until a model tester's table of keys lost that of record 64.
+The zeros of a new `rand_chacha` 0.10 have that shape as well, so they count only in a process that links the crate.
 
 ## Statics
 
@@ -63,7 +64,7 @@ that each draw N values overlap with a probability of N / 2^47. Another multipli
 ## What remains
 
 - A stripped file has no symbol for these statics, and a stripped static program none for libc's generators.
-- A used generator of `rand_chacha` 0.10 whose buffer is empty, and whose counter and stream are both above 2^48.
+- A generator of `rand_chacha` that a seek has left with an empty buffer, if its earlier stream was above 15 or, in 0.10, it had produced more than 4 KiB.
 - An instance of `_random.Random` itself, which the garbage collector does not track. Subclasses are reseeded.
 - A stored ChaCha generator that serves as a shared key differs between workers. No search can tell that use from the other, so the changelog has an upgrade step.
 

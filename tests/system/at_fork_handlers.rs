@@ -1,6 +1,6 @@
 //! Python's at-fork handlers that fail, or that expect a parent to continue.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::Cluster;
 
@@ -43,20 +43,20 @@ def handler(event, context): return True";
 }
 
 #[tokio::test]
-async fn threads_continue_after_a_prepare_handler_has_blocked_them() {
+async fn parent_handler_sets_an_event_but_releases_no_lock() {
     const SOURCE: &str = "import os, threading
-is_running, lock, released_lock = threading.Event(), threading.Lock(), threading.RLock()
+is_running, lock = threading.Event(), threading.Lock()
+def pass_lock():
+    lock.release()
+    thread = threading.Thread(target=lock.acquire)
+    thread.start()
+    thread.join()
 os.register_at_fork(before=is_running.clear, after_in_parent=is_running.set)
-os.register_at_fork(before=lock.acquire, after_in_parent=lock.release)
-os.register_at_fork(
-    before=released_lock.acquire,
-    after_in_parent=released_lock.release,
-    after_in_child=lambda: released_lock.release(),
-)
+os.register_at_fork(before=lock.acquire, after_in_parent=lock.release, after_in_child=pass_lock)
 is_running.set()
-def handler(event, context): return [is_running.is_set(), not lock.locked()]";
-    let results = deploy_and_invoke(SOURCE).await;
-    assert_eq!(results, Value::from([true, true]), "a thread would wait");
+def handler(event, context): return {'is_set': is_running.is_set(), 'is_held': lock.locked()}";
+    let expected = json!({"is_set": true, "is_held": true});
+    assert_eq!(deploy_and_invoke(SOURCE).await, expected, "other states");
 }
 
 #[tokio::test]

@@ -358,12 +358,6 @@ async fn thread_does_not_wait_for_a_lock_that_a_child_handler_replaces() {
 }
 
 #[tokio::test]
-async fn thread_does_not_reach_a_lock_while_a_prepare_handler_sleeps() {
-    let is_waiting = is_thread_left_waiting("time.sleep(1)").await;
-    assert!(!is_waiting, "the thread still waits");
-}
-
-#[tokio::test]
 async fn prepare_handler_can_poll_for_another_thread() {
     let is_waiting =
         is_thread_left_waiting("lock.release()\n    while thread.is_alive(): time.sleep(0.01)");

@@ -147,3 +147,21 @@ async fn polars_and_arrow_repeat_without_the_search() {
     let repeats = list_data_library_repeats(&["keep_native_generators"], "").await;
     assert_eq!(repeats.len(), 2, "a value is distinct: {repeats:?}");
 }
+
+/// Record 64 has the shape of a generator whose buffer is empty.
+#[tokio::test]
+async fn table_of_keys_is_not_taken_for_generators() {
+    const SOURCE: &str = "import hashlib, os
+def create_table(create_padding):
+    records = (index.to_bytes(4, 'little') + create_padding(252) + os.urandom(32) for index in range(99))
+    return bytearray(b''.join(records))
+tables = [create_table(bytes), create_table(os.urandom)]
+def compute_digests(): return [hashlib.sha256(table).hexdigest() for table in tables]
+expected_digests = compute_digests()
+def handler(event, context): return compute_digests() == expected_digests";
+    let cluster = Cluster::start_default().await;
+    let directory = cluster.write_python_function("keys", SOURCE, SETTINGS);
+    cluster.deploy_directory(directory, &[]).await;
+    let response = (cluster.get_client()).invoke_until_acknowledged("keys", "request", "{}");
+    assert_eq!(response.await.parse_json(), true, "a key has changed");
+}

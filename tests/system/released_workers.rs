@@ -18,12 +18,15 @@ with open('/tmp/table', 'w+b') as file:
     file.write(b'x' * LENGTH)
     file.flush()
     regions = {'file': mmap.mmap(file.fileno(), LENGTH, access=mmap.ACCESS_COPY)}
+    libc.mmap.restype = ctypes.c_long
+    long_address = libc.mmap(None, 2 * LENGTH, 3, mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0))
 os.unlink('/tmp/table')
 # An allocator uses a part of what it has reserved. A unique flag keeps the area from merging.
 regions['arena'] = mmap.mmap(-1, 8 * LENGTH, flags=mmap.MAP_PRIVATE)
 regions['arena'].madvise(mmap.MADV_RANDOM)
-regions['arena'].write(b'x' * LENGTH)
+regions['arena'].write(b'x' * 2 * LENGTH)
 addresses = {name: ctypes.addressof(ctypes.c_char.from_buffer(regions[name])) for name in regions}
+addresses['beyond_file'] = long_address
 addresses['heap'] = (libc.sbrk(2 * LENGTH) | 4095) + 1
 ctypes.memset(addresses['heap'], ord('x'), LENGTH)
 def discard_pages(address):
@@ -47,7 +50,7 @@ def handler(event, context):
 #[tokio::test]
 async fn released_image_discards_anonymous_memory_and_keeps_a_mapped_file() {
     let (zeroed, denied) = (json!([0, 0]), json!([nix::libc::ENOSYS, b'x']));
-    let expected = json!({"arena": zeroed, "new": zeroed, "file": denied, "heap": denied});
+    let expected = json!({"arena": zeroed, "new": zeroed, "file": denied, "beyond_file": denied, "heap": denied});
     assert_eq!(discard_in_released_image().await, expected, "other results");
 }
 

@@ -90,7 +90,7 @@ def handler(event, context):
 
 #[tokio::test]
 #[should_panic(expected = "a thread waits for a lock that was replaced")]
-async fn known_issue_thread_reaches_a_lock_while_a_prepare_handler_waits_for_an_event() {
-    let is_waiting = is_thread_left_waiting("threading.Event().wait(3)").await;
+async fn known_issue_thread_reaches_a_lock_while_a_prepare_handler_sleeps() {
+    let is_waiting = is_thread_left_waiting("time.sleep(3)").await;
     assert!(!is_waiting, "a thread waits for a lock that was replaced");
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clonesafe_sandbox::{Context, SystemError, list_threads};
 use rustix::process::{Pid, Signal, kill_process};
@@ -19,8 +19,6 @@ use crate::error::CheckpointError;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A function that uses more CPU time may be spinning until another thread does something.
 const MAX_SOLITARY_CPU_TIME: Duration = Duration::from_secs(5);
-/// A function that sleeps for longer may be polling until another thread does something.
-const MAX_SOLITARY_SLEEP_TIME: Duration = Duration::from_secs(5);
 const STATE_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// The bytes below the stack pointer that the interrupted function may use.
 const RED_ZONE_SIZE: u64 = 128;
@@ -29,7 +27,7 @@ const STACK_ALIGNMENT: u64 = 16;
 pub(super) struct GuestCaller {
     /// Has only the calling thread.
     tracer: Tracer,
-    /// These stay stopped until a function waits for an event. One that ran could reach a lock that a prepare
+    /// These stay stopped until a function waits. One that ran could reach a lock that a prepare
     /// handler has taken, and wait forever if the child handler replaces that lock.
     other_threads: RefCell<Vec<StoppedThread>>,
     stack_pointer: u64,
@@ -158,25 +156,19 @@ impl GuestCaller {
         self.write_stack(registers.rsp, &return_address.to_le_bytes())?;
         write_registers(tid, registers)?;
         let release_time = read_cpu_time(self.tracer.pid) + MAX_SOLITARY_CPU_TIME;
-        let sleep_deadline = Instant::now() + MAX_SOLITARY_SLEEP_TIME;
         while (registers.rip, registers.rsp) != (return_address + 2, self.stack_pointer) {
-            let sleep_deadline = is_timed_sleep(&registers).then_some(sleep_deadline);
-            self.run_to_syscall_stop(release_time, sleep_deadline)?;
+            self.run_to_syscall_stop(release_time)?;
             registers = read_registers(tid)?;
         }
         let result = std::mem::replace(&mut registers.orig_rax, libc::SYS_getpid.cast_unsigned());
         write_registers(tid, registers)?;
-        self.run_to_syscall_stop(release_time, None)?;
+        self.run_to_syscall_stop(release_time)?;
         Ok(result)
     }
 
     /// Delivers the signals that arrive meanwhile. Lets the other threads continue once the calling
-    /// thread blocks, but not before `sleep_deadline`, or the process's CPU time exceeds `release_time`.
-    fn run_to_syscall_stop(
-        &self,
-        release_time: Duration,
-        sleep_deadline: Option<Instant>,
-    ) -> Result<(), CheckpointError> {
+    /// thread sleeps or the process's CPU time exceeds `release_time`.
+    fn run_to_syscall_stop(&self, release_time: Duration) -> Result<(), CheckpointError> {
         let (tid, mut signal) = (self.get_thread().tid, 0);
         while signal != SYSCALL_STOP_SIGNAL {
             control_thread(libc::PTRACE_SYSCALL, tid, signal.cast_unsigned() as usize)?;
@@ -185,24 +177,13 @@ impl GuestCaller {
                     _ if read_cpu_time(self.tracer.pid) > release_time => {
                         self.release_other_threads()?
                     }
-                    Some('S') if sleep_deadline.is_none_or(|time| Instant::now() > time) => {
-                        self.release_other_threads()?
-                    }
-                    Some('R' | 'D' | 'S') => std::thread::sleep(STATE_POLL_INTERVAL),
+                    Some('S') => self.release_other_threads()?,
+                    Some('R' | 'D') => std::thread::sleep(STATE_POLL_INTERVAL),
                     _ => break,
                 }
             }
             signal = wait_for_stop(tid)?.ok_or(CheckpointError::ProcessExited)?;
         }
         Ok(())
-    }
-}
-
-/// Returns whether `registers` belong to a system call that only waits for a time.
-fn is_timed_sleep(registers: &libc::user_regs_struct) -> bool {
-    match registers.orig_rax.cast_signed() {
-        libc::SYS_nanosleep | libc::SYS_clock_nanosleep => true,
-        libc::SYS_select | libc::SYS_pselect6 => registers.rdi == 0,
-        _ => false,
     }
 }

@@ -49,6 +49,7 @@ macro_rules! create_repositioned_generators {
             ("new", |_| {}),
             ("drawn", |generator| generator.fill_bytes(&mut [0; 8])),
             ("drained", |generator| {
+                generator.set_stream(3);
                 generator.fill_bytes(&mut [0; 256]);
                 generator.set_stream(1);
             }),

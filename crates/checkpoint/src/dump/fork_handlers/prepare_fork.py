@@ -6,7 +6,6 @@ It then executes the SDK's `_generators.py` in `sdk_generators`.
 
 from __future__ import annotations
 
-import _thread
 import functools
 import gc
 import importlib
@@ -108,26 +107,12 @@ def exit_after_failure(error: BaseException) -> None:
 
 
 def unblock_threads(before_handlers: list[Handler], parent_handlers: list[Handler]) -> None:
-    """Call the parent handlers that only undo `Event.clear` or a lock's `acquire`.
-
-    The threads that wait for those survive. A child handler may have released the lock already.
-    """
-
-    def identify_method(handler: Handler) -> tuple[int, object]:
-        return id(getattr(handler, "__self__", None)), getattr(handler, "__name__", None)
-
-    called_methods = set(map(identify_method, before_handlers))
+    """Call the parent handlers that only undo `Event.clear`: the waiting threads survive."""
     event_type = getattr(sys.modules.get("threading"), "Event", None)
     for handler in parent_handlers:
-        owner: Any = getattr(handler, "__self__", None)
-        name = identify_method(handler)[1]
-        if type(owner) is event_type:
-            if name == "set" and (id(owner), "clear") in called_methods:
-                handler()
-        elif type(owner) in (_thread.LockType, _thread.RLock) and name == "release":
-            is_held = owner.locked if type(owner) is _thread.LockType else owner._is_owned
-            if (id(owner), "acquire") in called_methods and is_held():
-                handler()
+        event: Any = getattr(handler, "__self__", None)
+        if type(event) is event_type and handler == event.set and event.clear in before_handlers:
+            handler()
 
 
 def adopt_finalizers(image_pid: int) -> None:

@@ -11,11 +11,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use clonesafe_sandbox::layout::PAGE_SIZE;
+use object::{Object, ObjectSection};
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rand_chacha::{ChaCha8Rng, ChaCha12Rng, ChaCha20Rng};
 
 use super::{Generator, MAX_GENERATOR_COUNT, is_large_word};
 use crate::dump::memory_scan::scan_words;
+use crate::dump::modules::{ModuleFile, Modules};
 use crate::format::Mapping;
 
 /// In the `chacha20` crate, which `rand` 0.10 uses, the key follows these bytes.
@@ -41,9 +43,23 @@ const RESEEDING_LAYOUTS: [(i64, i64); 4] = [(-272, -16), (-256, 64), (-256, 80),
 /// The buffer's offset in `rand_chacha` 0.10.
 const PRECEDING_BUFFER_OFFSET: i64 = -256;
 
+/// How many streams, and how many buffers of a stream, are compared with an emptied buffer.
+const EARLIER_POSITION_COUNT: u64 = 16;
+/// Parts of a symbol and of the paths in panic messages.
+const CRATE_NAMES: [(&str, &str); 3] = [
+    (".strtab", "11rand_chacha"),
+    (".rodata", "rand_chacha-0.10"),
+    (".rodata", "rand_core-0.10"),
+];
+
 type Buffer = [u8; BUFFER_LENGTH];
 
-pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Generator>> {
+pub(super) fn find_generators(
+    memory: &File,
+    modules: &Modules,
+    mappings: &[Mapping],
+) -> io::Result<Vec<Generator>> {
+    let links_crate = LazyCell::new(|| links_rand_chacha(modules));
     // The constants are aligned to only four bytes.
     let markers = [(*b"expand 3", 16), (*b"nd 32-by", 12)];
     let markers = markers.map(|(bytes, key_offset)| (u64::from_le_bytes(bytes), key_offset));
@@ -51,29 +67,33 @@ pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result
     let mut inspect_key = |key_address| {
         if key_address > last_key_address && generators.len() < MAX_GENERATOR_COUNT {
             let generator = Candidate::read_from(memory, key_address)
-                .and_then(|candidate| candidate.inspect_state());
+                .and_then(|candidate| candidate.inspect_state(&|| *links_crate));
             generators.extend(generator.inspect(|_| last_key_address = key_address));
         }
     };
-    // Bit N of each says whether the word N before the window can be that kind of index.
-    let (mut separate_index_bits, mut inline_index_bits) = (0u64, 0u64);
-    let empty_index = u64::from(EMPTY_INDEX);
+    let mut history = History::default();
     // Each candidate costs a read, so the words themselves must rule out most arrays. A generator
     // that can seek has any counter and stream, but its index is at a known offset.
     scan_words(memory, mappings, |address, words: [u64; 6]| {
-        let [second, third, fourth, counter, _, next_index] = words;
-        let is_index = next_index == empty_index || (next_index < empty_index && counter != 0);
+        history.push_word(words[0]);
+        // The window is two words past the key of a new or reseeded `ReseedingRng`.
+        if let [third, fourth, 0, 0, threshold, remaining_length] = words
+            && threshold != 0
+            && threshold == remaining_length
+            && is_large_word(third | fourth)
+        {
+            inspect_key(address - 16);
+        }
         // The window is one word past the key.
-        if is_index && is_key_end([second, third, fourth]) {
+        let [second, third, fourth, counter, _, next_index] = words;
+        if history.is_index(next_index, counter) && is_key_end([second, third, fourth]) {
             inspect_key(address - 8);
         }
-        let is_inline_index = (1..=empty_index).contains(&(words[0] & u64::from(u32::MAX)));
-        inline_index_bits = inline_index_bits << 1 | u64::from(is_inline_index);
-        separate_index_bits = separate_index_bits << 1 | u64::from(words[0] <= empty_index);
-        let follows_index = (separate_index_bits >> 2 | inline_index_bits >> 32) & 1 != 0;
         let [key_words @ .., counter, stream] = words;
+        let follows_index =
+            history.is_index(history.words[0], counter) || history.has_inline_index();
         let is_sequential =
-            is_counter(counter) && (stream == 0 || (1..MAX_STREAM_COUNTER).contains(&counter));
+            counter != 0 && is_counter(counter) && (stream == 0 || counter < MAX_STREAM_COUNTER);
         if let Some((_, key_offset)) = markers.iter().find(|marker| marker.0 == words[0]) {
             inspect_key(address + key_offset);
         } else if (is_sequential || follows_index) && is_key(key_words) {
@@ -81,6 +101,54 @@ pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result
         }
     })?;
     Ok(generators)
+}
+
+/// The words up to the first of the scan's window. Bit N of a set is for the word N before that one.
+#[derive(Default)]
+struct History {
+    words: [u64; 3],
+    inline_index_bits: u64,
+    zero_bits: u64,
+    /// Set if the word starts with the exponent of an ordinary floating-point number.
+    number_bits: u64,
+}
+
+impl History {
+    fn push_word(&mut self, word: u64) {
+        let is_inline_index = (1..=EMPTY_INDEX.into()).contains(&(word & u64::from(u32::MAX)));
+        self.words = [self.words[1], self.words[2], word];
+        self.inline_index_bits = self.inline_index_bits << 1 | u64::from(is_inline_index);
+        self.zero_bits = self.zero_bits << 1 | u64::from(word == 0);
+        self.number_bits = self.number_bits << 1 | u64::from(matches!(word >> 60 & 7, 3 | 4));
+    }
+
+    fn has_inline_index(&self) -> bool {
+        self.inline_index_bits >> 32 & 1 != 0
+    }
+
+    /// An index is 0 only after a seek, which has filled the buffer. Zeros are common in arrays, so
+    /// one counts only with a small `counter`, or after words that can be that buffer.
+    fn is_index(&self, word: u64, counter: u64) -> bool {
+        /// The 28 words that a preceding buffer has in each layout.
+        const BUFFER_MASK: u64 = ((1 << 28) - 1) << 3;
+        if word != 0 || counter == 0 {
+            let empty_index = u64::from(EMPTY_INDEX);
+            return word == empty_index || (word < empty_index && counter != 0);
+        }
+        counter < MAX_STREAM_COUNTER
+            || (self.zero_bits & BUFFER_MASK == 0
+                && (self.number_bits & BUFFER_MASK).count_ones() < 24)
+    }
+}
+
+fn links_rand_chacha(modules: &Modules) -> bool {
+    let find_name = |file: &ModuleFile| {
+        CRATE_NAMES.into_iter().find_map(|(section_name, name)| {
+            let bytes = file.section_by_name(section_name)?.data().ok()?;
+            memchr::memmem::find(bytes, name.as_bytes())
+        })
+    };
+    (modules.list_all_modules()).any(|module| modules.inspect_file(module, find_name).is_some())
 }
 
 fn is_counter(counter: u64) -> bool {
@@ -153,7 +221,7 @@ impl Candidate {
         .copied()
     }
 
-    fn inspect_state(&self) -> Option<Generator> {
+    fn inspect_state(&self, links_crate: &dyn Fn() -> bool) -> Option<Generator> {
         let words = self.read_bytes::<48>(0)?;
         let [key_words @ .., counter, stream]: [u64; 6] =
             std::array::from_fn(|index| u64::from_le_bytes(words.as_chunks().0[index]));
@@ -164,7 +232,7 @@ impl Candidate {
         let key_range = self.key_address..self.key_address + KEY_LENGTH;
         let state_ranges = match self.find_buffer(key, counter, stream) {
             Some(buffer_range) => vec![key_range, buffer_range],
-            None if !self.has_empty_buffer(counter, stream) => return None,
+            None if !self.has_empty_buffer(counter, stream, links_crate) => return None,
             // No output proves that the key is intact. In a stale copy, an allocator may have
             // replaced its first two words, and a pointer any other.
             None => (key_range.step_by(8).zip(key_words).skip(2))
@@ -182,12 +250,25 @@ impl Candidate {
     /// Returns the addresses of the output of `key`.
     fn find_buffer(&self, key: [u8; 32], counter: u64, stream: u64) -> Option<Range<u64>> {
         let block = counter.wrapping_sub(BUFFER_BLOCK_COUNT);
-        // `set_stream` does not refill an empty buffer.
-        let outputs =
-            LazyCell::new(|| [stream, 0].map(|stream| compute_outputs(key, stream, block)));
+        let outputs = LazyCell::new(|| {
+            let mut positions = vec![(stream, block)];
+            // A seek does not refill an empty buffer, which so holds the output of an earlier position.
+            let is_empty_index = |offset| self.read_bytes(offset) == Some([EMPTY_INDEX, 0, 0, 0]);
+            if [PRECEDING_BUFFER_OFFSET, -16, 48]
+                .into_iter()
+                .any(is_empty_index)
+            {
+                for number in 0..EARLIER_POSITION_COUNT {
+                    let early_block = number * BUFFER_BLOCK_COUNT;
+                    positions.extend([(number, block), (stream, early_block), (0, early_block)]);
+                }
+            }
+            let compute = |(stream, block)| compute_outputs(key, stream, block);
+            Vec::from_iter(positions.into_iter().flat_map(compute))
+        });
         BUFFER_OFFSETS.into_iter().find_map(|offset| {
             let buffer = self.read_bytes(offset).filter(is_random)?;
-            (outputs.as_flattened().iter()).find(|output| output[4..] == buffer[4..])?;
+            (outputs.iter()).find(|output| output[4..] == buffer[4..])?;
             let is_index = u32::from_le_bytes(*buffer.first_chunk()?) <= EMPTY_INDEX.into();
             let address = self.key_address.wrapping_add_signed(offset);
             Some(address + if is_index { 4 } else { 0 }..address + BUFFER_LENGTH as u64)
@@ -196,7 +277,7 @@ impl Candidate {
 
     /// A new buffer holds zeros. One that a seek or `reseed` has emptied holds old output, and counts
     /// only next to a further mark, because random bytes before the number 64 can be other data.
-    fn has_empty_buffer(&self, counter: u64, stream: u64) -> bool {
+    fn has_empty_buffer(&self, counter: u64, stream: u64, links_crate: &dyn Fn() -> bool) -> bool {
         let is_new = |buffer: &Buffer| buffer[4..] == [0; BUFFER_LENGTH - 4];
         let is_new_or_old = |buffer: &Buffer| is_new(buffer) || is_random(buffer);
         let has_inline_index = |offset, allows_old_output: bool| {
@@ -217,10 +298,10 @@ impl Candidate {
         let read_word = |offset| self.read_bytes(offset).map_or(0, u64::from_le_bytes);
         let is_reseeded =
             (counter, stream) == (0, 0) && read_word(48) != 0 && read_word(48) == read_word(56);
-        has_inline_index(
-            PRECEDING_BUFFER_OFFSET,
-            count_large_words(&[counter, stream]) < 2,
-        ) || (counter == 0 && has_layout(UNUSED_LAYOUTS, &|buffer| *buffer == [0; BUFFER_LENGTH]))
+        // A record with the number 64, zeros and a key has the same shape.
+        let is_aligned = self.key_address.is_multiple_of(16);
+        (is_aligned && has_inline_index(PRECEDING_BUFFER_OFFSET, false) && links_crate())
+            || (counter == 0 && has_layout(UNUSED_LAYOUTS, &|buffer| *buffer == [0; BUFFER_LENGTH]))
             || (is_reseeded && has_layout(RESEEDING_LAYOUTS, &is_new_or_old))
     }
 }
