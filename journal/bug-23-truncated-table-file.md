@@ -43,6 +43,9 @@ What failed on the way:
 - A primary with an unreadable page handed over just after a standby had died, whose status was still recent. The condition must now hold for 3 s.
 - A crash lost the record of an abort that had removed a new table's file, and the primary counted as damaged. A new file's size is now stored only
   once it has a durable page.
+- That left a transaction that outlasts a checkpoint, with which the model tester of this fix lost 20 of 20 rows beside one old disk. A crashed primary's empty or
+  missing file now counts only if the catalog uses it after replay. Letting no damaged member vote as an empty one would close the whole kind, but a crashed primary
+  usually has the most WAL, so real damage on it would then need an operator after each power loss.
 - The model tester of this fix made a healthy primary damaged with concurrent rollbacks: two rounds found two different files whose aborts were not flushed yet.
   A primary now flushes its WAL between the measurement and the search, and both rounds must find the same file.
 - The model tester of this fix removed `pg_wal`. The check then failed before each start, and the member was never rebuilt. Such an error now counts as a failed start.
@@ -65,5 +68,4 @@ A member of 488863d has no record until its first start on this version.
 **Open:** a running primary that writes to a zeroed or truncated page before the agent has seen it logs a new page, which replaces the good one on both
 standbys. Only PostgreSQL could check each read. Tablespaces and multixact files are not checked. Nor is the visibility map, whose bits are cleared
 without a new LSN, so only a comparison with every table page could find an old one (`known_issue_old_visibility_map_is_not_detected`).
-A transaction that creates a file, outlasts a checkpoint and aborts just before a crash still makes that one member count as damaged.
 `known_issue_primary_overwrites_a_page_that_it_has_just_lost` shows the first.

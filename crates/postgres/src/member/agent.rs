@@ -22,7 +22,7 @@ use super::identity::{
     read_database_id, read_identity, start_history,
 };
 use super::leadership::publish_leadership;
-use super::page_lsns::record_page_lsns;
+use super::page_lsns::{read_emptied_files, record_page_lsns};
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
@@ -259,14 +259,17 @@ impl<'a> Agent<'a> {
     /// Reads all pages before the server starts, and describes their damage, if there is any.
     async fn check_files(&self, control_data: ControlData) -> Result<(FileCheck, Option<String>)> {
         let context = self.context;
-        let (mut check, damage) = FileCheck::check_stopped_server(context, control_data).await?;
-        check.has_torn_pages &= !self.had_unreadable_page;
+        let timeline = timeline::trim_history_files(context)?;
         // The operator's consent covers a seed's lost WAL, and a backup's WAL is still to be replayed.
-        if control_data.is_crashed_primary
+        let has_crashed = control_data.is_crashed_primary
             && !is_seed(&context.get_path(""))
-            && !WalFiles::new(context, &control_data).is_backup(&control_data)
-        {
-            let timeline = timeline::trim_history_files(context)?;
+            && !WalFiles::new(context, &control_data).is_backup(&control_data);
+        let emptied_files = read_emptied_files(context, timeline);
+        let (mut check, damage) =
+            FileCheck::check_stopped_server(context, control_data, has_crashed, emptied_files)
+                .await?;
+        check.has_torn_pages &= !self.had_unreadable_page;
+        if has_crashed {
             record_page_lsns(context, timeline, &std::mem::take(&mut check.page_lsns))?;
         }
         Ok((check, damage))
@@ -403,8 +406,8 @@ impl<'a> Agent<'a> {
                 tracing::warn!("PostgreSQL cannot replay the WAL that it has received");
                 break;
             }
-            if self.probe.has_lost_wal {
-                self.last_damage = Some("the WAL ends before the LSN that was flushed".to_owned());
+            if let Some(description) = self.probe.damage.take() {
+                self.last_damage = Some(description);
             } else if self.probe.take_recovery_stall() {
                 self.last_damage = find_wal_damage(self.context).await;
             }

@@ -17,13 +17,14 @@ use super::file_sizes::{
     run_in_data_directory, write_record,
 };
 use super::identity::CONTROL_FILE;
-use super::page_lsns::PageLsns;
+use super::page_lsns::{EMPTIED_FILE_LSN, PageLsns};
 use super::page_schedule::PageSchedule;
 use super::pages::{PAGE_BYTES, Page, locate_file, read_pages};
 use super::process_group::ProcessGroup;
 use super::wal_files::WalFiles;
 use super::wal_search::{REMOVAL_FILTER, WalCursor};
 use crate::error::Result;
+use crate::writeback::FIRST_USER_FILE_NUMBER;
 
 /// Each round reads at most 32 MiB.
 const PAGES_PER_ROUND: u64 = 4096;
@@ -58,10 +59,13 @@ pub(super) struct FileCheck {
 }
 
 impl FileCheck {
-    /// Reads every page of a stopped server. Also describes the damage, if there is any.
+    /// Reads every page of a stopped server. Also describes the damage, if there is any, except for
+    /// `emptied_files` and, if the data `has_crashed` as a primary, further ones.
     pub(super) async fn check_stopped_server(
         context: &Context,
         mut control_data: ControlData,
+        has_crashed: bool,
+        emptied_files: PageLsns,
     ) -> Result<(Self, Option<String>)> {
         let wal_files = WalFiles::new(context, &control_data);
         let stored_record = read_record(context).await?;
@@ -86,7 +90,7 @@ impl FileCheck {
             record,
             schedule: PageSchedule::default(),
             unreadable_pages: BTreeMap::new(),
-            page_lsns: PageLsns::new(),
+            page_lsns: emptied_files,
             is_server_started: false,
             has_torn_pages: false,
         };
@@ -94,6 +98,7 @@ impl FileCheck {
         if has_record && let Err(error) = check.update_removals(context, true).await {
             tracing::warn!(%error, "cannot search the WAL");
         }
+        check.exclude_emptied_files(context, has_crashed);
         // A file that has just changed would be due again and again.
         let files = check.files.values_mut();
         files.for_each(|file| _ = file.change_time.get_or_insert_default());
@@ -106,6 +111,29 @@ impl FileCheck {
                     .unwrap_or(true);
                 return Ok((check, damage.map(|damage| damage.description)));
             }
+        }
+    }
+
+    /// A crash can lose the record of the abort or drop that removed a file. Such files are left to
+    /// the catalog, apart from the catalog's own.
+    fn exclude_emptied_files(&mut self, context: &Context, has_crashed: bool) {
+        for (path, size) in self.largest_sizes.iter().filter(|_| has_crashed) {
+            let mut numbers = locate_file(path).0.split('/').skip(1);
+            let is_user_file = path.starts_with("base/")
+                && numbers.any(|text| text.parse().ok() >= Some(FIRST_USER_FILE_NUMBER));
+            if is_user_file
+                && *size > 0
+                && self.files.get(path).is_none_or(|file| file.size == 0)
+                && self.record.removals.count_kept_pages(path) > 0
+                && !is_unlogged(context, path)
+            {
+                self.page_lsns.insert(path.clone(), EMPTIED_FILE_LSN);
+            }
+        }
+        for path in self.page_lsns.keys() {
+            self.largest_sizes.remove(path);
+            self.record.sizes.remove(path);
+            self.record.page_versions.remove(path);
         }
     }
 

@@ -1,10 +1,11 @@
 //! Finds pages of a crashed primary that are newer than its WAL, which the periodic record of the
-//! flushed LSN can miss.
+//! flushed LSN can miss, and files that it has emptied or lost. Only the catalog shows whether either
+//! matters, so they are recorded before replay and judged after it.
 
 use std::collections::BTreeMap;
 use std::fs;
 
-use super::context::Context;
+use super::context::{Context, DATA_DIRECTORY};
 use super::pages::locate_file;
 use super::process_group::ProcessGroup;
 use crate::election::Position;
@@ -14,6 +15,9 @@ use crate::files::write_private_file;
 /// Outlasts the first replay, after which the control file no longer shows the crash. Because of its
 /// name's prefix, `pg_basebackup` omits it and `pg_rewind` removes it.
 pub(super) const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_page_lsns";
+
+/// Stands for the LSN of a file that is empty or missing, and was not.
+pub(super) const EMPTIED_FILE_LSN: u64 = u64::MAX;
 
 /// The highest LSN of each file that has a page from after the last checkpoint's start.
 pub(super) type PageLsns = BTreeMap<String, u64>;
@@ -28,20 +32,35 @@ pub(super) fn read_page_lsns(context: &Context) -> Option<(u32, PageLsns)> {
     serde_json::from_slice(&fs::read(context.get_path(RECORD_FILE)).ok()?).ok()
 }
 
-/// Returns whether a relation that is in use has a page from after `position`, the end of replay.
+/// Describes a relation that is in use, and that was emptied or has a page from after `position`, the
+/// end of replay.
 ///
-/// An index build or a table rewrite writes pages before it flushes their WAL, but nothing reads its
-/// file unless it commits.
-pub(super) async fn has_page_after(context: &Context, position: Position) -> Result<bool> {
+/// An index build or a table rewrite writes pages before it flushes their WAL, and an abort removes
+/// files before it does. Nothing reads those files.
+pub(super) async fn find_damaged_relation(
+    context: &Context,
+    position: Position,
+) -> Result<Option<String>> {
     let (timeline, lsns) = read_page_lsns(context).unwrap_or_default();
     for (path, lsn) in lsns {
         if (timeline, lsn) > (position.timeline, position.replayed_lsn)
             && is_in_use(context, locate_file(&path).0).await?
         {
-            return Ok(true);
+            return Ok(Some(match lsn {
+                EMPTIED_FILE_LSN => format!("{DATA_DIRECTORY}/{path} was empty or missing"),
+                _ => format!("{DATA_DIRECTORY}/{path} has a page that is newer than the WAL"),
+            }));
         }
     }
-    Ok(false)
+    Ok(None)
+}
+
+/// Returns the emptied files of a crash on the newest `timeline`, which replay may have extended since.
+pub(super) fn read_emptied_files(context: &Context, timeline: u32) -> PageLsns {
+    let record = read_page_lsns(context).filter(|record| record.0 == timeline);
+    let mut lsns = record.unwrap_or_default().1;
+    lsns.retain(|_, lsn| *lsn == EMPTIED_FILE_LSN);
+    lsns
 }
 
 async fn is_in_use(context: &Context, relation_path: &str) -> Result<bool> {
@@ -61,8 +80,10 @@ async fn is_in_use(context: &Context, relation_path: &str) -> Result<bool> {
     let (database_line, tablespace_id) = match database_id {
         None => ("postgres\n".to_owned(), 1664),
         Some(id) => {
+            // The limit -2 marks a database whose drop was interrupted.
             let query = format!(
-                "SELECT CASE WHEN datallowconn THEN datname END FROM pg_database WHERE oid = {id}"
+                "SELECT CASE WHEN datallowconn THEN datname END FROM pg_database 
+                 WHERE oid = {id} AND datconnlimit <> -2"
             );
             (run_query("postgres", query).await?, 0)
         }

@@ -12,7 +12,7 @@ use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::read_control_data;
 use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
-use super::page_lsns::has_page_after;
+use super::page_lsns::find_damaged_relation;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
@@ -67,8 +67,8 @@ pub(super) struct Probe {
     stalled_probe_count: u32,
     /// The position at which replay was idle before a complete record, and in how many probes.
     blocked_replay: Option<(Position, u32)>,
-    /// Whether replay has ended before WAL that this data flushed as a primary.
-    pub(super) has_lost_wal: bool,
+    /// What the end of replay has shown this data to lack since it was a primary.
+    pub(super) damage: Option<String>,
 }
 
 impl Probe {
@@ -248,16 +248,15 @@ impl Probe {
                 result => result.ok()?,
             };
             if timeline > position.timeline || !has_replayed_all {
-                self.has_lost_wal = true;
+                self.damage = Some("the WAL ends before the LSN that was flushed".to_owned());
                 return None;
             }
         }
-        let has_newer_page = has_page_after(context, position).await;
-        if has_newer_page
-            .inspect_err(|error| tracing::warn!(%error, "cannot check the pages' LSNs"))
-            .ok()?
-        {
-            self.has_lost_wal = true;
+        self.damage = find_damaged_relation(context, position)
+            .await
+            .inspect_err(|error| tracing::warn!(%error, "cannot check the files in the catalog"))
+            .ok()?;
+        if self.damage.is_some() {
             return None;
         }
         // A promotion would end at a damaged record, so the WAL after it must not win an election.

@@ -128,6 +128,7 @@ async fn member_with_an_old_version_of_one_file_is_rebuilt() {
     fs::write(scenario.get_table_file(standby), old_contents).unwrap();
     scenario.cluster.start_member(standby);
     scenario.assert_amount_on_all_members("2").await;
+    scenario.assert_damage_is_kept(standby);
 }
 
 #[tokio::test]
@@ -290,6 +291,39 @@ async fn pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage() {
     assert!(
         !log.contains("is damaged"),
         "a page counted as damaged: {log}"
+    );
+}
+
+#[tokio::test]
+async fn file_whose_abort_record_a_crash_has_lost_is_no_damage() {
+    let (mut scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let statement = "BEGIN; CREATE TABLE aborted AS SELECT 1";
+    client.batch_execute(statement).await.unwrap();
+    let path = query_text(&client, "SELECT pg_relation_filepath('aborted')").await;
+    let record_path = scenario.cluster.get_directory(primary).join(RECORD_FILE);
+    let is_recorded = async || {
+        scenario.run_checkpoints().await;
+        fs::read_to_string(&record_path).unwrap().contains(&path)
+    };
+    POLLER
+        .wait_until("the record of the file", is_recorded)
+        .await;
+    // No commit, timer or agent flushes the record of the abort.
+    scenario.writer.set_paused(true);
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::STOP));
+    scenario
+        .cluster
+        .signal_child(primary, "walwriter", Signal::STOP);
+    client.batch_execute("ROLLBACK").await.unwrap();
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.kill_member(index));
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.start_member(index));
+    scenario.writer.set_paused(false);
+    scenario.assert_amount_on_all_members("1").await;
+    let log = scenario.cluster.read_log(primary);
+    assert!(
+        !log.contains("is damaged"),
+        "a file counted as damaged: {log}"
     );
 }
 
