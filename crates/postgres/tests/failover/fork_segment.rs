@@ -69,7 +69,16 @@ fn has_standby_panicked(cluster: &Cluster, former_primary: usize) -> bool {
 #[tokio::test]
 async fn standby_follows_a_timeline_that_forks_inside_a_partial_record() {
     let (mut cluster, writer, primary) = fail_over_inside_a_record("").await;
+    let standbys = [1, 2].map(|offset| (primary + offset) % MEMBER_COUNT);
+    let log_offsets = standbys.map(|index| cluster.read_log(index).len());
     writer.wait_for_writes().await;
+    for (index, log_offset) in standbys.into_iter().zip(log_offsets) {
+        let log = cluster.read_log(index).split_off(log_offset);
+        assert!(
+            !log.contains("ing the data"),
+            "a standby was rebuilt: {log}"
+        );
+    }
     cluster.start_member(primary);
     writer.assert_recovery(&cluster).await;
     assert!(!has_standby_panicked(&cluster, primary));
@@ -119,6 +128,8 @@ async fn standby_cannot_follow_without_the_segment_in_which_the_timeline_forks()
     // that is never written, or it acknowledges WAL and replays none of it.
     let fault_names = "skip_fork_segment,ignore_stalled_replay";
     let (cluster, writer, primary) = fail_over_inside_a_record(fault_names).await;
+    // Otherwise the commits wait, and too little WAL arrives to show the third symptom.
+    writer.accept_unreplayed_commits();
     let count_writes = writer.create_counter();
     let is_stuck = async |index| {
         let log = cluster.read_log(index);
