@@ -38,3 +38,6 @@ gone, and 3,290 kills did not repeat it, so the cause of that run is unknown. Th
 
 Each assertion now has its own message. A failed restart prints the kernel's wait channels of the node and of `up`, and a failed test
 keeps all logs below `target/tmp`. On a full data disk `up` restarts nodes but cannot replace `cluster.json`; it retries until it can.
+
+**A lost last line.** `keys::node_that_missed_a_restore_and_a_rotation_exits_and_leaves_the_ring_alone` once found a node gone without its error in the log. Ten further runs beside other load did not
+repeat that. By reading, the only path that drops a queued line at an exit is the flush's timeout, which was 2 s then and is 15 s now. That is not proven to be the cause, so the test prints the node's wait status.
