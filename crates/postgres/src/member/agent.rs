@@ -424,6 +424,10 @@ impl<'a> Agent<'a> {
             let is_slow = start_time.elapsed() > REPLAY_TIMEOUT;
             self.elector.set_wal_end(wal_end.filter(|_| is_slow));
             let action = self.run_step(&state);
+            if let Some(source) = self.find_required_copy(action) {
+                tracing::warn!("replacing the data, which has pages of an interrupted build");
+                return Ok(Action::Copy { source });
+            }
             wal_end.take_if(|_| action.is_some());
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());
@@ -455,6 +459,17 @@ impl<'a> Agent<'a> {
             sleep(STEP_INTERVAL).await;
         }
         Ok(Action::Restart)
+    }
+
+    /// Returns the primary whose WAL `action` would replay onto orphaned pages.
+    fn find_required_copy(&self, action: Option<Action>) -> Option<Incarnation> {
+        match action.filter(|_| self.probe.has_orphaned_pages)? {
+            Action::Follow { primary_index } => {
+                Some(self.peers[primary_index].as_ref()?.incarnation)
+            }
+            Action::Rewind { source } => Some(source),
+            _ => None,
+        }
     }
 
     fn describe_upstream(

@@ -32,27 +32,36 @@ pub(super) fn read_page_lsns(context: &Context) -> Option<(u32, PageLsns)> {
     serde_json::from_slice(&fs::read(context.get_path(RECORD_FILE)).ok()?).ok()
 }
 
-/// Describes a relation that is in use, and that was emptied or has a page from after `position`, the
-/// end of replay.
+#[derive(Default)]
+pub(super) struct Verdict {
+    /// Describes a relation that is in use, and that was emptied or has a page that is too new.
+    pub(super) damage: Option<String>,
+    /// Whether an unused file has pages that are too new. Another primary may give its number to a
+    /// new relation, and replay would keep those pages.
+    pub(super) has_orphaned_pages: bool,
+}
+
+/// Judges the recorded files at `position`, the end of replay.
 ///
 /// An index build or a table rewrite writes pages before it flushes their WAL, and an abort removes
 /// files before it does. Nothing reads those files.
-pub(super) async fn find_damaged_relation(
-    context: &Context,
-    position: Position,
-) -> Result<Option<String>> {
+pub(super) async fn judge_files(context: &Context, position: Position) -> Result<Verdict> {
     let (timeline, lsns) = read_page_lsns(context).unwrap_or_default();
+    let mut verdict = Verdict::default();
     for (path, lsn) in lsns {
-        if (timeline, lsn) > (position.timeline, position.replayed_lsn)
-            && is_in_use(context, locate_file(&path).0).await?
-        {
-            return Ok(Some(match lsn {
+        if (timeline, lsn) <= (position.timeline, position.replayed_lsn) {
+            continue;
+        }
+        if is_in_use(context, locate_file(&path).0).await? {
+            verdict.damage = Some(match lsn {
                 EMPTIED_FILE_LSN => format!("{DATA_DIRECTORY}/{path} was empty or missing"),
                 _ => format!("{DATA_DIRECTORY}/{path} has a page that is newer than the WAL"),
-            }));
+            });
+            break;
         }
+        verdict.has_orphaned_pages |= lsn != EMPTIED_FILE_LSN;
     }
-    Ok(None)
+    Ok(verdict)
 }
 
 /// Returns the emptied files of a crash on the newest `timeline`, which replay may have extended since.

@@ -12,7 +12,7 @@ use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::read_control_data;
 use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
-use super::page_lsns::find_damaged_relation;
+use super::page_lsns::judge_files;
 use super::process_group::ProcessGroup;
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
@@ -39,6 +39,15 @@ const PROBE_QUERY: &str = "
         current_setting('primary_conninfo') AS connection_string,
         CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END AS flushed_lsn,
         CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline";
+
+/// Longer than `max_standby_streaming_delay`, after which PostgreSQL cancels a conflicting query.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A backend whose client has stopped reading ignores that cancellation, and commits wait for replay.
+const TERMINATE_BLOCKERS_QUERY: &str = "
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite' AND EXISTS (
+        SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+            AND (wait_event_type ~ '^(Lock|Buffer)' OR wait_event ~ '^RecoveryConflict'))";
 
 /// The progress of ending a WAL receiver that connected before the fence closed.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -69,6 +78,10 @@ pub(super) struct Probe {
     blocked_replay: Option<(Position, u32)>,
     /// What the end of replay has shown this data to lack since it was a primary.
     pub(super) damage: Option<String>,
+    /// Whether the data may vote and lead, but must not replay another primary's WAL.
+    pub(super) has_orphaned_pages: bool,
+    /// The LSN at which replay is behind the received WAL, and since when.
+    pending_replay: Option<(u64, Instant)>,
 }
 
 impl Probe {
@@ -176,6 +189,14 @@ impl Probe {
             position: None,
             is_seed: is_seed(&context.get_path("")),
         };
+        let pending_replay = self.pending_replay.take();
+        match pending_replay.filter(|entry| entry.0 == standby.replayed_lsn) {
+            _ if standby.received_lsn <= standby.replayed_lsn => {}
+            Some((_, time)) if time.elapsed() > CONFLICT_TIMEOUT => {
+                client.batch_execute(TERMINATE_BLOCKERS_QUERY).await.ok()?;
+            }
+            entry => self.pending_replay = entry.or(Some((standby.replayed_lsn, Instant::now()))),
+        }
         if self.detachment != Detachment::Complete {
             self.terminate_receiver(row.get("receiver_pid"));
         } else if streaming_timeline.is_none()
@@ -252,10 +273,11 @@ impl Probe {
                 return None;
             }
         }
-        self.damage = find_damaged_relation(context, position)
+        let verdict = judge_files(context, position)
             .await
             .inspect_err(|error| tracing::warn!(%error, "cannot check the files in the catalog"))
             .ok()?;
+        (self.damage, self.has_orphaned_pages) = (verdict.damage, verdict.has_orphaned_pages);
         if self.damage.is_some() {
             return None;
         }

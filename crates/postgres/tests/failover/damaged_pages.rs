@@ -286,6 +286,8 @@ async fn pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage() {
     let (mut scenario, _) = Scenario::start().await;
     let statements = ["BEGIN", "CREATE INDEX ON balance (amount)"];
     let former = lose_wal_of_statements(&mut scenario, &statements).await;
+    // Another primary could reuse the number of the index's file.
+    scenario.wait_for_log(former, "an interrupted build").await;
     scenario.assert_amount_on_all_members("1").await;
     let log = scenario.cluster.read_log(former);
     assert!(

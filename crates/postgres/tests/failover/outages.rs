@@ -69,3 +69,22 @@ async fn primary_that_hangs_restarts_for_an_election_of_all_three() {
     cluster.start_member(second);
     writer.assert_recovery(&cluster).await;
 }
+
+#[tokio::test]
+async fn client_that_stops_reading_from_the_only_standby_blocks_no_commit() {
+    let (mut cluster, writer, [primary, standby, other]) = start_writing("").await;
+    cluster.kill_member(other);
+    let client = cluster.connect_member(primary).await;
+    let statement = "CREATE TABLE report AS SELECT 1";
+    client.batch_execute(statement).await.unwrap();
+    let reader = cluster.connect_member(standby).await;
+    let statement = "COPY (SELECT generate_series(1, 1000000000) FROM report) TO STDOUT";
+    let _unread_rows = reader.copy_out(statement).await.unwrap();
+    let observer = cluster.connect_member(standby).await;
+    let query = "SELECT FROM pg_stat_activity WHERE wait_event = 'ClientWrite'";
+    let is_blocked = async || !observer.query(query, &[]).await.unwrap().is_empty();
+    POLLER.wait_until("the reader's backend", is_blocked).await;
+    let statement = "SET synchronous_commit = local; DROP TABLE report";
+    client.batch_execute(statement).await.unwrap();
+    writer.wait_for_writes().await;
+}
