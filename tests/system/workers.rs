@@ -137,6 +137,23 @@ async fn sequential_requests_reuse_one_worker() {
 }
 
 #[tokio::test]
+async fn worker_that_does_not_poll_again_delays_neither_its_response_nor_the_next_request() {
+    let cluster = Cluster::start_default().await;
+    let function = Function::deploy_function(&cluster, "late", "handler_timeout = '60s'").await;
+    let generation = (function.commit_action("hang-after-response").await).generation;
+    let next_response = function.commit_action("next").await;
+    assert_ne!(
+        next_response.generation, generation,
+        "a worker that has not polled got a request"
+    );
+    let workers = cluster.list_workers();
+    assert!(
+        workers.iter().any(|worker| worker.generation == generation),
+        "a response waited for the worker's termination"
+    );
+}
+
+#[tokio::test]
 async fn worker_ends_at_its_idle_timeout_or_invocation_limit() {
     let cluster = Cluster::start_with_faults(WAIT_FOR_READINESS).await;
     let function = Function::deploy_function(&cluster, "idle", "idle_timeout = '200ms'").await;

@@ -231,27 +231,20 @@ fn format_mutation(routine_name: &str, original: &str, replacement: &str) -> Str
     )
 }
 
-/// Only workers with SQL outlive their lease here, so the stale writes are theirs. The cold function
-/// supplies their successors.
+/// Only the function with SQL loses its fence, so the stale writes are its own. The cold function
+/// supplies the successors of its workers.
 #[test]
 fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
+    let exempt_sql_function = |condition: &str, operator| {
+        let replacement =
+            format!("({condition} {operator} (function_names[index] = 'history-sql'))");
+        format_mutation("commit_requests_v2", condition, &replacement)
+    };
     let script = [
         "ALTER TABLE fn_history_sql.executions SET UNLOGGED;".to_owned(),
-        format_mutation(
-            "commit_requests_v2",
-            "AND generation = generations[index]",
-            "",
-        ),
-        format_mutation(
-            "commit_requests_v2",
-            "expires_at <= clock_timestamp()",
-            "false",
-        ),
-        format_mutation(
-            "commit_requests_v2",
-            "credential_expiries_ms[index] <= now_ms",
-            "false",
-        ),
+        exempt_sql_function("generation = generations[index]", "OR"),
+        exempt_sql_function("host_ids[index] = ANY (expired_host_ids)", "AND NOT"),
+        exempt_sql_function("credential_expiries_ms[index] <= now_ms", "AND NOT"),
         format_mutation("guard_commit", "outcomes[1] <> 'committed'", "false"),
     ];
     let script_option = format!("--database-script={}", script.concat());

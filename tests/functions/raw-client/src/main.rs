@@ -35,6 +35,9 @@ fn main() {
         };
         let id = invocation.get_header("Lambda-Runtime-Aws-Request-Id");
         connection.post(&format!("{RUNTIME}/invocation/{id}/{kind}"), "", &body);
+        if body == "hang-after-response" {
+            sleep_forever();
+        }
     }
 }
 
