@@ -43,11 +43,11 @@ const PROBE_QUERY: &str = "
 /// Longer than `max_standby_streaming_delay`, after which PostgreSQL cancels a conflicting query.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A backend whose client has stopped reading ignores that cancellation, and commits wait for replay.
+/// The startup process has no wait event while it repeats the cancellation.
 const TERMINATE_BLOCKERS_QUERY: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite' AND EXISTS (
-        SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-            AND (wait_event_type ~ '^(Lock|Buffer)' OR wait_event ~ '^RecoveryConflict'))";
+    WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'
+        AND NOT pg_is_wal_replay_paused()";
 
 /// The progress of ending a WAL receiver that connected before the fence closed.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -191,7 +191,7 @@ impl Probe {
         };
         let pending_replay = self.pending_replay.take();
         match pending_replay.filter(|entry| entry.0 == standby.replayed_lsn) {
-            _ if standby.received_lsn <= standby.replayed_lsn => {}
+            _ if standby.received_lsn <= standby.replayed_lsn || row.get("is_replay_idle") => {}
             Some((_, time)) if time.elapsed() > CONFLICT_TIMEOUT => {
                 client.batch_execute(TERMINATE_BLOCKERS_QUERY).await.ok()?;
             }

@@ -75,7 +75,7 @@ async fn client_that_stops_reading_from_the_only_standby_blocks_no_commit() {
     let (mut cluster, writer, [primary, standby, other]) = start_writing("").await;
     cluster.kill_member(other);
     let client = cluster.connect_member(primary).await;
-    let statement = "CREATE TABLE report AS SELECT 1";
+    let statement = "CREATE TABLE report WITH (autovacuum_enabled = off) AS SELECT 1";
     client.batch_execute(statement).await.unwrap();
     let reader = cluster.connect_member(standby).await;
     let statement = "COPY (SELECT generate_series(1, 1000000000) FROM report) TO STDOUT";
@@ -84,7 +84,22 @@ async fn client_that_stops_reading_from_the_only_standby_blocks_no_commit() {
     let query = "SELECT FROM pg_stat_activity WHERE wait_event = 'ClientWrite'";
     let is_blocked = async || !observer.query(query, &[]).await.unwrap().is_empty();
     POLLER.wait_until("the reader's backend", is_blocked).await;
-    let statement = "SET synchronous_commit = local; DROP TABLE report";
-    client.batch_execute(statement).await.unwrap();
+    // Removing the row conflicts with the reader's snapshot.
+    client.batch_execute("DELETE FROM report").await.unwrap();
+    let is_ended = async || {
+        client
+            .batch_execute("VACUUM (TRUNCATE false) report")
+            .await
+            .unwrap();
+        // The observer's own query can conflict too.
+        let query = "SELECT FROM pg_stat_activity WHERE query LIKE 'COPY%'";
+        let rows = cluster
+            .connect_member(standby)
+            .await
+            .query(query, &[])
+            .await;
+        rows.is_ok_and(|rows| rows.is_empty())
+    };
+    POLLER.wait_until("the end of the reader", is_ended).await;
     writer.wait_for_writes().await;
 }
