@@ -151,6 +151,41 @@ async fn unreadable_archive_is_refused_and_a_recovery_target_ends_the_recovery()
 }
 
 #[tokio::test]
+async fn recovery_that_ends_at_a_missing_segment_is_refused_at_each_start() {
+    let mut cluster = Cluster::start_default().await;
+    let directory = cluster.get_data_directory().join("postgres");
+    let (data_path, backup_path) = (directory.join("data"), directory.join("backup"));
+    back_up_database(&cluster, &backup_path).await;
+    let client = cluster.connect_database().await;
+    let mut segment_names = Vec::<String>::new();
+    for _ in 0..3 {
+        client
+            .batch_execute("SELECT pg_logical_emit_message(false, '', '')")
+            .await
+            .unwrap();
+        let row = client.query_one("SELECT pg_walfile_name(pg_switch_wal())", &[]);
+        segment_names.push(row.await.unwrap().get(0));
+    }
+    // The archive has the backup's own segments, and of the later ones only the last.
+    let last_path = backup_path.join("archive").join(&segment_names[2]);
+    let mut command = Command::new("cp");
+    command
+        .arg("-a")
+        .args(["pg_wal", "archive"].map(|name| backup_path.join(name)));
+    run_command(command).await.assert_success();
+    fs::copy(data_path.join("pg_wal").join(&segment_names[2]), last_path).unwrap();
+    cluster.stop_nodes();
+    fs::write(backup_path.join("recovery.signal"), "").unwrap();
+    let settings = "restore_command = 'cp archive/%f %p'";
+    fs::write(backup_path.join("postgresql.auto.conf"), settings).unwrap();
+    replace_data(&data_path, &backup_path).await;
+    for _ in 0..2 {
+        let output = run_command(cluster.create_up_command()).await;
+        output.assert_failure("which the archive lacks although it has later WAL");
+    }
+}
+
+#[tokio::test]
 async fn postmaster_that_gets_sigterm_is_restarted() {
     let cluster = Cluster::start_default().await;
     let pid = cluster.get_node("database-0").pid;

@@ -122,6 +122,11 @@ impl PrivateServer {
         wait_for_connection(&url, timeout).await
     }
 
+    /// Refuses restored data whose recovery has ended at a gap in the WAL archive.
+    pub fn check_recovery(&self) -> Result<()> {
+        ArchiveRecovery::open_directory(&self.directory)?.check_recovered_history()
+    }
+
     /// Returns whether the data is a base backup on which no server has started.
     pub fn is_backup(&self) -> bool {
         is_base_backup(&self.directory.path)

@@ -25,6 +25,8 @@ use crate::restored_settings::{
 
 /// The search ends after this many consecutive timelines without a history file.
 const MAX_SKIPPED_TIMELINE_COUNT: u32 = 1024;
+/// How far past the end of a recovery the archive is searched for later WAL.
+const MAX_MISSING_SEGMENT_COUNT: u64 = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Receives the files that are fetched before the recovery.
 const FETCH_DIRECTORY: &str = "fetched-wal";
@@ -61,6 +63,7 @@ impl ArchiveRecovery {
             let timeline = self.select_timeline()?;
             suspend_archiving(&self.directory, &self.account)?;
             self.run_server(timeline)?;
+            self.check_recovered_history()?;
         } else {
             self.check_recovered_history()?;
             self.check_recovered_timeline()?;
@@ -74,9 +77,8 @@ impl ArchiveRecovery {
         )
     }
 
-    /// A plain server that ends its recovery at a missing segment still records the later timeline that
-    /// it was heading for, and so writes a history whose last position is before the previous one.
-    fn check_recovered_history(&self) -> Result<()> {
+    /// Refuses data whose recovery has ended at a missing segment, which is no error to PostgreSQL.
+    pub(crate) fn check_recovered_history(&self) -> Result<()> {
         // The caller refuses data without a valid control file.
         let Ok(control_data) = self.read_control_data() else {
             return Ok(());
@@ -87,16 +89,42 @@ impl ArchiveRecovery {
         );
         let text = fs::read_to_string(self.directory.join(name)).unwrap_or_default();
         let segment_bytes = control_data.wal_segment_bytes;
-        if text.trim_end().ends_with("no recovery target specified")
-            && let [(_, end_lsn), (_, switch_lsn), ..] =
-                parse_history(&text).unwrap_or_default()[..]
+        let history = parse_history(&text).unwrap_or_default();
+        let is_untargeted = text.trim_end().ends_with("no recovery target specified");
+        let Some(&(timeline, end_lsn)) = history.first().filter(|_| is_untargeted) else {
+            return Ok(());
+        };
+        // The history names the timeline that the recovery was heading for, also if it ended earlier.
+        if let Some((_, switch_lsn)) = history.get(1)
             && end_lsn + segment_bytes <= switch_lsn - switch_lsn % segment_bytes
         {
             return Err(PostgresError::IncompleteRecovery(
-                "the data's recovery ended at a missing segment, before a later timeline; start \
-                 again from the base backup with recovery.signal"
+                "the data's recovery ended at a missing segment, before a later timeline; complete \
+                 the archive, and start again from the base backup with recovery.signal"
                     .to_owned(),
             ));
+        }
+        if !read_settings(&self.directory)?.contains("restore_command") {
+            return Ok(());
+        }
+        let format_name = |number| format_segment_name(timeline, number, &control_data);
+        // The last record can begin in the segment before the missing one.
+        let mut number = end_lsn / segment_bytes;
+        number += u64::from(self.has_archived_file(&format_name(number))?);
+        let name = format_name(number);
+        for later_number in number + 1..=number + MAX_MISSING_SEGMENT_COUNT {
+            if !self.has_archived_file(&format_name(later_number))? {
+                continue;
+            }
+            // The archive of a database that still runs has grown since the recovery.
+            if self.has_archived_file(&name)? {
+                break;
+            }
+            return Err(PostgresError::IncompleteRecovery(format!(
+                "the recovery ended before {name}, which the archive lacks although it has later WAL; \
+                 complete it and start again from the base backup, or remove restore_command to do \
+                 without the later commits"
+            )));
         }
         Ok(())
     }

@@ -71,7 +71,10 @@ async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
 
     (0..MEMBER_COUNT).for_each(|index| fs::remove_dir_all(cluster.get_directory(index)).unwrap());
     let directory = cluster.get_directory(0);
-    fs::rename(backup_directory, &directory).unwrap();
+    // A base backup has neither the member's records nor its marker.
+    fs::create_dir(&directory).unwrap();
+    fs::rename(backup_directory.join("data"), directory.join("data")).unwrap();
+    fs::remove_file(directory.join("data/global/pgsql_tmp_clonesafe_member")).unwrap();
     let set_archive = |path: &Path| {
         let settings = format!(
             "archive_mode = on\nrestore_command = 'cp {}/%f %p'\n",

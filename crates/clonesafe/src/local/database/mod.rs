@@ -134,7 +134,12 @@ impl LocalDatabase {
             "cannot use port {port} for {name}; the server of {} has it. Stop that cluster, or change the port in {file_names}",
             server_directory.display()
         );
-        Ok(())
+        match self {
+            Self::Single(database) if directory.get_path(RESTORE_MARKER).exists() => {
+                database.check_recovery()
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the postmasters that the supervisor does not start itself.

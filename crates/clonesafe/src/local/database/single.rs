@@ -57,6 +57,10 @@ impl SingleDatabase {
         Ok(())
     }
 
+    pub fn check_recovery(&self) -> Result<()> {
+        Ok(self.server.check_recovery()?)
+    }
+
     pub fn is_restored(&self) -> bool {
         self.server.is_backup()
     }
