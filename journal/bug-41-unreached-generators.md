@@ -34,7 +34,8 @@ buffer's words rule out arrays of numbers before any ChaCha block is computed. T
 
 An emptied buffer holds output that the key no longer proves. Accepting any random bytes before the number 64 could overwrite a secret key, so a further mark is
 required: ChaCha's constants, a `ReseedingRng`'s two equal lengths, or the key's output at an early position. A small counter was accepted too, until a model tester's table of keys lost that of record 64.
-The zeros of a new `rand_chacha` 0.10 have that shape as well, so they count only in a process that links the crate.
+The zeros of a new `rand_chacha` 0.10 have that shape as well, and nothing proves them. Accepting them only in a process that links the crate still overwrote such a key, so **that generator repeats** unless it has produced output before the checkpoint.
+Also requiring a counter and a stream of 0 would be as strict as the layouts before 0.10, and was not tried.
 
 ## Statics
 

@@ -156,7 +156,11 @@ fn create_generators() -> BTreeMap<String, Draw> {
         generators.insert(format!("{name}_0_10"), draw);
     }
     for (name, draw) in create_repositioned_generators!(rand_chacha_0_10::ChaCha20Rng) {
-        generators.insert(format!("{name}_chacha_0_10"), draw);
+        // These have produced no output, so a restore does not find them.
+        let is_unused = ["new", "block", "far"].contains(&name);
+        if !is_unused || std::env::var_os("HAS_UNUSED_CHACHA").is_some() {
+            generators.insert(format!("{name}_chacha_0_10"), draw);
+        }
     }
     for (name, prepare, draw) in IDLE_THREAD_GENERATORS {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();

@@ -11,13 +11,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use clonesafe_sandbox::layout::PAGE_SIZE;
-use object::{Object, ObjectSection};
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rand_chacha::{ChaCha8Rng, ChaCha12Rng, ChaCha20Rng};
 
 use super::{Generator, MAX_GENERATOR_COUNT, is_large_word};
 use crate::dump::memory_scan::scan_words;
-use crate::dump::modules::{ModuleFile, Modules};
 use crate::format::Mapping;
 
 /// In the `chacha20` crate, which `rand` 0.10 uses, the key follows these bytes.
@@ -45,21 +43,10 @@ const PRECEDING_BUFFER_OFFSET: i64 = -256;
 
 /// How many streams, and how many buffers of a stream, are compared with an emptied buffer.
 const EARLIER_POSITION_COUNT: u64 = 16;
-/// Parts of a symbol and of the paths in panic messages.
-const CRATE_NAMES: [(&str, &str); 3] = [
-    (".strtab", "11rand_chacha"),
-    (".rodata", "rand_chacha-0.10"),
-    (".rodata", "rand_core-0.10"),
-];
 
 type Buffer = [u8; BUFFER_LENGTH];
 
-pub(super) fn find_generators(
-    memory: &File,
-    modules: &Modules,
-    mappings: &[Mapping],
-) -> io::Result<Vec<Generator>> {
-    let links_crate = LazyCell::new(|| links_rand_chacha(modules));
+pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Generator>> {
     // The constants are aligned to only four bytes.
     let markers = [(*b"expand 3", 16), (*b"nd 32-by", 12)];
     let markers = markers.map(|(bytes, key_offset)| (u64::from_le_bytes(bytes), key_offset));
@@ -67,7 +54,7 @@ pub(super) fn find_generators(
     let mut inspect_key = |key_address| {
         if key_address > last_key_address && generators.len() < MAX_GENERATOR_COUNT {
             let generator = Candidate::read_from(memory, key_address)
-                .and_then(|candidate| candidate.inspect_state(&|| *links_crate));
+                .and_then(|candidate| candidate.inspect_state());
             generators.extend(generator.inspect(|_| last_key_address = key_address));
         }
     };
@@ -141,16 +128,6 @@ impl History {
     }
 }
 
-fn links_rand_chacha(modules: &Modules) -> bool {
-    let find_name = |file: &ModuleFile| {
-        CRATE_NAMES.into_iter().find_map(|(section_name, name)| {
-            let bytes = file.section_by_name(section_name)?.data().ok()?;
-            memchr::memmem::find(bytes, name.as_bytes())
-        })
-    };
-    (modules.list_all_modules()).any(|module| modules.inspect_file(module, find_name).is_some())
-}
-
 fn is_counter(counter: u64) -> bool {
     counter.is_multiple_of(BUFFER_BLOCK_COUNT) && !is_large_word(counter)
 }
@@ -221,7 +198,7 @@ impl Candidate {
         .copied()
     }
 
-    fn inspect_state(&self, links_crate: &dyn Fn() -> bool) -> Option<Generator> {
+    fn inspect_state(&self) -> Option<Generator> {
         let words = self.read_bytes::<48>(0)?;
         let [key_words @ .., counter, stream]: [u64; 6] =
             std::array::from_fn(|index| u64::from_le_bytes(words.as_chunks().0[index]));
@@ -232,7 +209,7 @@ impl Candidate {
         let key_range = self.key_address..self.key_address + KEY_LENGTH;
         let state_ranges = match self.find_buffer(key, counter, stream) {
             Some(buffer_range) => vec![key_range, buffer_range],
-            None if !self.has_empty_buffer(counter, stream, links_crate) => return None,
+            None if !self.has_empty_buffer(counter, stream) => return None,
             // No output proves that the key is intact. In a stale copy, an allocator may have
             // replaced its first two words, and a pointer any other.
             None => (key_range.step_by(8).zip(key_words).skip(2))
@@ -277,17 +254,16 @@ impl Candidate {
 
     /// A new buffer holds zeros. One that a seek or `reseed` has emptied holds old output, and counts
     /// only next to a further mark, because random bytes before the number 64 can be other data.
-    fn has_empty_buffer(&self, counter: u64, stream: u64, links_crate: &dyn Fn() -> bool) -> bool {
+    fn has_empty_buffer(&self, counter: u64, stream: u64) -> bool {
         let is_new = |buffer: &Buffer| buffer[4..] == [0; BUFFER_LENGTH - 4];
         let is_new_or_old = |buffer: &Buffer| is_new(buffer) || is_random(buffer);
-        let has_inline_index = |offset, allows_old_output: bool| {
+        let has_inline_index = |offset| {
             (self.read_bytes(offset)).is_some_and(|buffer: Buffer| {
-                buffer[..4] == [EMPTY_INDEX, 0, 0, 0]
-                    && (is_new(&buffer) || (allows_old_output && is_random(&buffer)))
+                buffer[..4] == [EMPTY_INDEX, 0, 0, 0] && is_new_or_old(&buffer)
             })
         };
         if self.read_bytes(-16) == Some(CONSTANTS) {
-            return (BUFFER_OFFSETS.into_iter()).any(|offset| has_inline_index(offset, true));
+            return BUFFER_OFFSETS.into_iter().any(has_inline_index);
         }
         let has_layout = |layouts: [(i64, i64); 4], is_valid: &dyn Fn(&Buffer) -> bool| {
             layouts.into_iter().any(|(buffer_offset, index_offset)| {
@@ -298,10 +274,9 @@ impl Candidate {
         let read_word = |offset| self.read_bytes(offset).map_or(0, u64::from_le_bytes);
         let is_reseeded =
             (counter, stream) == (0, 0) && read_word(48) != 0 && read_word(48) == read_word(56);
-        // A record with the number 64, zeros and a key has the same shape.
-        let is_aligned = self.key_address.is_multiple_of(16);
-        (is_aligned && has_inline_index(PRECEDING_BUFFER_OFFSET, false) && links_crate())
-            || (counter == 0 && has_layout(UNUSED_LAYOUTS, &|buffer| *buffer == [0; BUFFER_LENGTH]))
+        // An unused generator of `rand_chacha` 0.10 has the shape of a record with the number 64, zeros
+        // and a key, so it does not count.
+        (counter == 0 && has_layout(UNUSED_LAYOUTS, &|buffer| *buffer == [0; BUFFER_LENGTH]))
             || (is_reseeded && has_layout(RESEEDING_LAYOUTS, &is_new_or_old))
     }
 }

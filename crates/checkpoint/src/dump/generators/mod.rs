@@ -48,7 +48,7 @@ impl Generators {
         if is_search_disabled() {
             return Ok(Self::default());
         }
-        let mut generators = chacha::find_generators(memory, modules, &image.mappings)?;
+        let mut generators = chacha::find_generators(memory, &image.mappings)?;
         generators.extend(fastrand::find_generators(memory, modules, &image.threads));
         generators.extend(lazy_statics::find_generators(memory, modules));
         for address in python_records.step_by(16).take(MAX_GENERATOR_COUNT) {
