@@ -38,7 +38,7 @@ on four shared cores, three alternating runs gave 2,116, 1,954 and 2,032 commits
 The model tester of the election found both.
 
 - A primary that crashed in an index build kept the unused file and followed its successor, which gave the same number to a new table. Replay kept the old pages,
-  and that member's promotion corrupted the table on all three. Such a member still votes and may lead, but copies any other primary. Removing the file was rejected: if WAL was
+  and that member's promotion corrupted the table on all three. Such a member still votes and may lead, but copies any other primary, also after it has led. As the primary it first skips those numbers, for the sake of its copies. Removing the file was rejected: if WAL was
   really lost, the successor's WAL can commit it.
 - With `remote_apply`, a client that stopped reading from the only standby blocked every commit, because its backend ignores the cancellation for a recovery
   conflict. The agent now terminates such a backend after 1 s (`outages::client_that_stops_reading_from_the_only_standby_blocks_no_commit`).

@@ -16,6 +16,9 @@ use crate::files::write_private_file;
 /// name's prefix, `pg_basebackup` omits it and `pg_rewind` removes it.
 pub(super) const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_page_lsns";
 
+/// Exists until data with orphaned pages is replaced, also if it has led a later timeline.
+const ORPHAN_MARKER: &str = "data/global/pgsql_tmp_clonesafe_orphaned_pages";
+
 /// Stands for the LSN of a file that is empty or missing, and was not.
 pub(super) const EMPTIED_FILE_LSN: u64 = u64::MAX;
 
@@ -47,6 +50,7 @@ pub(super) struct Verdict {
 /// files before it does. Nothing reads those files.
 pub(super) async fn judge_files(context: &Context, position: Position) -> Result<Verdict> {
     let (timeline, lsns) = read_page_lsns(context).unwrap_or_default();
+    let marker_path = context.get_path(ORPHAN_MARKER);
     let mut verdict = Verdict::default();
     for (path, lsn) in lsns {
         if (timeline, lsn) <= (position.timeline, position.replayed_lsn) {
@@ -59,8 +63,11 @@ pub(super) async fn judge_files(context: &Context, position: Position) -> Result
             });
             break;
         }
-        verdict.has_orphaned_pages |= lsn != EMPTIED_FILE_LSN;
+        if lsn != EMPTIED_FILE_LSN && !marker_path.exists() {
+            write_private_file(&marker_path, "", &context.account)?;
+        }
     }
+    verdict.has_orphaned_pages = marker_path.exists();
     Ok(verdict)
 }
 

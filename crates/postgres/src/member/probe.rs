@@ -49,6 +49,11 @@ const TERMINATE_BLOCKERS_QUERY: &str = "
     WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'
         AND NOT pg_is_wal_replay_paused()";
 
+/// The lost WAL can have reserved 8,192 file numbers. Copies of this primary have its orphaned files
+/// too, so no successor may use one of those numbers.
+const SKIP_FILE_NUMBERS_QUERY: &str = "
+    SELECT count(pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')) FROM generate_series(1, 16384)";
+
 /// The progress of ending a WAL receiver that connected before the fence closed.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Detachment {
@@ -168,6 +173,11 @@ impl Probe {
         let (client, statement) = self.connection.as_ref()?;
         let row = client.query_one(statement, &[]).await.ok()?;
         if let Some(timeline) = row.get("timeline") {
+            if std::mem::take(&mut self.has_orphaned_pages)
+                && let Err(error) = client.batch_execute(SKIP_FILE_NUMBERS_QUERY).await
+            {
+                tracing::warn!(%error, "cannot skip the numbers of orphaned files");
+            }
             let timeline = u32::from_str_radix(timeline, 16).ok()?;
             let history = read_history(context, timeline)
                 .inspect_err(|error| tracing::error!(%error, "the primary has no valid history"))

@@ -297,6 +297,40 @@ async fn pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage() {
 }
 
 #[tokio::test]
+async fn primary_with_orphaned_pages_skips_their_numbers_and_copies_its_successor() {
+    let (mut cluster, writer, [former, first, second]) = start_writing("").await;
+    let client = cluster.connect_member(former).await;
+    cluster.kill_member(first);
+    cluster.kill_member(second);
+    let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated AS SELECT 1 AS id";
+    client.batch_execute(statement).await.unwrap();
+    // No timer flushes the WAL of the build.
+    cluster.signal_child(former, "walwriter", Signal::STOP);
+    let statement = "BEGIN; CREATE INDEX orphan ON unreplicated (id)";
+    client.batch_execute(statement).await.unwrap();
+    let orphan_number = query_text(&client, "SELECT pg_relation_filenode('orphan')::text").await;
+    cluster.kill_member(former);
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
+
+    let client = cluster.connect_member(former).await;
+    let query = format!(
+        "SELECT (pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')::bigint > {orphan_number} + 16384)::text"
+    );
+    let has_skipped = query_text(&client, &query).await;
+    assert_eq!(has_skipped, "true", "the primary skipped no file numbers");
+    cluster.kill_member(former);
+    writer.wait_for_writes().await;
+    cluster.start_member(former);
+    writer.assert_recovery(&cluster).await;
+    let log = cluster.read_log(former);
+    assert!(
+        log.contains("an interrupted build"),
+        "it kept the file: {log}"
+    );
+}
+
+#[tokio::test]
 async fn file_whose_abort_record_a_crash_has_lost_is_no_damage() {
     let (mut scenario, [primary, ..]) = Scenario::start().await;
     let client = scenario.cluster.connect_member(primary).await;
