@@ -100,7 +100,8 @@ impl ArchiveRecovery {
         {
             return Err(PostgresError::IncompleteRecovery(
                 "the data's recovery ended at a missing segment, before a later timeline; complete \
-                 the archive, and start again from the base backup with recovery.signal"
+                 the archive or set recovery_target_timeline to the timeline of its last segment, \
+                 and start again from the base backup with recovery.signal"
                     .to_owned(),
             ));
         }
