@@ -134,7 +134,8 @@ async fn fetch_and_query_wait_for_the_block_of_another_connection() {
 
 #[tokio::test]
 async fn deferred_trigger_waits_for_the_lock_of_another_connection() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let builder = Cluster::create_builder().inject_faults(&["extend_sql_grace_period"]);
+    let cluster = start_program_cluster(builder).await;
     for lock in [
         ROW_LOCK,
         "UPDATE accounts SET balance = balance WHERE id = 1",

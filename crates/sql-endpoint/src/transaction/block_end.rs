@@ -136,9 +136,7 @@ impl Transaction {
             }
             if !self.try_triggers(caller).await? {
                 // The other block may belong to the same thread, so the triggers then wait for its end instead.
-                let remaining =
-                    (self.remote.begin.handler_deadline).duration_since(caller.started_at);
-                let end = caller.started_at + remaining / 2;
+                let end = self.limit_wait(caller, |remaining| remaining / 2);
                 if is_writing && Instant::now() < end {
                     return self.block_statement(caller).map(|_| Some(end));
                 }

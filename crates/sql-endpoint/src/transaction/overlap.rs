@@ -39,15 +39,23 @@ pub(super) enum Admission {
 }
 
 impl Transaction {
+    /// Returns the end of a wait for the part of the handler's remaining time that `get_period` gives.
+    pub(super) fn limit_wait(
+        &self,
+        caller: &Caller,
+        get_period: fn(Duration) -> Duration,
+    ) -> Instant {
+        let deadline = self.remote.begin.handler_deadline;
+        match is_injected("extend_sql_grace_period") {
+            true => deadline,
+            false => caller.started_at + get_period(deadline.duration_since(caller.started_at)),
+        }
+    }
+
     /// Returns the end of the wait of a statement that can run beside the other blocks only at the
     /// risk of failing the invocation, unless that wait is over. One in vain is the last.
     pub(super) fn find_long_grace_end(&mut self, caller: &Caller) -> Option<Instant> {
-        let remaining = (self.remote.begin.handler_deadline).duration_since(caller.started_at);
-        let end = caller.started_at
-            + match is_injected("extend_sql_grace_period") {
-                true => remaining,
-                false => MAX_LONG_GRACE_PERIOD.min(remaining / 4),
-            };
+        let end = self.limit_wait(caller, |remaining| MAX_LONG_GRACE_PERIOD.min(remaining / 4));
         let locks = &mut self.locks;
         locks.has_expired_long_grace |= Instant::now() >= end;
         let is_awaited = locks.blocks.contains_key(&caller.id)
