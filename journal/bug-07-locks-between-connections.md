@@ -47,7 +47,7 @@ a statement whose text showed a lock was measured. Now every statement that can 
 
 The rollback of a block that had only read failed the invocation once another connection had written, as with every SQLAlchemy session that is closed late. Its savepoints are now released.
 The first version took that from the functions' sources, and a model tester got a rolled-back debit committed through a `SECURITY DEFINER` call into a private schema. The server must now show that the savepoint has no transaction ID.
-That tester also found that triggers, generated columns and policies move rows out of a condition, and that asyncpg's `pg_advisory_unlock_all()` counted as a lock and ended the other tasks' waits.
+Another one showed that a committed row was skipped if an `EXCEPTION` clause had given it an ID of its own, or if a default of the open block had updated it. Such a query now waits, and the table's statistics must show no update. The first tester also found that triggers, generated columns and policies move rows out of a condition, and that asyncpg's `pg_advisory_unlock_all()` counted as a lock and ended the other tasks' waits.
 
 **Limits.** If a block stays open for 1.5 s and then commits unchanged, a join, a function or a write's subquery has seen its rows early. One transaction has no snapshot without them. `sql::known_issues` shows it. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
 waits for every block on its tables, so a single thread that overlaps those now gets an error.

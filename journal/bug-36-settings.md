@@ -22,7 +22,7 @@ Refusing every such function was rejected, since `set_tenant(id, is_local)` on o
 The first version observed every write once any trigger had a computed name. A model tester showed that a schema's own `round()` then replaced the built-in one, and that 150 triggers made an insert ten times slower. Only the statement's
 own triggers count now, and a path with such a homonym is not changed.
 
-**Limit.** A setting that a view, a policy or a default changes is not followed. A connection that reads a value of unknown scope after its block is refused, although a server would answer.
+**Limit.** A setting that a view, a policy or a default changes is not followed, nor one from an indirect trigger that leaves no row count. A connection that reads a value of unknown scope after its block is refused, although a server would answer.
 
 **Mistake.** The first version stored every name in a called function's source. A model tester showed that a `set_config(..., false)` that had not run then made a `SET LOCAL` tenant the session's.
 Such a name is now stored only if its value has changed. The sources also included functions of the same name in other functions' schemas.

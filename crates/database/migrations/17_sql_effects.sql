@@ -132,6 +132,18 @@ BEGIN
         SELECT relation FROM locks WHERE locktype = 'relation'));
 END $$;
 
+-- Returns `call` if one of the names is a function's, which `row.name` calls with the whole row. Returns `savepoints`
+-- if any function can start a subtransaction, whose rows have an ID that no lock shows afterwards.
+CREATE FUNCTION clonesafe_api.list_hidden_code(names text[]) RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT 'call' WHERE EXISTS (SELECT FROM pg_proc WHERE proname = ANY (names::name[]) AND oid >= 16384 AND pronargs > 0)
+    UNION ALL
+    SELECT 'savepoints' WHERE EXISTS (
+        SELECT FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
+        WHERE pg_proc.oid >= 16384 AND pronamespace::regnamespace::text NOT IN ('clonesafe', 'clonesafe_api')
+            AND (lanname NOT IN ('sql', 'plpgsql', 'c', 'internal') OR prosrc ILIKE '%exception%when%'));
+$$;
+
 -- Describes the deferred triggers and constraints of a committing block's tables. They cannot run without those of open_ids.
 CREATE FUNCTION clonesafe_api.classify_deferred_triggers(committed_ids oid[], open_ids oid[]) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -179,7 +191,6 @@ BEGIN
         E'\\mexecute\\s+(?:format\\s*\\(\\s*)?''\\s*set\\s+(?:(local|session)\\s+)?[\\w.]*(?:%|''\\s*\\|\\|)', 'g') AS parts;
 END $$;
 
--- The counts can include the backend's earlier transactions.
 CREATE FUNCTION clonesafe_api.count_writes(table_id oid) RETURNS bigint LANGUAGE sql
 RETURN pg_catalog.pg_stat_get_xact_tuples_inserted(table_id) + pg_catalog.pg_stat_get_xact_tuples_updated(table_id)
     + pg_catalog.pg_stat_get_xact_tuples_deleted(table_id);

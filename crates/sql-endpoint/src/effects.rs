@@ -142,6 +142,9 @@ impl Effects {
                     }
                 }
                 _ if is_any_keyword(token, &["from", "copy"]) => self.has_from_clause = true,
+                _ if is_any_keyword(token, &["union", "intersect", "except"]) => {
+                    self.has_subquery = true
+                }
                 _ if is_any_keyword(token, &["select", "table"]) => {
                     self.has_from_clause |= token.is_keyword("table");
                     self.has_subquery |= previous[1] != Token::Symbol(b';');
@@ -240,7 +243,15 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
         } else {
             condition.start
         };
-        effects.assigned_names = list_names(&text[table.end..end]);
+        effects.assigned_names = {
+            // In `SET column.field`, the qualifier is the column.
+            let clause = text[table.end..end]
+                .iter()
+                .map(|byte| if *byte == b'.' { b' ' } else { *byte });
+            let names = list_names(&Vec::from_iter(clause)).zip(list_names(&text[table.end..end]));
+            let system_names = ["cmax", "cmin", "ctid", "xmax", "xmin"].map(str::to_owned);
+            names.map(|(parts, names)| parts.into_iter().chain(names).chain(system_names).collect())
+        };
     }
     effects
 }

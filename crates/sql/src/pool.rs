@@ -25,9 +25,10 @@ const BACKEND_OPTIONS: &str = "-c default_transaction_isolation=read\\ committed
     -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s";
 
 /// `DISCARD ALL`, but without `DISCARD PLANS`, after which the next commit would plan every
-/// statement of the fence again.
+/// statement of the fence again. The flush keeps this transaction's row counts out of those of the next.
 const RESET_SQL: &str = "RESET ALL; SET SESSION AUTHORIZATION DEFAULT; CLOSE ALL; DEALLOCATE ALL; \
-    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; SELECT pg_catalog.pg_advisory_unlock_all()";
+    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; \
+    SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.pg_stat_force_next_flush()";
 
 pub struct BackendPool {
     pub(crate) database: Database,

@@ -116,7 +116,7 @@ async fn connection_is_reset_once_a_migration_has_outdated_its_statement() {
 
 #[tokio::test]
 async fn worker_survives_the_error_that_a_reset_connection_causes() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     let source = "import socket\n\
         connections = [socket.create_connection(('127.0.0.1', 5432))]\n\
         def handler(event, context):\n    return connections and connections.pop().send(b'S')\n";

@@ -52,3 +52,26 @@ async fn known_issue_session_value_of_an_unknown_scope_is_refused() {
     ]);
     assert_last_result(steps, "x", "the session value is lost").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "a nested statement trigger's local value has outlived its block")]
+async fn known_issue_setting_of_a_nested_statement_trigger_outlives_its_block() {
+    let trigger = "SET ROLE fn_sql_programs; CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+        PERFORM set_config('app.tenant', 'x', true); RETURN NULL; END$$;
+        CREATE TRIGGER mark BEFORE UPDATE ON items EXECUTE FUNCTION mark()";
+    let steps = json!([
+        [
+            "a",
+            "query",
+            "DO $$BEGIN UPDATE items SET name = name; END$$"
+        ],
+        ["a", "query", "SHOW app.tenant"],
+    ]);
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    execute_script(&cluster, trigger).await;
+    let results = run_program(&cluster, steps).await;
+    assert_eq!(
+        results[1], "",
+        "a nested statement trigger's local value has outlived its block"
+    );
+}

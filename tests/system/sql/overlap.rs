@@ -296,3 +296,31 @@ async fn deadlock_on_the_lock_of_a_committed_block_is_not_answered_by_the_handle
         "the request was answered: {response:?}"
     );
 }
+
+#[tokio::test]
+async fn query_skips_no_committed_row() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script = "SET ROLE fn_sql_programs;
+        CREATE FUNCTION add_item() RETURNS text LANGUAGE plpgsql AS $$BEGIN
+            INSERT INTO items VALUES ('b'); RETURN ''; EXCEPTION WHEN unique_violation THEN RETURN ''; END$$;
+        ALTER TABLE audits ALTER note SET DEFAULT add_item()";
+    execute_script(&cluster, script).await;
+    let steps = json!([
+        ["a", "query", format!("BEGIN; {}", insert_item("a"))],
+        ["b", "query", "INSERT INTO audits DEFAULT VALUES"],
+        ["b", "query", "SELECT name FROM items"],
+        ["a", "query", "COMMIT"],
+    ]);
+    assert_program_fails(&cluster, steps, "end that block first").await;
+
+    let script =
+        "SET ROLE fn_sql_programs; ALTER TABLE audits ALTER note SET DEFAULT add_amount(1, 1)";
+    execute_script(&cluster, script).await;
+    let steps = json!([
+        ["a", "query", "BEGIN; INSERT INTO accounts VALUES (10, 0)"],
+        ["a", "query", "INSERT INTO audits DEFAULT VALUES"],
+        ["b", "query", "SELECT id FROM accounts WHERE id = 1"],
+        ["a", "query", "COMMIT"],
+    ]);
+    assert_program_fails(&cluster, steps, "end that block first").await;
+}

@@ -40,6 +40,8 @@ pub(super) struct Block {
     pub(super) is_implicit: bool,
     pub(super) table_ids: HashSet<TableId>,
     pub(super) written_ids: HashSet<TableId>,
+    /// The tables in which it has updated or deleted rows.
+    pub(super) changed_ids: HashSet<TableId>,
     /// The columns that it may have updated, among other names.
     pub(super) assigned_names: BTreeSet<String>,
     /// What its statements have done to each table, by the table's name.
@@ -141,6 +143,9 @@ impl Block {
     pub(super) fn record_usage(&mut self, usage: &Usage, before: &Usage) {
         self.table_ids.extend(usage.list_used_ids(before));
         self.written_ids.extend(usage.list_written_ids(before));
+        let ids = usage.list_written_ids(before);
+        self.changed_ids
+            .extend(ids.filter(|id| usage.has_changed_rows(before, *id)));
     }
 
     pub(super) fn has_advisory_lock(&self) -> bool {

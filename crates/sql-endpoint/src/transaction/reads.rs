@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
 use bytes::Bytes;
+use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::SqlStatement;
 
 use super::blocks::{Block, Capability, Writes};
@@ -20,6 +21,7 @@ use crate::effects::{CursorUse, Kind, Target, TargetRows, list_column_names, lis
 use crate::error::GuestError;
 use crate::frames::ConnectionId;
 use crate::lexer::Lexer;
+use crate::literals::{list_values, quote_texts};
 
 const MAX_QUERY_COUNT: usize = 32;
 /// Does not depend on the order of the rows.
@@ -71,6 +73,17 @@ impl Transaction {
             .filter(|_| !has_hidden_reads && !statement.is_continued);
         let source_name = source.map(|source| &statement.text[source.name.clone()]);
         let mut target_ids = self.measure_usage(caller, source_name).await?;
+        let is_written = |block: &Block| target_ids.iter().any(|id| block.written_ids.contains(id));
+        let has_writer = self.locks.list_foreign_blocks(caller.id).any(is_written);
+        let hidden_code = match has_writer {
+            true => self.list_hidden_code(caller, &statement.text).await?,
+            false => None,
+        };
+        let may_have_code = |kind| {
+            hidden_code
+                .as_ref()
+                .is_none_or(|kinds| kinds.contains(kind))
+        };
         let is_writer = |block: &&Block| target_ids.iter().any(|id| block.written_ids.contains(id));
         let writers = Vec::from_iter(self.locks.list_foreign_blocks(caller.id).filter(is_writer));
         if !writers.is_empty()
@@ -94,7 +107,10 @@ impl Transaction {
                 has_writes(|writes| writes.has_inserts),
                 has_writes(|writes| writes.has_updates),
             );
-            let is_opaque = has_writes(|writes| writes.has_replacements)
+            let has_changes =
+                |block: &&Block| target_ids.iter().any(|id| block.changed_ids.contains(id));
+            let is_opaque = !has_updates && writers.iter().any(has_changes)
+                || has_writes(|writes| writes.has_replacements)
                 || writers.iter().any(|block| {
                     block.has_unknown_writes
                         || self.locks.has_volatile_call(&block.called_names)
@@ -113,7 +129,8 @@ impl Transaction {
                         .iter()
                         .all(|block| names.is_disjoint(&block.assigned_names))
                 };
-                !is_opaque && (!has_updates || names.is_some_and(is_unassigned))
+                !is_opaque
+                    && (!has_updates || !may_have_code("call") && names.is_some_and(is_unassigned))
             };
             // The query cannot see a row that a block has deleted, or has moved out of its condition.
             let has_all_rows = are_unchanged(list_column_names(
@@ -124,8 +141,20 @@ impl Transaction {
             {
                 return Ok(Admission::Overlapping { target_ids });
             }
-            let can_hide_rows =
-                has_inserts && !has_updates && !is_opaque && !self.locks.has_unrecorded_ids;
+            // A row that another connection has written in a subtransaction would look like the block's.
+            let mut other_ids = self
+                .locks
+                .blocks
+                .get(&caller.id)
+                .into_iter()
+                .flat_map(|block| &block.transaction_ids)
+                .chain(&self.locks.finished_ids);
+            let is_alone = other_ids.next().is_none();
+            let can_hide_rows = (is_alone || !may_have_code("savepoints"))
+                && has_inserts
+                && !has_updates
+                && !is_opaque
+                && !self.locks.has_unrecorded_ids;
             let check = self.format_row_check(caller, "'0'");
             let column = format!("CASE WHEN pg_catalog.age(xmin) <= 0 THEN {check} END");
             match self.select_values(&selection, &column).await? {
@@ -146,6 +175,26 @@ impl Transaction {
             self.measure_usage(caller, None).await?;
         }
         Ok(Admission::Overlapping { target_ids })
+    }
+
+    /// Returns the rows of the routine of this name for the names in `text`, or `None` if they are unknown.
+    async fn list_hidden_code(
+        &mut self,
+        caller: &Caller<'_>,
+        text: &[u8],
+    ) -> Result<Option<HashSet<String>>, GuestError> {
+        let Some(names) = list_names(text) else {
+            return Ok(None);
+        };
+        let query = format!(
+            "SELECT clonesafe_api.list_hidden_code({})",
+            quote_texts(names)
+        );
+        let response = self
+            .run_isolated(caller.settings, true, vec![create_command(query)])
+            .await?;
+        let output = response.outputs.concat();
+        Ok((!response.has_error).then(|| list_values(&output).map(str::to_owned).collect()))
     }
 
     /// Returns the tables with other blocks' writes that the statement before `usage` may have read.
