@@ -91,8 +91,10 @@ async fn client_that_stops_reading_from_the_only_standby_blocks_no_commit() {
             .batch_execute("VACUUM (TRUNCATE false) report")
             .await
             .unwrap();
-        // The observer's own query can conflict too.
-        let query = "SELECT FROM pg_stat_activity WHERE query LIKE 'COPY%'";
+        // A backend whose socket buffer has grown is cancelled in time, and stays. This query can
+        // conflict too.
+        let query = "SELECT FROM pg_stat_activity
+            WHERE query LIKE 'COPY%' AND backend_xmin IS NOT NULL";
         let rows = cluster
             .connect_member(standby)
             .await
