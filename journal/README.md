@@ -14,13 +14,13 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 2 | [A member from before a restore erased every later commit](bug-02-member-from-before-a-restore.md) | Fixed |
 | 3 | [A gateway believes a deposed primary](bug-03-deposed-primary-at-the-gateway.md) | Fixed |
 | 3 | [A deposed primary's "not committed" was believed](bug-03-deposed-primary-lookups.md) | Fixed |
-| 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed, except on nodes of 0.1.0 |
-| 5 | [A failed request's statements committed with the next request](bug-05-statements-of-a-failed-request.md) | Fixed, except for a task that outlives a successful handler |
+| 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed, except for 1 s on nodes of 0.1.0 |
+| 5 | [A failed request's statements committed with the next request](bug-05-statements-of-a-failed-request.md) | Fixed, except for some tasks that outlive a handler |
 | 6 | [An acknowledged `INSERT ... RETURNING` was rolled back](bug-06-insert-without-its-sync.md) | Fixed |
-| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Partly fixed |
+| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, except for one kind of early read |
 | 8 | [A hedge or a retry competed with its own request's locks](bug-08-locks-of-the-own-request.md) | Fixed |
 | 9 | [Deferred triggers ran without their block's settings](bug-09-deferred-triggers.md) | Fixed |
-| 10 | [A repeated value of `unique_fields` was acknowledged](bug-10-unique-values.md) | Fixed, except through nodes of 0.1.0 |
+| 10 | [A repeated value of `unique_fields` was acknowledged](bug-10-unique-values.md) | Fixed, except through ledger nodes of 0.1.0 |
 | 11 | [What was distinct after `fork` repeated after a resume](bug-11-resume-less-distinct-than-fork.md) | Fixed, except one lock pattern |
 | 12 | [Hooks were silently skipped](bug-12-skipped-hooks.md) | Fixed |
 | 13 | [Generators that a loader thread created were never reseeded](bug-13-generators-after-the-scan.md) | Fixed |
@@ -30,26 +30,26 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 17 | [AWS clients without an invocation ID paid twice](bug-17-signed-request-without-id.md) | Fixed |
 | 18 | [A second payment got the first one's response](bug-18-repeated-invocation-id.md) | Partly fixed |
 | 19 | [Answers that invited a second payment](bug-19-answers-that-invite-a-second-payment.md) | Fixed |
-| 20 | [Client commands take a proxy's answer for the gateway's](bug-20-client-believes-a-proxy.md) | Partly fixed |
+| 20 | [Client commands take a proxy's answer for the gateway's](bug-20-client-believes-a-proxy.md) | Fixed |
 | 21 | [A revoked credential finishes the requests that it had begun](bug-21-revoked-credential-finishes-request.md) | Fixed |
 | 22 | [A node aborts or hangs when its log cannot be written](bug-22-unwritable-log.md) | Fixed |
 | 23 | [A member with a truncated table file overwrote the good copies](bug-23-truncated-table-file.md) | Partly fixed |
 | 24 | [A missing or misplaced database was replaced by an empty one](bug-24-missing-database.md) | Fixed |
 | 25 | [Nonces and worker IDs repeated after a restore](bug-25-generations-after-a-restore.md) | Fixed |
-| 26 | [Published images are deleted](bug-26-published-images-deleted.md) | Fixed; deletion now takes a day |
-| 27 | [Lost versions committed, and numbers were used again after a restore](bug-27-numbers-after-a-restore.md) | Fixed, except an unnamed timeline |
+| 26 | [Published images are deleted](bug-26-published-images-deleted.md) | Fixed |
+| 27 | [Lost versions committed, and numbers were used again after a restore](bug-27-numbers-after-a-restore.md) | Fixed, except for some damaged archives |
 | 28 | [Faults of other PostgreSQL versions](bug-28-postgresql-versions.md) | Fixed |
-| 29 | [Lost commits were undetected after the nodes restarted](bug-29-markers-in-memory.md) | Partly fixed |
+| 29 | [Lost commits were undetected after the nodes restarted](bug-29-markers-in-memory.md) | Fixed, except after a power loss |
 | 30 | [One attempt committed twice](bug-30-attempt-outlives-retention.md) | Fixed |
 | 31 | [Duplicates were told the wrong origin](bug-31-duplicate-marked-as-original.md) | Fixed |
 | 32 | [Commits and clocks](bug-32-commit-after-deadline.md) | Fixed |
 | 33 | [Functions with secrets give function errors after a database outage](bug-33-stale-secrets.md) | Fixed |
-| 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed, except within 1 s |
+| 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed, except through gateways of 0.1.0 |
 | 35 | [The audit missed repeats](bug-35-audit-misses-repeats.md) | Fixed |
 | 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Partly fixed |
 | 37 | [Migrations ran twice or out of order, and prepared statements were misread](bug-37-migrations-and-prepared-statements.md) | Fixed |
-| 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Partly fixed |
-| 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Partly fixed |
+| 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Fixed, except `now()` and `txid_current()` |
+| 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Fixed |
 | 40 | [The clone check missed repeats, and refused ObjectIds](bug-40-clone-check-errors.md) | Fixed |
 | 41 | [Random output repeated where no probe reached](bug-41-unreached-generators.md) | Partly fixed |
 | 42 | [A restore changed directory listings, local connections and resource limits](bug-42-restored-descriptors.md) | Fixed |
@@ -57,17 +57,17 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 43 | [An image could run wrongly on another CPU or kernel](bug-43-other-cpu-or-kernel.md) | Fixed |
 | 44 | [A wildcard in `include` bundled secrets](bug-44-wildcards-bundled-secrets.md) | Fixed |
 | 45 | [Secrets and card data reached logs](bug-45-secrets-in-logs.md) | Partly fixed |
-| 46 | [Unverified uploads block a rollback, and streams and keys outlive their end](bug-46-unverified-uploads-and-old-keys.md) | Partly fixed |
+| 46 | [Unverified uploads block a rollback, and streams and keys outlive their end](bug-46-unverified-uploads-and-old-keys.md) | Fixed, except with several key IDs |
 | 47 | [Nodes reached PostgreSQL in plain text by default](bug-47-database-tls.md) | Fixed |
 | 48 | [A pasted secret is truncated, and a root key rotation skips a node](bug-48-prompt-and-root-rotation.md) | Fixed |
 | 49 | [Commits stopped until an operator acted](bug-49-database-outages.md) | Fixed |
 | 50 | [Behind one address, nodes stayed on the former primary](bug-50-single-address.md) | Fixed |
 | 51 | [A member was never rebuilt](bug-51-member-never-rebuilds.md) | Partly fixed |
-| 52 | [A second fault during a rewind stops commits](bug-52-second-fault.md) | Open |
+| 52 | [A second fault during a rewind stops commits](bug-52-second-fault.md) | Partly fixed |
 | 53 | [A function stayed down on hosts with memory for one image](bug-53-displaced-current-version.md) | Fixed |
-| 54 | [A restore locked out hosts, and a trial restore removed the live ones](bug-54-hosts-after-a-restore.md) | Partly fixed |
+| 54 | [A restore locked out hosts, and a trial restore removed the live ones](bug-54-hosts-after-a-restore.md) | Fixed, unless every node loses its state |
 | 55 | [Attempts were answered after more than 8 s](bug-55-late-answers.md) | Partly fixed |
-| 56 | [One function's large responses starved the others](bug-56-large-commits.md) | Partly fixed |
+| 56 | [One function's large responses starved the others](bug-56-large-commits.md) | Fixed |
 | 56 | [Unknown qualifiers and cancelled audits starved other calls](bug-56-qualifiers-and-audits.md) | Fixed |
 | 56 | [A function's catalog lock just after a failover](bug-56-sql-locks-of-the-runner.md) | Partly fixed |
 | 57 | [A host ignored a cgroup v1 limit, and gateways missed its new address](bug-57-host-limits-and-addresses.md) | Fixed |
@@ -82,12 +82,22 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 64 | [`deploy` fails through nginx and on a slow link](bug-64-deploy-through-proxies-and-slow-links.md) | Fixed |
 | 64 | [A 503 lacked `Clonesafe-Request-Id`](bug-64-missing-request-id-header.md) | Fixed |
 | 65 | [One damaged chunk delayed `up` by a minute](bug-65-damaged-chunk-delays-up.md) | Fixed |
-| 65 | [Without cgroups, a worker can exceed its memory limit](bug-65-polled-limits.md) | Open |
+| 65 | [Without cgroups, a worker can exceed its memory limit](bug-65-polled-limits.md) | Partly fixed |
+| 65 | [A process outlived its database agent](bug-65-process-outlived-its-agent.md) | Not reproduced |
+| 66 | [Leads and smaller observations for the database](bug-66-database-leads.md) | Fixed or explained |
+| 66 | [Smaller faults of the ledger, leases and restores](bug-66-ledger-leads.md) | Fixed or explained |
 | 66 | [Smaller faults of the gateway and the client](bug-66-gateway-and-client-leads.md) | Partly examined |
 | 67 | [The documents contradicted each other](bug-67-contradictions.md) | Fixed |
 | 68 | [The test of pauses inside transactions depended on chance](bug-68-pause-outside-a-transaction.md) | Fixed |
-| 70 | [Tests that could pass without checking anything](bug-70-tests-that-checked-nothing.md) | Partly fixed |
-| New | [Damaged WAL on one member lost commits or blocked elections](bug-damaged-wal.md) | Partly fixed |
+| 70 | [Tests that could pass without checking anything](bug-70-tests-that-checked-nothing.md) | Fixed |
+| 71 | [Tests that are serialized around a user's quotas](bug-71-tests-that-share-a-user.md) | No bug |
+| New | [A trial restore joined the live cluster](bug-trial-restore-joins-live-cluster.md) | Fixed, unless a copy skips `accept_restore` |
+| New | [A trial restore or a failover spoiled the WAL archive](bug-archive-after-a-trial-or-failover.md) | Partly fixed |
+| New | [At-fork handlers failed silently, or left threads waiting](bug-at-fork-handler-failures.md) | Partly fixed |
+| New | [A session default disabled triggers, and `hostaddr` was ignored](bug-ignored-connection-settings.md) | Fixed |
+| New | [Large JSON payloads overloaded the gateway before any limit applied](bug-large-payload-digests.md) | Fixed |
+| New | [A permitted lock suspended a function, and terminated other applications](bug-permitted-lock-suspends-function.md) | Fixed |
+| New | [Damaged WAL on one member lost commits or blocked elections](bug-damaged-wal.md) | Fixed |
 | New | [A committed request got 404 after `delete`](bug-replay-after-delete.md) | Fixed |
 | New | [A function's SQL on a standby, on a deposed primary, or without triggers](bug-sql-on-the-wrong-server-state.md) | Fixed |
 | New | [A worker served on after its committed blocks were rolled back](bug-worker-continues-after-rollback.md) | Partly fixed |
@@ -96,7 +106,6 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 
 | Number | Bug | State |
 |---|---|---|
-| 65 | Unanswered requests with CPU affinity and many hosts; `up --hosts 1000` on a noisy machine; a silent `audit`; a late worker and a slow recovery in a lease outage; a process that outlived its database agent | Open, and not examined. [The fleet](fleet.md), [the history checker](history-checker.md) and [failover](failover.md) have the observations. |
-| 66 | The testers' smaller observations and untested leads | Those for the gateway, the client, SQL and workers were examined. Those for the database and the ledger were not. |
+| 65 | Unanswered requests with CPU affinity and many hosts; `up --hosts 1000` on a noisy machine; a silent `audit` | Not reproduced, but [two causes are fixed](fleet.md), and `audit` shows that it runs. 1,000 hosts were not run again. |
 | 69 | A node that `up` did not restart in one test run | The cause is unknown. [Three possible causes](bug-22-unwritable-log.md) are fixed. |
-| 71 | Tests that were eased after a failure | `socket_memory` and `aws_runtimes` are [as strict again](test-races.md). The others are open. |
+| 71 | Tests that were eased after a failure | [Restored, or confirmed as strict](bug-70-tests-that-checked-nothing.md#tests-that-had-been-eased) |

@@ -21,3 +21,21 @@ Steal does not explain the loss of commits: two of those three runs had under 1 
 The fixes were not timed one by one, and nothing was profiled. Those that add work to every commit are the [index of unique
 values](bug-10-unique-values.md), the [barrier behind each lookup](bug-03-deposed-primary-lookups.md), and the settings check behind each statement. The
 scenarios' durations suggest that a deploy of the 2 GiB example takes about 10 s longer, but deploys were not timed.
+
+## After the second set of fixes
+
+That set adds a commit marker's write before each acknowledgement, `remote_apply` on three members, the reads that check a member's pages, and two
+catalog queries around a SQL write. The same command ran alternately on another such machine, which was much noisier: each run of 0.1.0 waited 17 to 35 s for
+physical CPUs, and each run with the fixes 2 to 15 s. The last corrections to members, restores and the SQL endpoint are not included.
+
+| Measure | 0.1.0 | With the fixes |
+|---|---|---|
+| `warm-ha`: commits/s with p99 under 25 ms | None: above 25 ms even at 2,877; 2,700; 2,608 | 6,665; 3,819; 3,630 |
+| `warm-ha`: closed-loop commits/s | Not reported | 13,849; 14,017; 9,626 |
+| `sql`: warm requests/s | 3,788; 3,486; 2,975 | 3,276; 3,328; 3,363 |
+| `sql`: warm p50, ms | 9.5; 8.4; 9.1 | 12.2; 10.2; 10.2 |
+| `burst`: client p99, ms | 37; 72; 74 | 150; 102; 37 |
+| `burst`: `resume` p99, ms | 15; 36; 38 | 79; 46; 15 |
+
+These runs show no ratio for the commits. Their closed-loop median is 8% below that of the first set, on another machine, and `pgbench` lost 3 to 16% to `remote_apply` alone. The
+two slow bursts had little steal, so a regression there is not excluded.
