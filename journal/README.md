@@ -97,6 +97,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [A session default disabled triggers, and `hostaddr` was ignored](bug-ignored-connection-settings.md) | Fixed |
 | New | [Large JSON payloads overloaded the gateway before any limit applied](bug-large-payload-digests.md) | Fixed |
 | New | [A permitted lock suspended a function, and terminated other applications](bug-permitted-lock-suspends-function.md) | Fixed |
+| New | [A leftover temporary file blocked every copy of a member](bug-temporary-file-blocks-copies.md) | Fixed |
 | New | [Damaged WAL on one member lost commits or blocked elections](bug-damaged-wal.md) | Fixed |
 | New | [A committed request got 404 after `delete`](bug-replay-after-delete.md) | Fixed |
 | New | [A function's SQL on a standby, on a deposed primary, or without triggers](bug-sql-on-the-wrong-server-state.md) | Fixed |

@@ -11,6 +11,9 @@ use tempfile::NamedTempFile;
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 
+/// A base backup skips files with this prefix, and fails on a name such as `.tmp1` in `global/`.
+const TEMPORARY_PREFIX: &str = "pgsql_tmp_clonesafe_staged_";
+
 /// A directory that no other process of this crate uses while the value exists.
 #[derive(Debug)]
 pub(crate) struct LockedDirectory {
@@ -61,7 +64,8 @@ pub(crate) fn stage_file(
     contents: &[u8],
     account: &Account,
 ) -> Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(directory).with_path("create", path)?;
+    let mut file =
+        NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, directory).with_path("create", path)?;
     file.write_all(contents).with_path("write", path)?;
     account.take_ownership(file.path())?;
     Ok(file)
@@ -121,4 +125,19 @@ fn get_parent(path: &Path) -> &Path {
         .parent()
         .filter(|parent| !parent.as_os_str().is_empty());
     parent.unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn staged_file_has_a_name_that_base_backups_skip() {
+        let directory = tempfile::tempdir().unwrap();
+        let account = Account().unwrap();
+        let path = directory.path().join("record");
+        let file = stage_file(directory.path(), &path, b"", &account).unwrap();
+        let name = file.path().file_name().unwrap().to_string_lossy();
+        assert!(name.starts_with("pgsql_tmp"), "the prefix is wrong: {name}");
+    }
 }
