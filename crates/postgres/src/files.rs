@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn staged_file_has_a_name_that_base_backups_skip() {
         let directory = tempfile::tempdir().unwrap();
-        let account = Account().unwrap();
+        let account = Account::select(directory.path(), []).unwrap();
         let path = directory.path().join("record");
         let file = stage_file(directory.path(), &path, b"", &account).unwrap();
         let name = file.path().file_name().unwrap().to_string_lossy();
