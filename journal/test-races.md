@@ -76,3 +76,9 @@ kill between two requests is not logged: all of 150 holders of 100 connections w
 The system is not at fault. A closed socket can hold a full buffer, and the manual says that it counts. The test keeps its
 surviving workers, and adds one that resets its clients and so has no peak. That one must survive with exactly 2,304 or 32 sockets,
 and a worker must be killed with one more, where the test had used 2,400 and 100 connections.
+
+## An orphaned page needs unflushed WAL
+
+`primary_with_orphaned_pages_skips_their_numbers_and_copies_its_successor` failed once in the whole suite: the primary skipped no file numbers. The test had
+stopped only the WAL writer, so another backend's commit could flush the index build, which then left no orphan. That cause is inferred. The test now stops every other
+process of the member. Its assertions are unchanged, and it passed 20 concurrent runs.

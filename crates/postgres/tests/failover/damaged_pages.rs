@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use clonesafe_postgres::MEMBER_COUNT;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, POLLER};
@@ -304,8 +304,11 @@ async fn primary_with_orphaned_pages_skips_their_numbers_and_copies_its_successo
     cluster.kill_member(second);
     let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated AS SELECT 1 AS id";
     client.batch_execute(statement).await.unwrap();
-    // No timer flushes the WAL of the build.
-    cluster.signal_child(former, "walwriter", Signal::STOP);
+    // Only the build's backend runs, so no timer and no other commit flushes its WAL.
+    let backend_pid = query_text(&client, "SELECT pg_backend_pid()::text").await;
+    let backend_pid = Pid::from_raw(backend_pid.parse().unwrap()).unwrap();
+    cluster.signal_member(former, Signal::STOP);
+    kill_process(backend_pid, Signal::CONT).unwrap();
     let statement = "BEGIN; CREATE INDEX orphan ON unreplicated (id)";
     client.batch_execute(statement).await.unwrap();
     let orphan_number = query_text(&client, "SELECT pg_relation_filenode('orphan')::text").await;
