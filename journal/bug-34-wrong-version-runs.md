@@ -27,9 +27,21 @@ Start times are exact to one kernel tick plus the network's delay; no order is d
 The first version refused every overtaken `PUT` or `DELETE`, and so 5 of 36 equal concurrent revocations. Changes of hosts, credentials, tokens and the retention period are therefore refused only after a delay
 of 1 s, as before, and an overtaken `pause` succeeds if the function is paused.
 
+**Commands with different paths, and commands without a ticket check in their commit,** were still unordered.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A delayed `delete` erased a secret that was set later, and a delayed `secrets set` left a secret in a deleted function. | A function and each of its secrets have separate tickets. | `delete` keeps the secrets whose commands started later, and such a `set` gets 409. |
+| Two commands for one host or for the retention period applied in either order: within 1 s, or after any delay behind the ticket. | The commit checked no order. | It gets 409 if a later command has applied another value. |
+| Two concurrent commands could shorten the retention period without `force`. | The gateway compared the periods before the commit. | The commit compares them. |
+
+The table `last_commands` has the start time of the last command that applied to each resource. Tickets would not do: one ticket sequence for a function and its secrets
+lets parallel `secrets set` commands refuse each other, and a ticket does not show whether its command applied, which is what refused the equal revocations. A host's revocation yields only to
+a later removal, since it is final in either order.
+
 **Options that failed.** Ordering all commands by their start times would make a rollback depend on the database's clock across a failover. Comparing image IDs on the
 host leaves a window until the host learns of the publication.
 
-**Cost.** Two more queries and 16 version IDs for each command. One route, `POST /v1/functions/{name}/tickets`. With a gateway or a command line of the first release, a deploy still starts at its last request.
+**Cost.** Migrations 19 and 20. Two more queries and 16 version IDs for each command. One route, `POST /v1/functions/{name}/tickets`. With a gateway or a command line of the first release, a deploy still starts at its last request.
 
-**Tests.** `system::command_order`, `gateway::command_order`.
+**Tests.** `system::command_order`, `gateway::command_order`, `gateway::setting_order`.

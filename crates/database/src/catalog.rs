@@ -85,7 +85,7 @@ impl Database {
 
     /// Returns the time of the database's clock at `instant`. The result is late by the time that a
     /// query takes to reach the server, so it comes from the fastest of several.
-    async fn convert_to_unix_us(&self, instant: Instant) -> Result<i64, DatabaseError> {
+    pub async fn convert_to_unix_us(&self, instant: Instant) -> Result<i64, DatabaseError> {
         let mut unix_time_us = i64::MAX;
         for _ in 0..CLOCK_SAMPLE_COUNT {
             let age_us = i64::try_from(instant.elapsed().as_micros()).unwrap_or(i64::MAX);

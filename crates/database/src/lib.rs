@@ -46,6 +46,7 @@ pub use keys::Keys;
 pub use marker_file::set_state_directory;
 pub use mutation::Mutation;
 pub use pool::{Database, Parameters};
+pub use retention::RetentionOutcome;
 pub use role_credentials::RoleLogin;
 pub use role_sessions::{PrimaryWatch, Socket};
 pub use secrets::SecretOutcome;

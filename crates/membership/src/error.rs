@@ -44,6 +44,8 @@ pub enum MembershipError {
     RevokedHost(String),
     #[error("host {0} still holds a lease; drain or revoke it first")]
     LiveHost(String),
+    #[error("a later command for host {0} takes precedence; check `clonesafe hosts`")]
+    Superseded(String),
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

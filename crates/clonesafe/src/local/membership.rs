@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clonesafe_database::{Database, Keys};
@@ -61,12 +61,18 @@ impl LocalMembership {
                 (Some(HostState::Active), true) | (Some(HostState::Revoked), _) | (None, false) => {
                 }
                 (Some(HostState::Drained), true) => {
-                    registry.set_host_state(name, HostState::Active).await?;
+                    registry
+                        .set_host_state(name, HostState::Active, Instant::now())
+                        .await?;
                 }
                 (state, has_file) => {
                     if state.is_some() {
-                        registry.set_host_state(name, HostState::Revoked).await?;
-                        registry.set_host_state(name, HostState::Removed).await?;
+                        registry
+                            .set_host_state(name, HostState::Revoked, Instant::now())
+                            .await?;
+                        registry
+                            .set_host_state(name, HostState::Removed, Instant::now())
+                            .await?;
                     }
                     if has_file {
                         fs::remove_file(&path)?;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use clonesafe_membership::{MembershipError, Registry};
 use clonesafe_protocol::api::{
     HostStateRequest, HostStatus, JoinTokenRequest, JoinTokenStatus, NewJoinToken,
@@ -16,6 +16,7 @@ use super::GatewayState;
 use super::database::{get_database, get_keys};
 use super::document::read_document;
 use super::error::ApiError;
+use super::server::CommandStart;
 use crate::Gateway;
 
 const MAX_TOKEN_LIFETIME_SECONDS: u64 = 365 * 24 * 3600;
@@ -30,13 +31,16 @@ pub(super) async fn list_hosts(
 
 pub(super) async fn set_host_state(
     State(gateway): GatewayState,
+    Extension(CommandStart(start_time)): Extension<CommandStart>,
     name: NameInPath,
     body: Body,
 ) -> Result<(), ApiError> {
     let name = parse_name(name)?;
     let HostStateRequest { state } = read_document(&gateway, body).await?;
     let registry = open_registry(&gateway)?;
-    registry.set_host_state(&name, state).await?;
+    registry
+        .set_host_state(&name, state, start_time.into_std())
+        .await?;
     tracing::info!(host = name, %state, "changed a host's state");
     Ok(())
 }
@@ -98,6 +102,7 @@ impl From<MembershipError> for ApiError {
             UnknownHost(_) | UnknownToken(_) | RevokedHost(_) | LiveHost(_) => {
                 Self::InvalidRequest(error.to_string())
             }
+            MembershipError::Superseded(_) => Self::Superseded(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }

@@ -2,15 +2,18 @@
 
 use std::ops::RangeInclusive;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::{Extension, Json};
+use clonesafe_database::RetentionOutcome;
 use clonesafe_protocol::api::Retention;
 
 use super::GatewayState;
 use super::database::get_database;
 use super::document::read_document;
 use super::error::ApiError;
+use super::server::CommandStart;
+use super::tickets::create_superseded_error;
 
 /// From a minute, which outlasts every copy of a commit, to ten years.
 const PERIOD_RANGE_S: RangeInclusive<i32> = 60..=3653 * 24 * 3600;
@@ -27,6 +30,7 @@ pub(super) async fn get_retention(
 
 pub(super) async fn set_retention(
     state: GatewayState,
+    Extension(CommandStart(start_time)): Extension<CommandStart>,
     body: Body,
 ) -> Result<Json<Retention>, ApiError> {
     let request: Retention = read_document(&state, body).await?;
@@ -37,15 +41,14 @@ pub(super) async fn set_retention(
             request.period_s
         )));
     }
-    let current_period_s = get_retention(state.clone()).await?.period_s;
-    if request.period_s < current_period_s && !request.force {
-        return Err(ApiError::InvalidRequest(format!(
+    let database = get_database(&state)?;
+    let change = database.set_retention_period_s(period_s, request.force, start_time.into_std());
+    match change.await? {
+        RetentionOutcome::Applied => get_retention(state).await,
+        RetentionOutcome::Superseded => Err(create_superseded_error()),
+        RetentionOutcome::Shorter { current_period_s } => Err(ApiError::InvalidRequest(format!(
             "shortening the retention period from {current_period_s} s to {period_s} s deletes \
              stored request IDs, whose retries then execute again; set `force` to confirm"
-        )));
+        ))),
     }
-    get_database(&state)?
-        .set_retention_period_s(period_s)
-        .await?;
-    get_retention(state).await
 }

@@ -13,5 +13,6 @@ mod management;
 mod peers;
 mod qualifiers;
 mod request_ids;
+mod setting_order;
 mod stalls;
 mod versions;

@@ -1,6 +1,6 @@
 //! The table of hosts' keys and states.
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use clonesafe_database::{Mutation, Row, parameters};
 use clonesafe_protocol::api::{HostState, HostStatus};
@@ -114,13 +114,17 @@ impl Registry {
         Ok(rows.into_iter().map(decode_row).collect())
     }
 
+    /// `start_time` orders the commands for one host.
     pub async fn set_host_state(
         &self,
         name: &str,
         state: HostState,
+        start_time: Instant,
     ) -> Result<(), MembershipError> {
-        let parameters = parameters![name.to_owned(), state.to_string()];
-        let procedure = (self.database).resolve_procedure("set_host_state", STATE_MUTATIONS);
+        let start_time_us = self.database.convert_to_unix_us(start_time).await?;
+        let parameters = parameters![name.to_owned(), state.to_string(), start_time_us];
+        let procedure =
+            (self.database).resolve_procedure("set_host_state_in_order", STATE_MUTATIONS);
         let procedure = procedure.await?;
         let call = self
             .database
@@ -128,6 +132,7 @@ impl Registry {
         match call.await?.get::<_, &str>("outcome") {
             outcome if outcome == state.to_string() => Ok(()),
             "revoked" => Err(MembershipError::RevokedHost(name.to_owned())),
+            "superseded" => Err(MembershipError::Superseded(name.to_owned())),
             "live" => Err(MembershipError::LiveHost(name.to_owned())),
             _ => Err(MembershipError::UnknownHost(name.to_owned())),
         }
