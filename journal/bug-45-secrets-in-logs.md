@@ -81,3 +81,17 @@ and a possible first digit. `valid_card_number_is_removed_between_any_digits_and
 **Cost.** A run of 17 digits has 15 such windows, so most floats at full precision and many times in µs or ns are redacted again, and the first table above no
 longer holds. The model tester for the fix measured 26% of the SDKs' IDs, 0.5% of UUIDs, and about half of the lines in which a space joins two dates, or a time and a number. Single times in s and ms, ISO 8601 times and floats of up to 12 digits are kept. A card with a *wrong* check digit inside an exempt format can still be kept:
 nothing tells it from a fraction.
+
+### Every run is redacted again
+
+The first release had promised to redact every run of 13 digits, and a mistyped card inside a fraction, time or ID broke that promise. All exemptions by format, and the
+check digit, are now removed; the tables above describe designs that are gone. `no_digit_run_remains` and `card_number_leaves_no_digit_at_any_offset` exclude no input.
+
+**No format can be exempt.** The redactor sees only a line's bytes. `print(0.4111111111111112)` and `print("0." + "4111111111111112")` write the same bytes, so a rule that keeps the
+float logs the card. The same holds for a time in ms, which is any 13 digits with a certain prefix, for a UUID, and for another worker's ID. Keeping a float's first 12 digits would log 12 digits of the card.
+
+**What is kept** is what cannot come from a payload: the generation of the worker that wrote the line, which the record names anyway, and the zeros that pad the counter after it. The rest of an ID
+counts like any other digits, so an ID whose random part has a long run, about 1 in 100, loses that run. JSON still stays valid, and the further separators still apply. A `\u` escape with a letter stays whole, with up to three
+digits that precede a run, since half of a surrogate pair is invalid.
+
+**Cost.** Floats at full precision, times in ms, µs and ns, 3% of UUIDs, and IDs of other workers are redacted, as in the first release.

@@ -35,13 +35,15 @@ fn parse_segments(input: &[u8], segment_length: usize) -> Vec<Request> {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let segmented = parse_segments(input, 1 + input.len() % 61);
     assert_eq!(segmented, parse_segments(input, usize::MAX));
-    let line = redaction::redact_card_numbers(input, input.len().is_multiple_of(2));
+    let line = redaction::redact_card_numbers(input, input.len().is_multiple_of(2), None);
     assert!(!line.contains(char::is_control));
     let is_json = |text: &str| serde_json::from_str::<serde_json::Value>(text).is_ok();
     if str::from_utf8(input).is_ok_and(is_json) {
-        assert!(is_json(&redaction::redact_card_numbers(input, false)));
+        assert!(is_json(&redaction::redact_card_numbers(input, false, None)));
     }
     let (before, after) = input.split_at(input.len() / 2);
     let with_card = [before, b" 4111111111111111 ", after].concat();
-    assert!(!redaction::redact_card_numbers(&with_card, false).contains(" 4111111111111111 "));
+    assert!(
+        !redaction::redact_card_numbers(&with_card, false, None).contains(" 4111111111111111 ")
+    );
 });

@@ -41,13 +41,22 @@ impl FunctionLog {
     /// Returns guest text as one line of bounded length, without control characters, card numbers
     /// or secrets.
     pub fn sanitize_text(&self, bytes: &[u8]) -> String {
+        self.sanitize_output(None, bytes)
+    }
+
+    /// [`Self::sanitize_text`] for the output of the worker with `generation`, whose own IDs stay.
+    pub(super) fn sanitize_output(&self, generation: Option<u64>, bytes: &[u8]) -> String {
         if is_injected("skip_redaction") {
             return String::from_utf8_lossy(bytes).into_owned();
         }
         let is_truncated = bytes.len() > MAX_LINE_BYTES;
         let bytes = &bytes[..bytes.len().min(MAX_LINE_BYTES)];
         let redacted = self.secrets.redact_text(bytes, is_truncated);
-        redact_card_numbers(redacted.as_deref().unwrap_or(bytes), is_truncated)
+        redact_card_numbers(
+            redacted.as_deref().unwrap_or(bytes),
+            is_truncated,
+            generation,
+        )
     }
 
     pub(super) fn write_line(&self, generation: u64, line: &[u8]) {
@@ -67,7 +76,8 @@ impl FunctionLog {
                 format!("{dropped_line_count} lines exceeded the rate limit"),
             );
         }
-        let (worker, text) = (format_worker_id(generation), self.sanitize_text(line));
+        let worker = format_worker_id(generation);
+        let text = self.sanitize_output(Some(generation), line);
         tracing::info!(target: "guest", %function, %worker, "{text}");
         self.store_record(Some(generation), false, text);
     }
@@ -109,9 +119,6 @@ mod tests {
             card in "[0-9]([ -]?[0-9]){12,18}",
             offset in prop_oneof![0..20usize, MAX_LINE_BYTES - 40..MAX_LINE_BYTES + 5],
         ) {
-            // A Unix time in s, ms, µs or ns, from 2017 to 2039.
-            let is_timestamp = |group: &str| group.len() % 3 == 1 && group.len() >= 10 && ("15".."22").contains(&group);
-            prop_assume!(!card.split([' ', '-']).any(is_timestamp));
             let text = sanitize_text(format!("{}{card} end", "x".repeat(offset)).as_bytes());
             assert!(!text.contains(|character: char| character.is_ascii_digit()), "{text}");
         }

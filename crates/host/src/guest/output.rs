@@ -67,7 +67,9 @@ impl GuestOutput {
     pub fn take_tail(&mut self) -> String {
         self.close_pipe();
         let lines = self.tail.make_contiguous().split(|byte| *byte == b'\n');
-        let lines: Vec<_> = lines.map(|line| self.log.sanitize_text(line)).collect();
+        let lines: Vec<_> = lines
+            .map(|line| self.log.sanitize_output(Some(self.generation), line))
+            .collect();
         lines.join("\n").trim_end().to_owned()
     }
 
@@ -124,7 +126,7 @@ impl GuestOutput {
             && !std::mem::take(skips_line)
             && !line.is_empty()
         {
-            text.extend([&self.log.sanitize_text(line), "\n"]);
+            text.extend([&self.log.sanitize_output(Some(self.generation), line), "\n"]);
             text.drain(..text.ceil_char_boundary(text.len().saturating_sub(MAX_CAPTURE_BYTES)));
         }
         if !line.is_empty() {
@@ -160,6 +162,23 @@ mod tests {
         output.start_capture();
         sender.write_all(b" rest\nown\n4111 1111").await.unwrap();
         assert_eq!(output.finish_capture(), "own\n");
+    }
+
+    #[tokio::test]
+    async fn capture_keeps_only_the_own_generation() {
+        let (mut sender, receiver) = pipe::pipe().unwrap();
+        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let mut output = GuestOutput::new(receiver, log, 1_799_381_013_123_456);
+        output.start_capture();
+        sender
+            .write_all(b"1799381013123456, 1799381013123457\n")
+            .await
+            .unwrap();
+        let text = output.finish_capture();
+        assert_eq!(
+            text, "1799381013123456, \"[redacted]\"\n",
+            "the wrong number remains"
+        );
     }
 
     #[tokio::test]

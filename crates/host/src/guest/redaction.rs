@@ -6,25 +6,26 @@ use super::card_numbers::find_card_numbers;
 
 const MARKER: &str = "[redacted]";
 
-fn replace_card_numbers(mut text: String) -> String {
-    for range in find_card_numbers(text.as_bytes()).into_iter().rev() {
+fn replace_card_numbers(mut text: String, generation: Option<u64>) -> String {
+    for range in find_card_numbers(&text, generation).into_iter().rev() {
         text.replace_range(range, MARKER);
     }
     text
 }
 
-/// Also escapes control characters, and quotes each `[redacted]` that is in a JSON number.
-pub fn redact_card_numbers(bytes: &[u8], is_truncated: bool) -> String {
+/// Also escapes control characters, and quotes each `[redacted]` that is in a JSON number. It
+/// keeps `generation`, which is that of the worker that wrote `bytes`.
+pub fn redact_card_numbers(bytes: &[u8], is_truncated: bool, generation: Option<u64>) -> String {
     let mut text = String::from_utf8_lossy(bytes).into_owned();
     if is_truncated {
-        remove_partial_card_number(&mut text);
+        remove_partial_card_number(&mut text, generation);
     }
     // In valid JSON these are whitespace, where an escape would be a syntax error.
     let whitespace = ['\t', '\r', '\n'];
     if text.contains(whitespace) && serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok() {
         text = text.replace(whitespace, " ");
     }
-    let mut sanitized = escape_text(&replace_card_numbers(text));
+    let mut sanitized = escape_text(&replace_card_numbers(text, generation));
     if is_truncated {
         sanitized.push_str(" [truncated]");
     }
@@ -32,11 +33,11 @@ pub fn redact_card_numbers(bytes: &[u8], is_truncated: bool) -> String {
 }
 
 /// Removes the digits in the last bytes of `text`, as many as a card with long separators takes.
-fn remove_partial_card_number(text: &mut String) {
+fn remove_partial_card_number(text: &mut String, generation: Option<u64>) {
     const MAX_CARD_BYTES: usize = 48;
     let start = text.floor_char_boundary(text.len().saturating_sub(MAX_CARD_BYTES));
     // The cut must not shorten a whole card number below the length at which it is found.
-    let cards = find_card_numbers(text.as_bytes());
+    let cards = find_card_numbers(text, generation);
     let card_start = cards
         .iter()
         .find(|card| card.end > start)

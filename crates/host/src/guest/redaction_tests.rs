@@ -35,23 +35,19 @@ const CARD_CONTEXTS: &[&str] = &[
     "No.@",
     "a%20@",
 ];
+/// None of them has a run of 13 digits.
 const OTHER_VALUE_PATTERNS: &[&str] = &[
-    r"-?0\.0{0,4}[0-9]{10,17}",
-    r"[1-9]\.[0179][0-9]{11,15}(e-[0-9]{2})?",
-    r"[1-9][0-9]{2}\.[0179][0-9]{11,13}",
-    r"1[78][0-9]{8}(\.[0-9]{6,7})?",
-    "1[78][0-9]{8}([0-9]{3}){1,3}",
-    "20270108[01][0-9]{5}",
-    r"2027-01-08T04:12:21\.[0-9]{9}-0500",
-    "[0-9]{8}(-[0-9a]{4}){3}-[0-9]{12}",
-    "[0-9]{10}be4[0-9]{3}a[0179]{15}",
-    "w-0006[0-9a]{12}",
-    "0006[0-9a]{12}0{7}[0-9]",
-    "0006[0-9a]{12}0{15}[0-9]{17}",
+    r"-?0\.[0-9]{1,12}",
+    r"[1-9][0-9]{0,3}\.[0-9]{1,12}(e-[0-9]{2})?",
+    r"1[78][0-9]{8}(\.[0-9]{6,9})?",
+    r"2027-01-08[T ]04:12:21\.[0-9]{6}-0500",
+    r"[0-9]{4}( - |_|  )2027-01-08 04:12:21",
+    "[0-9]{8}(-[0-9]{3}a){3}-[0-9]{12}",
 ];
+const GENERATION: u64 = 1_799_381_013_123_456;
 
 fn redact_text(text: &str) -> String {
-    redact_card_numbers(text.as_bytes(), false)
+    redact_card_numbers(text.as_bytes(), false, Some(GENERATION))
 }
 
 fn append_check_digit(digits: &str) -> String {
@@ -63,14 +59,17 @@ fn append_check_digit(digits: &str) -> String {
     format!("{digits}{}", sum * 9 % 10)
 }
 
-/// Returns whether any 13 to 19 digits of a run in `text` have a valid check digit and no leading zero.
-fn contains_luhn_number(text: &str) -> bool {
-    let digits = text.replace([' ', '-'], "");
-    (13..=19)
-        .flat_map(|length| digits.as_bytes().windows(length))
-        .filter(|window| window.iter().all(u8::is_ascii_digit) && window[0] != b'0')
-        .map(|window| str::from_utf8(window).unwrap())
-        .any(|number| append_check_digit(&number[..number.len() - 1]) == number)
+/// Returns whether `text` has 13 digits with at most one space or hyphen between two of them.
+fn contains_digit_run(text: &str) -> bool {
+    let mut digit_count = 0;
+    (text.bytes().zip(text.bytes().skip(1).chain([0]))).any(|pair| {
+        digit_count = match pair {
+            (b'0'..=b'9', _) => digit_count + 1,
+            (b' ' | b'-', b'0'..=b'9') => digit_count,
+            _ => 0,
+        };
+        digit_count >= 13
+    })
 }
 
 /// Has any check digit.
@@ -153,29 +152,68 @@ proptest! {
     #[test]
     fn truncated_card_number_leaves_no_digit(card in generate_grouped_card(), length in 0..120usize) {
         let text = format!("pan {card}{}", "x".repeat(120));
-        let redacted = redact_card_numbers(&text.as_bytes()[..length], true);
+        let redacted = redact_card_numbers(&text.as_bytes()[..length], true, None);
         assert!(!redacted.contains(|character: char| character.is_ascii_digit()), "{redacted}");
     }
 
     #[test]
-    fn fractions_timestamps_and_ids_without_a_valid_card_number_are_unchanged(
+    fn fractions_timestamps_and_ids_without_a_digit_run_are_unchanged(
         value in select(OTHER_VALUE_PATTERNS).prop_flat_map(|pattern| pattern),
         context in select(CONTEXTS),
     ) {
         let text = context.replace('@', &value);
-        if !contains_luhn_number(&text) {
+        if !contains_digit_run(&text) {
             assert_eq!(redact_text(&text), text);
         }
     }
 
     #[test]
-    fn valid_card_number_is_removed_between_any_digits_and_inside_any_format(
-        digits in "[2-9][0-9]{11,17}|1[0-9]{13}|1946[0-9]{11}",
+    fn no_digit_run_remains(
+        text in r"([0-9]{1,14}|[ .:_a-f-]|0\.|0006|17|2027-01-08|%20|\\|\\u|\\u00|\\xa0){1,12}",
+        is_truncated: bool,
+    ) {
+        let redacted = redact_card_numbers(text.as_bytes(), is_truncated, Some(GENERATION));
+        assert!(!contains_digit_run(&redacted), "a run remains: {redacted}");
+    }
+
+    #[test]
+    fn own_generation_and_ids_are_unchanged(
+        generation in 1_500_000_000_000_000..2_200_000_000_000_000u64,
+        counter in 0..100_000u32,
+        random_digits in "[0-9]{7}[a-f][0-9]{8}",
+    ) {
+        let text = format!(
+            "{generation} 200, w-{generation:016x}, {generation:016x}{counter:08x}, \
+             {generation:016x}{counter:016x}{random_digits}"
+        );
+        let redacted = redact_card_numbers(text.as_bytes(), false, Some(generation));
+        assert_eq!(redacted, text, "an own ID was changed");
+    }
+
+    #[test]
+    fn card_number_beside_the_own_generation_is_removed(
+        card in generate_grouped_card(),
+        separator in "[ -]?",
+        zeros in "0{0,16}",
+    ) {
+        for own in [GENERATION.to_string(), format!("{GENERATION:016x}{zeros}")] {
+            for text in [format!("{own}{separator}{card}"), format!("{card}{separator}{own}")] {
+                let redacted = redact_text(&text).replace(&GENERATION.to_string(), "");
+                let redacted = redacted.replace(&format!("{GENERATION:016x}"), "");
+                let has_digit = redacted.contains(|character| matches!(character, '1'..='9'));
+                assert!(!has_digit, "a digit of the card number remains: {redacted}");
+            }
+        }
+    }
+
+    #[test]
+    fn card_number_is_removed_between_any_digits_and_inside_any_format(
+        digits in "[0-9]{13,19}",
         separator in select(&["", "", " ", "-"][..]),
         prefix in r"(0\.|1\.|10\.00|000[67]|1[5-9]|2027|20[0-9]{2}-0|ab|%20|\\u00e9)?[0-9]{0,5}",
         suffix in "[0-9]{0,8}(e-05|ab|-01-08|[0-9a-f]{1,16})?",
     ) {
-        let card = group_digits(&append_check_digit(&digits), separator);
+        let card = group_digits(&digits, separator);
         let redacted = redact_text(&format!("{prefix}{card}{suffix}"));
         let (before, after) = redacted.split_once("[redacted]").expect(&redacted);
         assert!(
@@ -237,6 +275,13 @@ fn card_number_in_a_fraction_a_timestamp_or_an_id_is_removed() {
         ("score 0.4111111111111111", "score 0.[redacted]"),
         ("id 000708404111111111111111", "id [redacted]"),
         ("time 1504111111111111111", "time [redacted]"),
+        ("score 0.4111111111111112", "score 0.[redacted]"),
+        (r#""\u4111111111111112""#, r#""[redacted]""#),
+        (r#""\\u4111111111111112""#, r#""\\u[redacted]""#),
+        (
+            r#""\ud83d\ude004111111111111112""#,
+            r#""\ud83d\ude00[redacted]""#,
+        ),
         (
             "id 41111111-1111-1111-abcd-0123456789ab",
             "id [redacted]-abcd-0123456789ab",
