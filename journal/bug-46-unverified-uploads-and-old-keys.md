@@ -12,5 +12,10 @@ A client that knew an access key ID could still fill that key's own share with b
 such a client from the key's owner before the end. A body that does not fit now evicts the share's oldest incomplete one, which gets 429
 (`unverified_body_evicts_only_the_oldest_incomplete_one_of_its_key`). Evicting the largest was rejected: many small bodies would keep every large one out.
 
-To disturb a request, a client now has to send a whole share, 100 MiB or 800 MiB for invocations, during that request's upload. Each further key ID that it knows takes four fifths of
-the remaining memory. Bearer tokens, which the command line uses, are checked before the body.
+Each further key ID that a client knew then took four fifths of the remaining memory, so a few IDs left none for other keys, or for invocations with a bearer token. All unverified payloads
+now have one share, of two fifths of the memory, and a body evicts the oldest one of the key that holds the most (`many_key_ids_exclude_no_function_and_no_other_key`). Evicting the oldest of
+all keys was rejected: one key ID would then disturb every other key's uploads.
+
+To disturb a request, a client has to send the whole share, 100 MiB or 409 MiB for invocations, during that request's upload, and the request's key must hold the most of it. Bearer tokens, which the command line uses, are checked before the body.
+
+**Cost.** Signed payloads that are still arriving get 409 MiB instead of 800 MiB, which is 68 of the largest size at once. Each frame of a signed body takes one more lock.

@@ -21,6 +21,8 @@ pub(super) const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// Management requests are counted under this name, which no function can have.
 const MANAGEMENT_NAME: &str = "";
+/// The same for the unverified bodies of all access keys, so that more key IDs give no more memory.
+const UNVERIFIED_NAME: &str = "/";
 
 /// A larger frame is a body that was read before, and needs no copy. A smaller one can be part of a
 /// connection's buffer, which it would keep allocated.
@@ -44,6 +46,7 @@ type Amounts = [usize; 3];
 
 struct Usage {
     free: Amounts,
+    max_unverified_bytes: usize,
     /// Has no entry for a function that holds nothing.
     by_function: HashMap<Arc<str>, Amounts>,
 }
@@ -68,7 +71,11 @@ impl AdmissionPermit {
     }
 
     fn acquire_bytes(&mut self, byte_count: usize) -> Result<(), String> {
-        let is_acquired = self.acquire_resource(Resource::Bytes, byte_count, usize::MAX);
+        let max_bytes = match &*self.function_name {
+            UNVERIFIED_NAME => self.usage.lock().max_unverified_bytes,
+            _ => usize::MAX,
+        };
+        let is_acquired = self.acquire_resource(Resource::Bytes, byte_count, max_bytes);
         (is_acquired.then_some(())).ok_or_else(|| describe_limit("buffered bytes"))
     }
 
@@ -76,7 +83,9 @@ impl AdmissionPermit {
     fn acquire_resource(&mut self, resource: Resource, amount: usize, max_amount: usize) -> bool {
         let index = resource as usize;
         let mut usage = self.usage.lock();
-        let Usage { free, by_function } = &mut *usage;
+        let Usage {
+            free, by_function, ..
+        } = &mut *usage;
         let held = by_function.get(&self.function_name);
         let new_amount = held.map_or(0, |amounts| amounts[index]) + amount;
         let share = free[index].saturating_mul(SHARE_FACTOR);
@@ -98,7 +107,9 @@ impl AdmissionPermit {
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
         let mut usage = self.usage.lock();
-        let Usage { free, by_function } = &mut *usage;
+        let Usage {
+            free, by_function, ..
+        } = &mut *usage;
         let Some(held) = by_function.get_mut(&self.function_name) else {
             return;
         };
@@ -126,10 +137,16 @@ impl AsRef<[u8]> for CountedBytes {
 pub struct Admission(Arc<Mutex<Usage>>, IncompleteBodies);
 
 impl Admission {
-    pub fn new(max_request_count: usize, max_buffered_bytes: usize) -> Self {
+    /// Unverified bodies get at most `max_unverified_bytes` of `max_buffered_bytes`.
+    pub fn new(
+        max_request_count: usize,
+        max_buffered_bytes: usize,
+        max_unverified_bytes: usize,
+    ) -> Self {
         Self(
             Arc::new(Mutex::new(Usage {
                 free: [max_request_count, max_buffered_bytes, usize::MAX],
+                max_unverified_bytes,
                 by_function: HashMap::new(),
             })),
             IncompleteBodies::default(),
@@ -165,10 +182,8 @@ impl Admission {
         max_bytes: usize,
         body_timeout: Duration,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
-        // No function has this name, so unverified bodies use no function's share.
-        let share_name = format!("/{access_key_id}");
-        let incomplete = self.1.register_body(&share_name);
-        let permit = self.create_permit(&share_name);
+        let incomplete = self.1.register_body(access_key_id);
+        let permit = self.create_permit(UNVERIFIED_NAME);
         tokio::select! {
             biased;
             result = read_body(permit, body, max_bytes, body_timeout, Some(&incomplete)) => result,
@@ -244,6 +259,9 @@ async fn collect_frames(
                 return Err(ApiError::Refused(cause));
             }
         }
+        if let Some(incomplete) = incomplete {
+            incomplete.add_bytes(data.len());
+        }
         if content.is_empty() && data.len() >= MIN_SHARED_FRAME_BYTES && body.is_end_stream() {
             return Ok(data);
         }
@@ -286,7 +304,7 @@ mod tests {
     #[tokio::test]
     async fn burst_leaves_capacity_for_other_functions_and_returns_its_own() {
         for (payload, resource_name) in [("", "requests"), ("0123456789", "bytes")] {
-            let admission = Admission::new(if payload.is_empty() { 100 } else { 1000 }, 1000);
+            let admission = Admission::new(if payload.is_empty() { 100 } else { 1000 }, 1000, 0);
             for _ in 0..2 {
                 let first = fill_share(&admission, "a", payload, resource_name).await;
                 let second = fill_share(&admission, "b", payload, resource_name).await;
@@ -312,20 +330,40 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(268)).await;
             Ok::<_, std::io::Error>("content")
         }));
-        let result = Admission::new(1, 100).read_upload(body, 100).await;
+        let result = Admission::new(1, 100, 0).read_upload(body, 100).await;
         assert_eq!(result.unwrap().0, "content");
+    }
+
+    fn create_incomplete_body() -> Body {
+        let frames = [Ok::<_, std::io::Error>(vec![0; 100])];
+        Body::from_stream(futures::stream::iter(frames).chain(futures::stream::pending()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_key_ids_exclude_no_function_and_no_other_key() {
+        let admission = Admission::new(10_000, 4000, 1000);
+        let read_body =
+            |key_id, body| admission.read_unverified_body(key_id, body, 100, UPLOAD_TIMEOUT);
+        let key_ids = ["a", "b", "c", "d"].into_iter().cycle().take(100);
+        let incomplete_reads = join_all(key_ids.map(|id| read_body(id, create_incomplete_body())));
+        tokio::join!(incomplete_reads, async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let permits = fill_share(&admission, "function", "0123456789", "bytes").await;
+            assert_eq!(permits.len(), 240, "unverified bodies exceeded their limit");
+            drop(permits);
+            let result = read_body("other", vec![0; 100].into()).await;
+            assert!(result.is_ok(), "incomplete bodies kept another key out");
+        });
+        let usage = admission.0.lock();
+        assert!(usage.by_function.is_empty(), "memory was not released");
     }
 
     #[tokio::test(start_paused = true)]
     async fn unverified_body_evicts_only_the_oldest_incomplete_one_of_its_key() {
-        let admission = Admission::new(100, 1000);
+        let admission = Admission::new(100, 1000, 1000);
         let read_body =
             |key_id, body| admission.read_unverified_body(key_id, body, 100, UPLOAD_TIMEOUT);
-        let create_incomplete_body = || {
-            let frames = [Ok::<_, std::io::Error>(vec![0; 100])];
-            Body::from_stream(futures::stream::iter(frames).chain(futures::stream::pending()))
-        };
-        let key_ids = ["other"].into_iter().chain(["known"; 8]);
+        let key_ids = ["other"].into_iter().chain(["known"; 7]);
         let incomplete_reads = join_all(key_ids.map(|id| read_body(id, create_incomplete_body())));
         let (results, result) = tokio::join!(incomplete_reads, async {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -343,7 +381,7 @@ mod tests {
 
     #[test]
     fn large_response_counts_until_it_is_dropped() {
-        let admission = Admission::new(1, 100_000);
+        let admission = Admission::new(1, 100_000, 0);
         let admit_response = |size| admission.admit_response("a", vec![0; size].into());
         let unsent = admit_response(100_000).unwrap();
         assert!(matches!(

@@ -1,42 +1,54 @@
 //! The bodies that a gateway reads before it can verify their signatures.
 //!
-//! Anyone who knows an access key ID can fill its share with bodies that never end. So a newer body
-//! takes the memory of the oldest one, instead of being refused.
+//! Anyone who knows access key IDs can fill their common share with bodies that never end. So a body
+//! that does not fit takes the memory of the oldest one of the key that holds the most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-/// A share's name, and an index that ascends with the start of the read.
-type Key = (Arc<str>, u64);
+/// The bodies with one access key ID that have bytes and are not evicted.
+#[derive(Default)]
+struct KeyBodies {
+    byte_count: usize,
+    /// The size of each body and the sender that evicts it, by an index that ascends with its start.
+    by_index: BTreeMap<u64, (usize, watch::Sender<()>)>,
+}
+
+impl KeyBodies {
+    fn remove_body(&mut self, index: u64) -> Option<watch::Sender<()>> {
+        let (byte_count, sender) = self.by_index.remove(&index)?;
+        self.byte_count -= byte_count;
+        Some(sender)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct IncompleteBodies {
     next_index: AtomicU64,
-    evictions: Mutex<BTreeMap<Key, watch::Sender<()>>>,
+    by_key_id: Mutex<HashMap<Arc<str>, KeyBodies>>,
 }
 
 /// Must be dropped after the body's memory has been released.
 pub(super) struct IncompleteBody<'a> {
     bodies: &'a IncompleteBodies,
-    key: Key,
+    key_id: Arc<str>,
+    index: u64,
+    sender: watch::Sender<()>,
     eviction: watch::Receiver<()>,
 }
 
 impl IncompleteBodies {
-    pub fn register_body(&self, share_name: &str) -> IncompleteBody<'_> {
-        let key = (
-            share_name.into(),
-            self.next_index.fetch_add(1, Ordering::Relaxed),
-        );
+    pub fn register_body(&self, access_key_id: &str) -> IncompleteBody<'_> {
         let (sender, eviction) = watch::channel(());
-        self.evictions.lock().insert(key.clone(), sender);
         IncompleteBody {
             bodies: self,
-            key,
+            key_id: access_key_id.into(),
+            index: self.next_index.fetch_add(1, Ordering::Relaxed),
+            sender,
             eviction,
         }
     }
@@ -47,23 +59,46 @@ impl IncompleteBody<'_> {
         let _ = self.eviction.clone().changed().await;
     }
 
-    /// Returns once the share's oldest body has released its memory, or false if this is the oldest.
+    /// Records that the body holds `byte_count` more bytes.
+    pub fn add_bytes(&self, byte_count: usize) {
+        let mut by_key_id = self.bodies.by_key_id.lock();
+        let bodies = by_key_id.entry(Arc::clone(&self.key_id)).or_default();
+        let entry = bodies.by_index.entry(self.index);
+        entry.or_insert_with(|| (0, self.sender.clone())).0 += byte_count;
+        bodies.byte_count += byte_count;
+    }
+
+    /// Returns once the oldest body of the key with the most bytes has released its memory. Returns
+    /// false if that is this body's key, and it has no older body.
     pub async fn evict_oldest(&self) -> bool {
-        let older_keys = (Arc::clone(&self.key.0), 0)..self.key.clone();
-        let oldest = (self.bodies.evictions.lock())
-            .extract_if(older_keys, |_, _| true)
-            .next();
-        let Some((_, sender)) = oldest else {
+        let Some(sender) = self.remove_oldest() else {
             return false;
         };
         sender.send_replace(());
         sender.closed().await;
         true
     }
+
+    fn remove_oldest(&self) -> Option<watch::Sender<()>> {
+        let mut by_key_id = self.bodies.by_key_id.lock();
+        let (key_id, bodies) =
+            (by_key_id.iter_mut()).max_by_key(|(_, bodies)| bodies.byte_count)?;
+        let index = *bodies.by_index.first_key_value()?.0;
+        if *key_id == self.key_id && index >= self.index {
+            return None;
+        }
+        bodies.remove_body(index)
+    }
 }
 
 impl Drop for IncompleteBody<'_> {
     fn drop(&mut self) {
-        self.bodies.evictions.lock().remove(&self.key);
+        let mut by_key_id = self.bodies.by_key_id.lock();
+        if let Some(bodies) = by_key_id.get_mut(&self.key_id) {
+            bodies.remove_body(self.index);
+            if bodies.by_index.is_empty() {
+                by_key_id.remove(&self.key_id);
+            }
+        }
     }
 }
