@@ -2,6 +2,7 @@
 
 mod command_lines;
 mod links;
+mod systemd_units;
 
 use std::fs;
 use std::path::{Path, PathBuf};
