@@ -294,6 +294,7 @@ async fn run_invocation(
         }
         destination => destination,
     };
+    let mut deadline = receipt_time + REPLAY_TIMEOUT;
     let outcome = match destination {
         Destination::Route(_) if options.is_dry_run => {
             return Ok(StatusCode::NO_CONTENT.into_response());
@@ -306,6 +307,7 @@ async fn run_invocation(
             };
             match admission.await {
                 Ok(()) => {
+                    deadline = receipt_time + route.get_attempt_timeout();
                     let invocation = Invocation {
                         key,
                         is_request_id_new,
@@ -314,7 +316,7 @@ async fn run_invocation(
                         payload,
                         requests_log_tail: options.requests_log_tail,
                         _admission_permit: admission_permit,
-                        deadline: receipt_time + route.get_attempt_timeout(),
+                        deadline,
                         route,
                     };
                     gateway.invoker.run_invocation(invocation).await
@@ -370,7 +372,7 @@ async fn run_invocation(
         Outcome::Unavailable(cause) => return Err(ApiError::OutcomeUnknown(cause)),
         Outcome::TimedOut => return Err(ApiError::TimedOut),
     };
-    if let Some(number) = find_version_number(gateway, version_id).await {
+    if let Some(number) = find_version_number(gateway, version_id, deadline).await {
         response
             .headers_mut()
             .insert(EXECUTED_VERSION, number.into());

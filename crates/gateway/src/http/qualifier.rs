@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_protocol::identifiers::is_valid_function_name;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::error::ApiError;
 use crate::Gateway;
@@ -108,12 +108,42 @@ pub(super) async fn find_destination(
 
 /// Returns `None` only if the version is inactive and this gateway cannot reach the database. That
 /// is no reason to withhold a committed response.
-pub(super) async fn find_version_number(gateway: &Gateway, version_id: u64) -> Option<u32> {
+pub(super) async fn find_version_number(
+    gateway: &Gateway,
+    version_id: u64,
+    attempt_deadline: Instant,
+) -> Option<u32> {
     if let Some(number) = gateway.routing.get_version_number(version_id) {
         return Some(number);
     }
     let lookup = gateway
         .versions
         .find_version_number(gateway.database.get()?, version_id);
-    timeout(NUMBER_TIMEOUT, lookup).await.ok()?
+    timeout_at(compute_number_deadline(attempt_deadline), lookup)
+        .await
+        .ok()?
+}
+
+/// An attempt that has ended late leaves only the rest of [`NUMBER_TIMEOUT`].
+fn compute_number_deadline(attempt_deadline: Instant) -> Instant {
+    Instant::now().min(attempt_deadline) + NUMBER_TIMEOUT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn version_lookup_does_not_add_to_a_late_outcome() {
+        let attempt_deadline = Instant::now() + Duration::from_secs(1);
+        for (step_ms, expected_ms) in [(0, 300), (1200, 100), (200, 0)] {
+            tokio::time::advance(Duration::from_millis(step_ms)).await;
+            let duration = compute_number_deadline(attempt_deadline) - Instant::now();
+            assert_eq!(
+                duration.as_millis(),
+                expected_ms,
+                "the lookup has the wrong timeout"
+            );
+        }
+    }
 }
