@@ -21,6 +21,8 @@ use tonic::Status;
 pub use self::reload::reload_current_versions;
 use self::traffic::Switch;
 pub use self::validation::validate_request;
+use crate::Gateway;
+use crate::http::Caller;
 use crate::image_store::ImageStore;
 use crate::routing::{Host, RoutingTable};
 use crate::versions::{FunctionState, VersionError};
@@ -59,30 +61,43 @@ enum DeployError {
     },
     #[error("{0}; `clonesafe functions` shows whether the traffic has moved")]
     SwitchUnknown(DatabaseError),
+    #[error("the credential has expired or is revoked, so the traffic is unchanged")]
+    NotPermitted,
 }
 
 /// The client's view of a deployment. Sending fails only after the client has disconnected.
-struct Reporter<'a>(&'a mpsc::Sender<DeployEvent>);
+pub struct Reporter<'a> {
+    pub events: &'a mpsc::Sender<DeployEvent>,
+    pub caller: &'a Caller,
+    pub gateway: &'a Gateway,
+}
 
 impl Reporter<'_> {
+    /// Precedes each change. The end of a revoked credential's stream cancels the task only later,
+    /// and not at all while the client does not read.
+    async fn confirm_permission(&self) -> Result<(), DeployError> {
+        let is_permitted = self.caller.wait_for_verdict(self.gateway).await;
+        is_permitted.then_some(()).ok_or(DeployError::NotPermitted)
+    }
+
     async fn report_result(&self, result: Result<DeployEvent, DeployError>) {
         let last_event = result.unwrap_or_else(|error| DeployEvent::Failed {
             message: error.to_string(),
             is_outcome_unknown: matches!(error, DeployError::SwitchUnknown(_)),
         });
-        let _ = self.0.send(last_event).await;
+        let _ = self.events.send(last_event).await;
     }
 
     async fn report_progress(&self, message: String) {
-        let _ = self.0.send(DeployEvent::Progress { message }).await;
+        let _ = self.events.send(DeployEvent::Progress { message }).await;
     }
 
     async fn report_notice(&self, message: String) {
-        let _ = self.0.send(DeployEvent::Notice { message }).await;
+        let _ = self.events.send(DeployEvent::Notice { message }).await;
     }
 }
 
-/// Sends `events`, of which the last is `Published` or `Failed`.
+/// Reports events, of which the last is `Published` or `Failed`.
 pub async fn run_deployment(
     database: &Database,
     routing: &RoutingTable,
@@ -90,7 +105,7 @@ pub async fn run_deployment(
     ticket: u64,
     function_name: String,
     request: DeployRequest,
-    events: &mpsc::Sender<DeployEvent>,
+    reporter: &Reporter<'_>,
 ) {
     let result = deploy_version(
         database,
@@ -99,22 +114,21 @@ pub async fn run_deployment(
         ticket,
         function_name,
         request,
-        &Reporter(events),
+        reporter,
     )
     .await;
-    Reporter(events).report_result(result).await;
+    reporter.report_result(result).await;
 }
 
-/// Sends the same `events` as [`run_deployment`].
+/// Reports the same events as [`run_deployment`].
 pub async fn run_traffic_change(
     database: &Database,
     routing: &RoutingTable,
     ticket: u64,
     function_name: &str,
     request: TrafficRequest,
-    events: &mpsc::Sender<DeployEvent>,
+    reporter: &Reporter<'_>,
 ) {
-    let reporter = &Reporter(events);
     let switch = Switch {
         database,
         routing,
@@ -162,6 +176,7 @@ async fn deploy_version(
         config: build_request.config,
         number: 0,
     };
+    reporter.confirm_permission().await?;
     let number = database
         .publish_version_with_ticket(ticket, &version)
         .await?;

@@ -55,6 +55,7 @@ impl Switch<'_> {
         let outcome = if percent > 0.0 {
             let message = format!("Sending {percent}% of the traffic to version {number}");
             self.reporter.report_progress(message).await;
+            self.reporter.confirm_permission().await?;
             let canary_percent = (percent < 100.0).then_some(percent);
             let change = self
                 .database

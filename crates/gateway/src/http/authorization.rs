@@ -38,7 +38,7 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The extension of every authorized request.
 #[derive(Clone)]
-pub(super) struct Caller {
+pub struct Caller {
     pub credential: Arc<Credential>,
     pub address: IpAddr,
     /// Verifying a signature reads the body, and that counts toward an invocation's duration.

@@ -17,7 +17,7 @@ use super::server::CommandStart;
 use super::stream::stream_events;
 use super::tickets::reserve_ticket;
 use super::{FunctionName, GatewayState, objects};
-use crate::deploy;
+use crate::deploy::{self, Reporter};
 
 /// What the event log holds of a [`DeployRequest`], whose other fields can hold card numbers.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +50,11 @@ pub(super) async fn deploy_function(
         )));
     }
     Ok(stream_events(|events| async move {
+        let reporter = Reporter {
+            events: &events,
+            caller: &caller,
+            gateway: &gateway,
+        };
         deploy::run_deployment(
             &database,
             &gateway.routing,
@@ -57,7 +62,7 @@ pub(super) async fn deploy_function(
             ticket,
             function_name,
             request,
-            &events,
+            &reporter,
         )
         .await;
         drop(permit);

@@ -44,6 +44,7 @@ use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 
 pub use self::admission::{Admission, AdmissionPermit};
+pub use self::authorization::Caller;
 use self::authorization::{authorize_request, reauthorize_request};
 use self::error::ApiError;
 pub use self::payload_hasher::PayloadHasher;

@@ -1,7 +1,5 @@
 //! The management API for functions and their versions.
 
-use std::sync::Arc;
-
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
@@ -17,7 +15,7 @@ use super::server::CommandStart;
 use super::stream::stream_events;
 use super::tickets::reserve_ticket;
 use super::{FunctionName, GatewayState};
-use crate::deploy;
+use crate::deploy::{self, Reporter};
 use crate::versions::{self, VersionError};
 
 pub(super) async fn list_functions(
@@ -42,6 +40,7 @@ pub(super) async fn list_versions(
 
 pub(super) async fn change_traffic(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Extension(start_time): Extension<CommandStart>,
     FunctionName(name): FunctionName,
     body: Body,
@@ -55,10 +54,22 @@ pub(super) async fn change_traffic(
     }
     let database = get_database(&gateway)?;
     let ticket = reserve_ticket(&gateway, &name, start_time).await?;
-    let routing = Arc::clone(&gateway.routing);
     // It needs no deployment permit: running deployments must not block a rollback.
     Ok(stream_events(|events| async move {
-        deploy::run_traffic_change(&database, &routing, ticket, &name, request, &events).await;
+        let reporter = Reporter {
+            events: &events,
+            caller: &caller,
+            gateway: &gateway,
+        };
+        deploy::run_traffic_change(
+            &database,
+            &gateway.routing,
+            ticket,
+            &name,
+            request,
+            &reporter,
+        )
+        .await;
     }))
 }
 

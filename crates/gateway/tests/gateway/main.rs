@@ -13,6 +13,7 @@ mod management;
 mod peers;
 mod qualifiers;
 mod request_ids;
+mod revoked_commands;
 mod setting_order;
 mod stalls;
 mod versions;
