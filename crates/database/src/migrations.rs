@@ -5,7 +5,7 @@ use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 20] = [
+const SCRIPTS: [&str; 21] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -26,6 +26,7 @@ const SCRIPTS: [&str; 20] = [
     include_str!("../migrations/18_restores.sql"),
     include_str!("../migrations/19_commands.sql"),
     include_str!("../migrations/20_command_order.sql"),
+    include_str!("../migrations/21_sql_settings.sql"),
 ];
 
 /// `IF NOT EXISTS` would demand the privilege to create a schema even when it exists.
