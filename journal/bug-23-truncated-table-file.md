@@ -11,8 +11,7 @@ Trust depended only on the WAL position. PostgreSQL takes a short file for a sma
 
 The agent records the sizes of relation and commit log files after each checkpoint and at its shutdown, and compares them before each start
 and at the next checkpoint. A shorter file needs a truncation or drop in the WAL since that record, which `pg_waldump` finds. A damaged member
-starts no server. It copies the primary, or votes as an empty member if both peers have a position; that is the one damaged disk that an
-election of all three tolerates. Its data is moved aside, not deleted.
+starts no server. It copies the primary, and an election [keeps its WAL](#wrong-findings-of-damage). Its data is moved aside, not deleted.
 
 | Option | Verdict |
 |---|---|
@@ -44,8 +43,7 @@ What failed on the way:
 - A crash lost the record of an abort that had removed a new table's file, and the primary counted as damaged. A new file's size is now stored only
   once it has a durable page.
 - That left a transaction that outlasts a checkpoint, with which the model tester of this fix lost 20 of 20 rows beside one old disk. A crashed primary's empty or
-  missing file now counts only if the catalog uses it after replay. Letting no damaged member vote as an empty one would close the whole kind, but a crashed primary
-  usually has the most WAL, so real damage on it would then need an operator after each power loss.
+  missing file now counts only if the catalog uses it after replay.
 - The model tester of this fix made a healthy primary damaged with concurrent rollbacks: two rounds found two different files whose aborts were not flushed yet.
   A primary now flushes its WAL between the measurement and the search, and both rounds must find the same file.
 - The model tester of this fix removed `pg_wal`. The check then failed before each start, and the member was never rebuilt. Such an error now counts as a failed start.
@@ -53,6 +51,28 @@ What failed on the way:
 
 A damaged page made every base backup of the primary fail. A member now copies the standby instead, from a checkpoint that the primary made after the
 member stopped, so the copy is as new as one of the primary.
+
+## Wrong findings of damage
+
+A damaged member first voted as an empty one, as the one lost disk that an election of all three tolerates. Model testers found three ways in which an intact primary
+counted as damaged after a power loss, and each lost 20 of 20 rows beside one old disk. A crash inside `DROP DATABASE` or a hash index split looked like two more.
+
+A finding now costs a copy, and never WAL. If a peer has replayed all the member's WAL, the member votes for it and keeps its data. Otherwise it takes a base backup
+of a detached peer whose position is in its own history, appends its own segments, swaps the directories atomically, and starts as an ordinary member. The
+backup's own bytes take precedence, because the member's WAL may be what is damaged. Replay ends at the first invalid record, so the result is never behind an empty vote.
+
+| Option | Verdict |
+|---|---|
+| Its position is a lower bound, and the election waits for a peer that reaches it | A crashed primary usually has the most WAL, so real damage would need an operator after each power loss. |
+| The bound is its last commit record | Under load the last records are commits that no standby has yet. They cannot be told from those of an old disk. |
+| It leads, and hands over at once | Autovacuum or a client would write to the damaged pages, and the standbys would replay that. |
+| A peer streams from it | Needs a server that starts on the damaged data, and an exception to the fence. |
+
+If its WAL continues neither peer's data, the election waits for the operator. A member without a valid `pg_control` still votes as an empty one: PostgreSQL
+rejects that file too, so the finding cannot be wrong, and nothing shows to which database the WAL belongs.
+
+`failover::retained_wal` loses rows without this. `no_commit_is_lost_when_intact_data_counts_as_damaged` simulates any number of wrong findings beside one old disk, and
+`commits_are_lost_when_a_damaged_member_votes_as_an_empty_one` is its control. **Cost:** after a power loss that damages the member with the most WAL, the election waits for a full copy instead of 10 s.
 
 ## Tests
 

@@ -23,5 +23,6 @@ Discarding the data under the same condition was rejected: the peer could return
 
 **Tests:** `failover::missing_position`. The simulation has failing servers under its other faults, and loses commits if they overlook their WAL.
 
-**Open:** a failing member with more WAL than both others still blocks the election. Nothing shows whether an old disk once acknowledged that WAL, so only
-the operator can give it up (`known_issue_member_with_the_most_wal_blocks_an_election_while_its_server_fails`).
+A failing member with more WAL than both others still blocked the election, because nothing shows whether an old disk once acknowledged that WAL. It now
+[replays its WAL on a copy of a peer](bug-23-truncated-table-file.md#wrong-findings-of-damage), once (`member_with_the_most_wal_replays_it_on_a_copy_if_its_server_fails`).
+If the server fails on that copy too, the cause is in the machine or in the WAL itself, and only the operator can repair the one or give up the other.

@@ -6,7 +6,7 @@
 |---|---|---|---|
 | A standby with a damaged, unreplayed record won an election, and lacked 200 of 200 payments. | Positions rank by the flushed LSN, and idle replay counted as complete. | A position is reported only if no complete record lies between the replayed and the flushed LSN. After 10 s without one, the server restarts and is not trusted. | `standby_with_a_damaged_unreplayed_record_is_not_elected` |
 | A crashed primary that lost the end of its WAL was trusted with pages newer than its WAL. A retry was replayed from a row that no other member had. | A primary's control file has no minimum recovery point, and `pg_rewind` misses pages whose WAL is gone. | The agent records the flushed LSN every 250 ms. Data whose replay ends before it is damaged. | `former_primary_that_lost_the_end_of_its_wal_is_rebuilt` |
-| After a power loss, one damaged checkpoint record blocked the election. | A server that cannot start has no vote. | If `pg_waldump` fails on the WAL that consistency needs, the data is damaged, and the member votes as an empty one. | `member_with_a_damaged_checkpoint_record_votes_as_an_empty_one` |
+| After a power loss, one damaged checkpoint record blocked the election. | A server that cannot start has no vote. | If `pg_waldump` fails on the WAL that consistency needs, the data is damaged, and the member [votes without its server](bug-23-truncated-table-file.md#wrong-findings-of-damage). | `member_with_a_damaged_checkpoint_record_blocks_no_election` |
 
 Ranking by the replayed LSN alone is not enough: the damaged standby may be the only one that acknowledged the last commits.
 

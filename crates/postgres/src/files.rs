@@ -94,14 +94,19 @@ pub(crate) fn remove_path(path: &Path) -> Result<()> {
 
 /// Atomically and durably replaces the directory `target`, if there is one, with `source`.
 pub(crate) fn replace_directory(source: &Path, target: &Path) -> Result<()> {
+    rename_directory(source, target)?;
+    remove_path(source)
+}
+
+/// Atomically and durably renames `source` to `target`. An existing `target` becomes `source`.
+pub(crate) fn rename_directory(source: &Path, target: &Path) -> Result<()> {
     let flags = if target.exists() {
         RenameFlags::EXCHANGE
     } else {
         RenameFlags::empty()
     };
     renameat_with(CWD, source, CWD, target, flags).with_path("rename", source)?;
-    sync_parent(target)?;
-    remove_path(source)
+    sync_parent(target)
 }
 
 /// Returns 256 random bits in hexadecimal, which needs no quoting in a URL or configuration file.

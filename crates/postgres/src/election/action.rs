@@ -15,7 +15,11 @@ pub(crate) enum Action {
     Rewind {
         source: Incarnation,
     },
-    /// Give up data that is damaged, or that cannot become consistent without a primary.
+    /// Replace the data with a copy of the detached `source`'s, followed by the local WAL.
+    Repair {
+        source: Incarnation,
+    },
+    /// Give up damaged data without WAL, or data that cannot become consistent without a primary.
     Discard,
     /// Stop receiving WAL.
     Detach,

@@ -11,6 +11,7 @@
 //! - A member that starts may have an old disk. It is *trusted* only after it has caught up with a
 //!   primary, and it follows none before both peers have told it their terms.
 //! - A member whose server gives no position may vote for a peer that has replayed all its WAL.
+//!   If no peer has, it replays that WAL on a copy of a peer's data.
 //! - A standby receives WAL only once its own is known to be a prefix of the primary's.
 //!
 //! Safety does not depend on timing, on how stale a peer's status is, or on etcd and Patroni.
@@ -27,7 +28,7 @@ mod status;
 
 pub(crate) use action::Action;
 pub(crate) use elector::{Elector, Safeguards};
-pub(crate) use server_state::{ServerState, StandbyState, WalEnd};
+pub(crate) use server_state::{RetainedWal, ServerState, StandbyState, WalEnd};
 pub use status::{DiskState, Role, Status};
 pub(crate) use status::{History, Incarnation, Position, Statuses};
 

@@ -43,3 +43,11 @@ pub(crate) struct WalEnd {
     pub(crate) timeline: u32,
     pub(crate) lsn: u64,
 }
+
+/// The WAL that a member with unusable data still has, in consecutive segments from `start_lsn`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct RetainedWal {
+    pub(crate) start_lsn: u64,
+    pub(crate) timeline: u32,
+    pub(crate) history: History,
+}

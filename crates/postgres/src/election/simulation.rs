@@ -7,6 +7,7 @@ use super::*;
 
 const SEED_COUNT: u64 = 1000;
 const EVENT_COUNT: usize = 30_000;
+const RETAINED_RECORD_COUNT: usize = 50;
 const SAFEGUARDS: Safeguards = Safeguards {
     distrusts_restarted_member: true,
     rebuilds_after_stalled_replay: true,
@@ -40,6 +41,8 @@ struct Member {
     has_unreadable_page: bool,
     /// Whether the server gives no position until its data is replaced or its agent restarts.
     is_broken: bool,
+    /// Whether the data counts as damaged, whatever its WAL has.
+    is_damaged: bool,
     /// Whether the server answers no probe until it is restarted.
     is_hanging: bool,
 }
@@ -54,11 +57,19 @@ struct Simulation {
     has_unreadable_pages: bool,
     /// If servers can fail at their start or hang, how many records their members overlook in the WAL files.
     overlooked_record_count: Option<usize>,
+    /// If data can count as damaged, whether its member knows that it has WAL.
+    retains_damaged_wal: Option<bool>,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
     acknowledged_wal: Wal,
     has_lost_commit: bool,
+}
+
+fn list_forks(wal: &Wal) -> History {
+    let pairs = wal.windows(2).zip(1..);
+    let forks = pairs.filter(|(pair, _)| pair[0] != pair[1]);
+    forks.map(|(pair, fork_lsn)| (pair[0], fork_lsn)).collect()
 }
 
 impl Member {
@@ -73,6 +84,9 @@ impl Member {
                 is_incomplete: true,
             };
         }
+        if self.is_damaged {
+            return ServerState::Damaged;
+        }
         if self.is_hanging {
             return ServerState::Unavailable;
         }
@@ -80,15 +94,10 @@ impl Member {
             return ServerState::Broken;
         }
         if self.is_primary {
-            let forks = wal
-                .windows(2)
-                .zip(1..)
-                .filter(|(pair, _)| pair[0] != pair[1]);
-            let history = forks.map(|(pair, fork_lsn)| (pair[0], fork_lsn)).collect();
             return ServerState::Primary {
                 timeline,
                 flushed_lsn: lsn,
-                history,
+                history: list_forks(wal),
             };
         }
         ServerState::Standby(StandbyState {
@@ -152,6 +161,7 @@ impl Simulation {
             replay_probe_count: 0,
             has_unreadable_page: false,
             is_broken: false,
+            is_damaged: false,
             is_hanging: false,
         };
         Self {
@@ -161,6 +171,7 @@ impl Simulation {
             has_incomplete_rewinds: false,
             has_unreadable_pages: false,
             overlooked_record_count: None,
+            retains_damaged_wal: None,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -171,10 +182,19 @@ impl Simulation {
     fn run_step(&mut self, index: usize) {
         let member = &mut self.members[index];
         (member.elector).set_has_unreadable_page(member.has_unreadable_page);
-        let has_no_position = member.is_broken || member.replay_probe_count > 0;
+        let has_no_position =
+            member.is_broken || member.is_damaged || member.replay_probe_count > 0;
         let disk = member.disk.as_ref().filter(|disk| {
             has_no_position && !disk.is_incomplete && member.upstream_index.is_none()
         });
+        let disk = disk.filter(|_| !member.is_damaged || self.retains_damaged_wal == Some(true));
+        let retained_wal = disk.filter(|_| self.retains_damaged_wal.is_some());
+        let retained_wal = retained_wal.map(|Disk { wal, .. }| RetainedWal {
+            start_lsn: wal.len().saturating_sub(RETAINED_RECORD_COUNT) as u64,
+            timeline: wal[wal.len() - 1],
+            history: list_forks(wal),
+        });
+        member.elector.set_retained_wal(retained_wal);
         let wal_end = disk
             .zip(self.overlooked_record_count)
             .map(|(disk, count)| WalEnd {
@@ -210,11 +230,22 @@ impl Simulation {
             }
             Some(Action::Discard) => {
                 member.restart_server();
-                member.disk = None;
+                (member.disk, member.is_damaged) = (None, false);
                 self.damaged_index.get_or_insert(index);
             }
             Some(Action::Copy { source }) => self.rebuild_disk(index, source, false),
             Some(Action::Rewind { source }) => self.rebuild_disk(index, source, true),
+            Some(Action::Repair { source }) => {
+                let old_disk = member.disk.clone().expect("a disk");
+                self.rebuild_disk(index, source, false);
+                // Replay needs each record after the copy's last one.
+                let disk = self.members[index].disk.as_mut().expect("a disk");
+                if old_disk.wal.starts_with(&disk.wal)
+                    && old_disk.wal.len() <= disk.wal.len() + RETAINED_RECORD_COUNT
+                {
+                    *disk = old_disk;
+                }
+            }
         }
     }
 
@@ -233,6 +264,7 @@ impl Simulation {
         } else {
             self.members[index].has_unreadable_page = false;
             self.members[index].is_broken = false;
+            self.members[index].is_damaged = false;
         }
     }
 
@@ -294,6 +326,8 @@ impl Simulation {
         };
         member.is_broken =
             self.overlooked_record_count.is_some() && member.disk.is_some() && self.random.bool();
+        member.is_damaged =
+            self.retains_damaged_wal.is_some() && member.disk.is_some() && self.random.bool();
         let timeline = member.disk.as_ref().map_or(1, |disk| disk.newest_timeline);
         member.elector = Elector::new(incarnation, timeline, self.safeguards);
     }
@@ -477,6 +511,62 @@ fn no_commit_is_lost_when_members_vote_by_their_wal_files_and_hanging_primaries_
 #[test]
 fn commits_are_lost_when_a_member_without_a_server_overlooks_its_wal() {
     assert!((0..SEED_COUNT).any(|seed| run_with_broken_servers(seed, usize::MAX).has_lost_commit));
+}
+
+/// Any number of members count as damaged although their WAL is complete, beside one old or empty disk.
+fn run_with_false_damage(seed: u64, retains_damaged_wal: bool) -> Simulation {
+    let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+    simulation.overlooked_record_count = Some(0);
+    simulation.retains_damaged_wal = Some(retains_damaged_wal);
+    simulation.run_with_faults();
+    (0..300).for_each(|_| simulation.run_round(true));
+    simulation
+}
+
+#[test]
+fn no_commit_is_lost_when_intact_data_counts_as_damaged() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = run_with_false_damage(seed, true);
+        for member in &mut simulation.members {
+            (member.is_broken, member.is_damaged) = (false, false);
+        }
+        assert!(
+            simulation.run_without_faults() && !simulation.has_lost_commit,
+            "no recovery, or a lost commit, with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn commits_are_lost_when_a_damaged_member_votes_as_an_empty_one() {
+    assert!((0..SEED_COUNT).any(|seed| run_with_false_damage(seed, false).has_lost_commit));
+}
+
+#[test]
+fn damaged_primary_keeps_its_wal_after_a_power_loss_unless_it_continues_no_peer() {
+    for (record_count, expects_recovery) in [(0, true), (1, true), (RETAINED_RECORD_COUNT, false)] {
+        let mut simulation = Simulation::new(0, SAFEGUARDS, true);
+        assert!(simulation.run_without_faults());
+        let index = simulation.members.iter().position(|m| m.is_primary);
+        let index = index.unwrap();
+        (0..record_count).for_each(|_| simulation.write_record(index));
+        let old_wal = simulation.members[index].disk.clone().unwrap().wal;
+        (0..MEMBER_COUNT).for_each(|index| simulation.restart_agent(index));
+        simulation.overlooked_record_count = Some(0);
+        simulation.retains_damaged_wal = Some(true);
+        simulation.members[index].is_damaged = true;
+        let has_recovered = simulation.run_without_faults();
+        assert_eq!(has_recovered, expects_recovery, "{record_count} records");
+        let member = &simulation.members[index];
+        let wal = &member.disk.as_ref().unwrap().wal;
+        assert!(wal.starts_with(&old_wal), "a record was lost");
+        let reason = &member.elector.get_status().waiting_reason;
+        assert_eq!(
+            reason.is_none(),
+            expects_recovery,
+            "the reason is {reason:?}"
+        );
+    }
 }
 
 #[test]

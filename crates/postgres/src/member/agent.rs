@@ -26,6 +26,7 @@ use super::page_lsns::{read_emptied_files, record_page_lsns};
 use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
+use super::retained_wal::{append_retained_wal, find_retained_wal};
 use super::wal_end::find_wal_end;
 use super::wal_files::WalFiles;
 use super::{data, fence, timeline};
@@ -208,7 +209,9 @@ impl<'a> Agent<'a> {
         }
         let control_data = read_control_data(self.context).await?;
         let wal_files = WalFiles::new(self.context, &control_data);
-        if let Some(description) = self.last_damage.take() {
+        if let Some(description) = self.last_damage.clone() {
+            self.inspect_wal(&wal_files).await?;
+            self.last_damage = None;
             return self.wait_with_damage(description).await;
         }
         let is_broken = self.start_failure_count >= MAX_START_FAILURES;
@@ -224,6 +227,7 @@ impl<'a> Agent<'a> {
             damage = find_wal_damage(self.context).await;
         }
         if let Some(description) = damage {
+            self.inspect_wal(&wal_files).await?;
             return self.wait_with_damage(description).await;
         }
         let wal_end = match wal_files.is_backup(&control_data) {
@@ -232,6 +236,10 @@ impl<'a> Agent<'a> {
         };
         if is_broken {
             self.elector.set_wal_end(wal_end);
+            if wal_end.is_some() {
+                let retained_wal = find_retained_wal(self.context, &wal_files).await?;
+                self.elector.set_retained_wal(retained_wal);
+            }
             let problem = "PostgreSQL exits at each start; see this member's log";
             return self.wait_as_broken(problem.to_owned()).await;
         }
@@ -254,6 +262,16 @@ impl<'a> Agent<'a> {
             () = supervise_patroni(context, &scope, reports.clone()) => Ok(Action::Restart),
             () = publish_leadership(context, heartbeat, &scope, reports) => Ok(Action::Restart),
         }
+    }
+
+    /// Tells the elector which WAL the damaged data has, so that no election overlooks it.
+    async fn inspect_wal(&mut self, wal_files: &WalFiles) -> Result<()> {
+        if !self.has_new_data {
+            let retained_wal = find_retained_wal(self.context, wal_files).await?;
+            self.elector.set_retained_wal(retained_wal);
+            (self.elector).set_wal_end(find_wal_end(self.context, wal_files).await);
+        }
+        Ok(())
     }
 
     /// Reads all pages before the server starts, and describes their damage, if there is any.
@@ -315,7 +333,7 @@ impl<'a> Agent<'a> {
     async fn wait_with_damage(&mut self, description: String) -> Result<Action> {
         self.is_damaged = true;
         self.data_problem = Some(format!(
-            "the data is damaged, and is replaced once another member is the primary: {description}"
+            "the data is damaged, and is replaced by a copy of another member's: {description}"
         ));
         let state = if self.has_new_data {
             ServerState::Unavailable
@@ -518,14 +536,18 @@ impl<'a> Agent<'a> {
             .await
             .with_path("stop the server in", context.get_path(DATA_DIRECTORY))??;
 
-        let (source, timeline) = match action? {
+        let action = action?;
+        let is_repair = matches!(action, Action::Repair { .. });
+        let (source, timeline) = match action {
             Action::Initialize => {
                 data::initialize_data(context).await?;
-                return data::install_staged_data(context).await;
+                return data::install_staged_data(context, false).await;
             }
-            Action::Discard if self.is_damaged => return data::move_data_aside(context),
+            Action::Discard if self.is_damaged => {
+                return data::move_data_aside(context, DATA_DIRECTORY);
+            }
             Action::Discard => return data::discard_data(context),
-            Action::Copy { source } => (source, None),
+            Action::Copy { source } | Action::Repair { source } => (source, None),
             Action::Rewind { source } => (
                 source,
                 self.probe.get_position().map(|position| position.timeline),
@@ -545,10 +567,12 @@ impl<'a> Agent<'a> {
         };
         // A source that has restarted may have supplied data older than this member's.
         if self.confirm_incarnation(source).await {
-            if self.is_damaged {
-                data::move_data_aside(context)?;
+            if is_repair {
+                tracing::warn!("replaying this member's WAL on the copy");
+                let wal_files = WalFiles::new(context, &read_control_data(context).await?);
+                append_retained_wal(context, &wal_files).await?;
             }
-            data::install_staged_data(context).await?;
+            data::install_staged_data(context, self.is_damaged || is_repair).await?;
             (self.start_failure_count, self.has_new_data) = (0, true);
             self.had_unreadable_page &= is_rewound;
             if is_rewound {
@@ -636,7 +660,10 @@ impl<'a> Agent<'a> {
     fn publish_report(&self) {
         let mut status = self.elector.get_status().clone();
         if let Some(problem) = &self.data_problem {
-            status.waiting_reason = Some(problem.clone());
+            status.waiting_reason = Some(match status.waiting_reason {
+                Some(reason) => format!("{problem}; {reason}"),
+                None => problem.clone(),
+            });
         } else if let Some(index) = self.foreign_index {
             status.waiting_reason = Some(format!(
                 "ignoring member {index}, which has the data of another database, or of this one on \
@@ -656,7 +683,7 @@ impl<'a> Agent<'a> {
     }
 }
 
-/// A member with damaged data can vote as an empty one, so a failed check must not count as evidence.
+/// Damaged data is replaced, so a failed check must not count as evidence.
 async fn find_wal_damage(context: &Context) -> Option<String> {
     let check = async {
         let control_data = read_control_data(context).await?;

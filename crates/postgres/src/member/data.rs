@@ -7,17 +7,17 @@ use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
 use super::timeline::parse_lsn;
 use crate::error::{IoContext, PostgresError, Result};
-use crate::files::{create_private_directory, remove_path, replace_directory};
+use crate::files::{create_private_directory, remove_path, rename_directory, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
 use crate::settings::ServerSize;
 
-/// Makes the member empty, and keeps its damaged data beside the data directory.
-pub(super) fn move_data_aside(context: &Context) -> Result<()> {
+/// Keeps the damaged data in `directory` beside the data directory.
+pub(super) fn move_data_aside(context: &Context, directory: &str) -> Result<()> {
     let mut paths =
         (1..).map(|number| context.get_path(&format!("{DATA_DIRECTORY}.damaged-{number}")));
     let path = paths.find(|path| !path.exists()).expect("an unused number");
     tracing::warn!(path = %path.display(), "keeping the damaged data; delete it when it is not needed");
-    replace_directory(&context.get_path(DATA_DIRECTORY), &path)
+    replace_directory(&context.get_path(directory), &path)
 }
 
 /// Makes the member empty, by moving its data to the staging directory.
@@ -143,11 +143,15 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
         .with_path("find", &label_path)
 }
 
-/// Replaces the data directory with the staged one.
-pub(super) async fn install_staged_data(context: &Context) -> Result<()> {
+/// Atomically replaces the data directory with the staged one, and keeps the old data if `is_damaged`.
+pub(super) async fn install_staged_data(context: &Context, is_damaged: bool) -> Result<()> {
     let [source, target] = [STAGING_DIRECTORY, DATA_DIRECTORY].map(|name| context.get_path(name));
     // The operator's consent was for the data that is replaced.
     remove_path(&context.get_path(SEED_MARKER))?;
+    if is_damaged && target.exists() {
+        rename_directory(&source, &target)?;
+        return move_data_aside(context, STAGING_DIRECTORY);
+    }
     // Removing the old data can take long.
     tokio::task::spawn_blocking(move || replace_directory(&source, &target))
         .await

@@ -20,7 +20,7 @@ use crate::files::write_private_file;
 pub(super) const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_flushed_lsn";
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// The database account owns the directory, and the agent may be root.
-const NO_FOLLOW: i32 = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();
+pub(super) const NO_FOLLOW: i32 = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();
 
 /// Returns the timeline and the LSN that this data last flushed as a primary.
 pub(super) fn read_flushed_lsn(context: &Context) -> Option<(u32, u64)> {

@@ -14,6 +14,7 @@ use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
 use super::page_lsns::judge_files;
 use super::process_group::ProcessGroup;
+use super::retained_wal::REPAIR_MARKER;
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
@@ -146,7 +147,9 @@ impl Probe {
             };
             // Incomplete data can be discarded, so an error must not count as evidence.
             let control_data = read_control_data(context).await;
-            self.is_incomplete = control_data.is_ok_and(|data| data.is_incomplete);
+            let marker_path = context.get_path(DATA_DIRECTORY).join(REPAIR_MARKER);
+            self.is_incomplete = control_data.is_ok_and(|data| data.is_incomplete)
+                && matches!(marker_path.try_exists(), Ok(false));
         }
         self.recovery_segment
             .map_or(ServerState::Unavailable, |segment| {

@@ -36,6 +36,14 @@ impl WalFiles {
         }
     }
 
+    /// Returns the WAL files of a copy of the database in `data_directory`.
+    pub(super) fn relocate(&self, data_directory: &Path) -> Self {
+        Self {
+            directory: data_directory.join("pg_wal"),
+            segment_bytes: self.segment_bytes,
+        }
+    }
+
     /// Returns the name of the segment that has `lsn`.
     pub(super) fn format_name(&self, timeline: u32, lsn: u64) -> String {
         let (log_id, index) = (lsn >> 32, (lsn & 0xffff_ffff) / self.segment_bytes);

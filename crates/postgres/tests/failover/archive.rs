@@ -47,7 +47,7 @@ async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
             client.batch_execute(&statement).await.unwrap();
         }
     }
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     let [primary, ..] = cluster.wait_until_healthy().await;
     let writer = Writer::start(&cluster).await;
@@ -65,7 +65,7 @@ async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
         resume_writes(&cluster).await;
     }
     let (_, last_name) = archive_rows(&cluster, &writer, archive).await;
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     // To the search for the latest timeline, this is a term that promoted nobody.
     fs::remove_file(archive.join(format!("{}.history", &segment_names[1][..8]))).unwrap();
 

@@ -91,6 +91,14 @@ impl Cluster {
         self.wait_for_exit(index);
     }
 
+    /// Kills all members. The agents stop first, so that the last two hold no election meanwhile.
+    pub fn kill_all_members(&mut self) {
+        for agent in self.agents.iter().flatten() {
+            send_signal(agent.id(), Signal::STOP);
+        }
+        (0..MEMBER_COUNT).for_each(|index| self.kill_member(index));
+    }
+
     /// Waits for a member's agent to exit, and returns whether it succeeded.
     pub fn wait_for_exit(&mut self, index: usize) -> bool {
         self.agents[index]

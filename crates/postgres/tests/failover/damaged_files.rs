@@ -40,7 +40,7 @@ fn stop_members(cluster: &mut Cluster, indexes: &[usize]) {
 }
 
 /// Waits until each member's record of file sizes has the file at `path`, which is not empty.
-async fn wait_for_size_records(cluster: &Cluster, primary: usize, path: &str) {
+pub async fn wait_for_size_records(cluster: &Cluster, primary: usize, path: &str) {
     let has_record = |index| {
         let directory = cluster.get_directory(index);
         let text = fs::read_to_string(directory.join("data/global/pgsql_tmp_clonesafe_file_sizes"));
@@ -149,7 +149,7 @@ async fn files_that_postgresql_shortens_are_no_damage() {
 }
 
 #[tokio::test]
-async fn member_with_a_damaged_checkpoint_record_votes_as_an_empty_one() {
+async fn member_with_a_damaged_checkpoint_record_blocks_no_election() {
     let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
     let table_path = query_text(&client, "SELECT pg_relation_filepath('rows')").await;

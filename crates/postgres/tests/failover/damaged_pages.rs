@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, POLLER};
 use crate::damaged_files::{invert_byte, locate_lsn, query_text};
 use crate::writer::{Writer, start_writing};
 
-const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
+pub const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
 
 /// A cluster under load, with a table of one page that no later WAL record changes.
 struct Scenario {
@@ -232,7 +232,7 @@ async fn zero_pages_that_postgresql_leaves_are_no_damage() {
     ] {
         client.batch_execute(statement).await.unwrap();
     }
-    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.kill_member(index));
+    scenario.cluster.kill_all_members();
     (0..MEMBER_COUNT).for_each(|index| scenario.cluster.start_member(index));
     scenario.assert_amount_on_all_members("1").await;
     scenario.wait_for_records().await;
@@ -355,7 +355,7 @@ async fn file_whose_abort_record_a_crash_has_lost_is_no_damage() {
         .cluster
         .signal_child(primary, "walwriter", Signal::STOP);
     client.batch_execute("ROLLBACK").await.unwrap();
-    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.kill_member(index));
+    scenario.cluster.kill_all_members();
     (0..MEMBER_COUNT).for_each(|index| scenario.cluster.start_member(index));
     scenario.writer.set_paused(false);
     scenario.assert_amount_on_all_members("1").await;

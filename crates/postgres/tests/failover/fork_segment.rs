@@ -89,7 +89,7 @@ async fn standby_follows_a_timeline_that_forks_inside_a_partial_record() {
 async fn restarted_standby_copies_the_segment_in_which_the_timeline_forks() {
     let (mut cluster, writer, primary) = stop_replication_inside_a_record("").await;
     (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     // The former primary may have flushed the rest of the record.
     std::fs::remove_dir_all(cluster.get_directory(primary)).unwrap();
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));

@@ -15,6 +15,7 @@ mod processes;
 mod rebuild;
 mod recovery;
 mod restore;
+mod retained_wal;
 mod rewind;
 mod safety;
 mod unrecognized_data;

@@ -1,7 +1,6 @@
 //! An election of all three members, one of whose servers gives no position.
 
 use std::fs;
-use std::time::Duration;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
@@ -11,7 +10,7 @@ use crate::writer::start_writing;
 
 /// Restarts all members, and gives the member `index` the `settings`.
 fn restart_with_settings(cluster: &mut Cluster, index: usize, settings: &str) {
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     let path = cluster
         .get_directory(index)
         .join("data/postgresql.auto.conf");
@@ -41,18 +40,16 @@ async fn election_does_not_wait_for_the_replay_of_a_member_with_less_wal() {
 
 /// Its disk may have the only current copy, beside one member that is behind and one old disk.
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_member_with_the_most_wal_blocks_an_election_while_its_server_fails() {
-    let (mut cluster, _writer, [primary, first, second]) = start_writing("").await;
+async fn member_with_the_most_wal_replays_it_on_a_copy_if_its_server_fails() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
     cluster.kill_member(first);
     cluster.kill_member(second);
     let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated ()";
     client.batch_execute(statement).await.unwrap();
     restart_with_settings(&mut cluster, primary, "unknown = 1");
-    cluster
-        .wait_for_reason(primary, "exits at each start")
-        .await;
-    let readiness = cluster.config.wait_until_ready(Duration::from_secs(15));
-    assert!(readiness.await.is_ok(), "no primary was elected");
+    writer.assert_recovery(&cluster).await;
+    let client = cluster.connect_member(first).await;
+    let result = client.batch_execute("TABLE unreplicated").await;
+    assert!(result.is_ok(), "the member's WAL was lost: {result:?}");
 }

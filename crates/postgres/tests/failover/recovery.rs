@@ -86,7 +86,7 @@ async fn patroni_ends_with_the_leader_of_its_process_group() {
 async fn whole_cluster_recovers_from_a_crash_and_from_a_shutdown() {
     let (mut cluster, writer, _) = start_writing("").await;
     (0..MEMBER_COUNT).for_each(|index| cluster.signal_member(index, Signal::STOP));
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     writer.assert_recovery(&cluster).await;
 

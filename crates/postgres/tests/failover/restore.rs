@@ -20,7 +20,7 @@ async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
         cluster.start_member(primary);
     }
     cluster.wait_until_healthy().await;
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     let abandoned_directory = cluster.get_directory(2).with_extension("abandoned");
     fs::rename(cluster.get_directory(2), &abandoned_directory).unwrap();
     (0..2).for_each(|index| fs::remove_dir_all(cluster.get_directory(index)).unwrap());

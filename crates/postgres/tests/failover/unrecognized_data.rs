@@ -10,7 +10,7 @@ use crate::writer::start_writing;
 #[tokio::test]
 async fn no_database_is_created_over_missing_misplaced_or_unreadable_data() {
     let (mut cluster, writer, _) = start_writing("").await;
-    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    cluster.kill_all_members();
     let directories = [0, 1, 2].map(|index| cluster.get_directory(index));
     let rename_in_all = |source: &str, target: &str| {
         for directory in &directories {

@@ -132,8 +132,8 @@ impl Elector {
     }
 
     /// Rewound data whose primary failed before it sent enough WAL has no position, so it would
-    /// block every election that needs all members, and so would damaged data. As after any interrupted
-    /// rewind, the member becomes empty, but only while both peers have data.
+    /// block every election that needs all members, and so would damaged data without WAL. As after
+    /// any interrupted rewind, the member becomes empty, but only while both peers have data.
     pub(super) fn is_rebuild_stalled(&self, server: &ServerState, peers: &[&Status]) -> bool {
         let detached_peers = peers.iter().filter(|peer| peer.get_position().is_some());
         matches!(
@@ -142,7 +142,8 @@ impl Elector {
                 is_incomplete: true,
                 ..
             } | ServerState::Damaged
-        ) && self.stall_duration > STREAMING_TIMEOUT
+        ) && self.retained_wal.is_none()
+            && self.stall_duration > STREAMING_TIMEOUT
             && detached_peers.count() == MEMBER_COUNT - 1
     }
 

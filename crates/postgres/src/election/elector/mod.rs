@@ -3,13 +3,14 @@
 mod failure_detection;
 mod following;
 mod intermittence;
+mod repair;
 mod voting;
 
 use std::time::Duration;
 
 use self::intermittence::Intermittence;
 use super::status::{DiskState, Incarnation, Role, Status, Statuses};
-use super::{Action, MEMBER_COUNT, ServerState, StandbyState, WalEnd};
+use super::{Action, MEMBER_COUNT, RetainedWal, ServerState, StandbyState, WalEnd};
 
 /// How long a leader may send neither a new status nor WAL. It is most of a failover's duration.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -50,6 +51,8 @@ pub(crate) struct Elector {
     rewind_source: Option<Incarnation>,
     /// Known only while this incarnation has received no WAL.
     wal_end: Option<WalEnd>,
+    /// Known only while this incarnation has no server.
+    retained_wal: Option<RetainedWal>,
     leader_sequence: u64,
     /// The local received and replayed LSN.
     progress: (u64, u64),
@@ -94,6 +97,7 @@ impl Elector {
             has_heard_from,
             rewind_source: None,
             wal_end: None,
+            retained_wal: None,
             leader_sequence: 0,
             progress: (0, 0),
             leader_silence: Duration::ZERO,
@@ -121,6 +125,11 @@ impl Elector {
         self.wal_end = wal_end;
     }
 
+    /// Describes the WAL of damaged or broken data. Damaged data without WAL can be discarded.
+    pub(crate) fn set_retained_wal(&mut self, retained_wal: Option<RetainedWal>) {
+        self.retained_wal = retained_wal;
+    }
+
     /// Records that the server has stopped or will be stopped, and that the next one starts
     /// detached. Later steps must get only statuses that were requested after it stopped.
     pub(crate) fn start_incarnation(&mut self) {
@@ -130,6 +139,7 @@ impl Elector {
         self.leader_silence = Duration::ZERO;
         self.rewind_source = None;
         self.wal_end = None;
+        self.retained_wal = None;
         self.status.has_unreadable_page = false;
     }
 
@@ -189,7 +199,7 @@ impl Elector {
             return self.lead_term(server, &peers);
         }
         self.update_role(server);
-        self.substitute_wal_end(&peers);
+        self.substitute_wal_end(server, &peers);
         self.detect_leader_failure(server, &peers, elapsed);
         let is_seed = matches!(server, ServerState::Standby(standby) if standby.is_seed);
         if is_seed && self.status.suspects_leader && self.phase != Phase::Detached {
@@ -203,7 +213,8 @@ impl Elector {
             _ if self.is_rebuild_stalled(server, &peers) => Some(Action::Discard),
             _ => self
                 .find_first_data(&peers)
-                .or_else(|| self.run_election(&peers)),
+                .or_else(|| self.run_election(&peers))
+                .or_else(|| self.select_repair(server, &peers)),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Elector, LEADER_TIMEOUT, Phase};
 use crate::election::quorum::{explain_missing_quorum, is_quorum, select_candidate};
-use crate::election::{Action, MEMBER_COUNT, Position, Role, Status, WalEnd};
+use crate::election::{Action, MEMBER_COUNT, Position, Role, ServerState, Status, WalEnd};
 
 fn can_vote(member: &Status) -> bool {
     matches!(member.role, Role::Detached { .. } | Role::Empty)
@@ -11,12 +11,15 @@ fn can_vote(member: &Status) -> bool {
 impl Elector {
     /// Lets a member without a position complete a quorum of all three, while a peer has replayed all
     /// its WAL. It ranks below that peer, so its vote is the one that its server would have caused.
-    pub(super) fn substitute_wal_end(&mut self, peers: &[&Status]) {
+    pub(super) fn substitute_wal_end(&mut self, server: &ServerState, peers: &[&Status]) {
         let Some(WalEnd { timeline, lsn }) = self.wal_end else {
             return;
         };
         let mut positions = peers.iter().filter_map(|peer| peer.get_position());
+        // A damaged disk may have lost WAL, so it is the one lost disk that the quorum tolerates.
+        let has_empty_peer = peers.iter().any(|peer| peer.role == Role::Empty);
         if self.status.role == Role::Unavailable
+            && !(*server == ServerState::Damaged && has_empty_peer)
             && peers.iter().filter(|peer| can_vote(peer)).count() == MEMBER_COUNT - 1
             && positions.any(|other| (other.timeline, other.replayed_lsn) >= (timeline, lsn))
         {

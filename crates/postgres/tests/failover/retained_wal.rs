@@ -1,0 +1,115 @@
+//! An election of all three members, in which damaged data has the only copy of some WAL.
+
+use std::fs;
+
+use clonesafe_postgres::MEMBER_COUNT;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, POLLER, find_primary};
+use crate::damaged_files::{query_text, wait_for_size_records};
+use crate::damaged_pages::RECORD_FILE;
+use crate::writer::{Writer, start_writing};
+
+/// Returns the path of the writer's table, once each member has recorded its size.
+async fn record_table(cluster: &Cluster, primary: usize) -> String {
+    let client = cluster.connect_member(primary).await;
+    let path = query_text(&client, "SELECT pg_relation_filepath('rows')").await;
+    wait_for_size_records(cluster, primary, &path).await;
+    path
+}
+
+/// Kills the members `damaged` and `old`, truncates a file of the first, and starts all members
+/// with the snapshot of the second. The third member must be stopped.
+fn restart_with_damage(cluster: &mut Cluster, [damaged, old, behind]: [usize; 3], path: &str) {
+    cluster.kill_member(damaged);
+    cluster.replace_disk(old);
+    fs::write(cluster.get_directory(damaged).join("data").join(path), "").unwrap();
+    cluster.start_member(damaged);
+    cluster.start_member(behind);
+}
+
+async fn assert_repair(cluster: &Cluster, writer: &Writer, damaged: usize) {
+    writer.assert_recovery(cluster).await;
+    let path = cluster.get_directory(damaged).join("data.damaged-1");
+    assert!(path.exists(), "the damaged data was not kept");
+}
+
+#[tokio::test]
+async fn commits_that_only_a_damaged_member_has_survive_an_old_disk() {
+    let (mut cluster, writer, [primary, old, behind]) = start_writing("").await;
+    let path = record_table(&cluster, primary).await;
+    cluster.take_snapshot(old);
+    cluster.kill_member(behind);
+    writer.wait_for_writes().await;
+    // The missing commits are in several segments, and on both sides of a checkpoint.
+    let client = cluster.connect_member(primary).await;
+    let statement = "SELECT pg_switch_wal(); CHECKPOINT";
+    client.batch_execute(statement).await.unwrap();
+    writer.wait_for_writes().await;
+    restart_with_damage(&mut cluster, [primary, old, behind], &path);
+    assert_repair(&cluster, &writer, primary).await;
+}
+
+#[tokio::test]
+async fn timeline_that_only_a_damaged_member_has_survives_an_old_disk() {
+    let (mut cluster, writer, [former, first, second]) = start_writing("").await;
+    let path = record_table(&cluster, former).await;
+    cluster.take_snapshot(first);
+    cluster.take_snapshot(second);
+    writer.wait_for_writes().await;
+    // The former primary's WAL continues past the fork, so only the old disk can be copied.
+    let client = cluster.connect_member(former).await;
+    for index in [first, second] {
+        cluster.signal_agent(index, Signal::STOP);
+    }
+    for index in [first, second] {
+        cluster.isolate_standby(index, former).await;
+    }
+    let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated ()";
+    client.batch_execute(statement).await.unwrap();
+    cluster.kill_member(former);
+    for index in [first, second] {
+        cluster.signal_member(index, Signal::CONT);
+    }
+    writer.wait_for_writes().await;
+    let primary = (cluster.wait_for_statuses("a primary", find_primary)).await;
+    let old = first + second - primary;
+    restart_with_damage(&mut cluster, [primary, old, former], &path);
+    assert_repair(&cluster, &writer, primary).await;
+}
+
+#[tokio::test]
+async fn damaged_member_whose_wal_continues_no_peer_blocks_the_election() {
+    let (mut cluster, writer, [primary, old, behind]) = start_writing("").await;
+    let path = record_table(&cluster, primary).await;
+    cluster.take_snapshot(old);
+    cluster.kill_member(behind);
+    // A checkpoint removes the segments beyond `wal_keep_size`.
+    let client = cluster.connect_member(primary).await;
+    for _ in 0..40 {
+        let statement = "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()";
+        client.batch_execute(statement).await.unwrap();
+    }
+    // An agent that has not yet searched those segments starts a new record.
+    let record_path = cluster.get_directory(primary).join(RECORD_FILE);
+    let is_recorded = async || {
+        let query = "SELECT (redo_lsn - '0/0')::text FROM pg_control_checkpoint()";
+        let redo_lsn = query_text(&client, query).await;
+        let record: Value = serde_json::from_slice(&fs::read(&record_path).unwrap()).unwrap();
+        record["redo_lsn"].as_u64() == redo_lsn.parse().ok() && record["sizes"][&path].is_u64()
+    };
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    POLLER.wait_until("the file sizes", is_recorded).await;
+    writer.wait_for_writes().await;
+    restart_with_damage(&mut cluster, [primary, old, behind], &path);
+    cluster
+        .wait_for_reason(primary, "continues neither peer's data")
+        .await;
+    for index in 0..MEMBER_COUNT {
+        let path = cluster.get_directory(index).join("data.damaged-1");
+        assert!(!path.exists(), "member {index} gave up its data");
+    }
+    cluster.replace_disk(primary);
+    writer.wait_for_writes().await;
+}
