@@ -26,6 +26,7 @@ mod postmaster;
 mod probe;
 mod process_group;
 mod removals;
+mod replay_stall;
 mod retained_wal;
 mod timeline;
 mod wal_end;

@@ -25,7 +25,7 @@ const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
-const REPLICATION_SETTINGS: [(&str, &str); 11] = [
+const REPLICATION_SETTINGS: [(&str, &str); 12] = [
     ("hot_standby", "on"),
     ("ssl", "on"),
     // A standby flushes WAL without verifying it, so a record that the primary's disk has damaged would
@@ -45,6 +45,8 @@ const REPLICATION_SETTINGS: [(&str, &str); 11] = [
     ("wal_sender_timeout", "10s"),
     // An election waits for replay, so a query on a standby must not delay that.
     ("max_standby_streaming_delay", "500ms"),
+    // The agent reads the startup process's title.
+    ("update_process_title", "on"),
 ];
 
 pub(super) struct Postmaster {

@@ -14,6 +14,7 @@ use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
 use super::page_lsns::judge_files;
 use super::process_group::ProcessGroup;
+use super::replay_stall::ReplayMonitor;
 use super::retained_wal::REPAIR_MARKER;
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
@@ -40,15 +41,6 @@ const PROBE_QUERY: &str = "
         current_setting('primary_conninfo') AS connection_string,
         CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END AS flushed_lsn,
         CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline";
-
-/// Longer than `max_standby_streaming_delay`, after which PostgreSQL cancels a conflicting query.
-const CONFLICT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A backend whose client has stopped reading ignores that cancellation, and commits wait for replay.
-/// The startup process has no wait event while it repeats the cancellation.
-const TERMINATE_BLOCKERS_QUERY: &str = "
-    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'
-        AND NOT pg_is_wal_replay_paused()";
 
 /// The lost WAL can have reserved 8,192 file numbers. Copies of this primary have its orphaned files
 /// too, so no successor may use one of those numbers.
@@ -86,8 +78,7 @@ pub(super) struct Probe {
     pub(super) damage: Option<String>,
     /// Whether the data may vote and lead, but must not replay another primary's WAL.
     pub(super) has_orphaned_pages: bool,
-    /// The LSN at which replay is behind the received WAL, and since when.
-    pending_replay: Option<(u64, Instant)>,
+    pub(super) replay_monitor: ReplayMonitor,
 }
 
 impl Probe {
@@ -202,14 +193,10 @@ impl Probe {
             position: None,
             is_seed: is_seed(&context.get_path("")),
         };
-        let pending_replay = self.pending_replay.take();
-        match pending_replay.filter(|entry| entry.0 == standby.replayed_lsn) {
-            _ if standby.received_lsn <= standby.replayed_lsn || row.get("is_replay_idle") => {}
-            Some((_, time)) if time.elapsed() > CONFLICT_TIMEOUT => {
-                client.batch_execute(TERMINATE_BLOCKERS_QUERY).await.ok()?;
-            }
-            entry => self.pending_replay = entry.or(Some((standby.replayed_lsn, Instant::now()))),
-        }
+        (self.replay_monitor)
+            .resolve_stall(client, &standby, row.get("is_replay_idle"))
+            .await
+            .ok()?;
         if self.detachment != Detachment::Complete {
             self.terminate_receiver(row.get("receiver_pid"));
         } else if streaming_timeline.is_none()

@@ -14,6 +14,7 @@ mod outages;
 mod processes;
 mod rebuild;
 mod recovery;
+mod replay_stalls;
 mod restore;
 mod retained_wal;
 mod rewind;

@@ -1,0 +1,85 @@
+//! Ends what keeps a standby from replaying, because commits and elections wait for replay.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use tokio_postgres::{Client, Error};
+
+use crate::election::StandbyState;
+
+/// Longer than `max_standby_streaming_delay`, after which PostgreSQL cancels a conflicting query.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+const STARTUP_QUERY: &str =
+    "SELECT pid, pg_is_wal_replay_paused() FROM pg_stat_activity WHERE backend_type = 'startup'";
+
+/// A backend whose client has stopped reading ignores that cancellation. PostgreSQL names the backends
+/// that conflict with a lock. Any snapshot that conflicts is older than those that do not.
+const TERMINATE_BLOCKER_QUERY: &str = "
+    SELECT pg_terminate_backend(pid) FROM (
+        SELECT pid FROM pg_stat_activity, pg_blocking_pids($1) AS blocker_pids
+        WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'
+            AND (pid = ANY (blocker_pids) OR blocker_pids = '{}')
+        ORDER BY age(backend_xmin) DESC NULLS LAST LIMIT 1
+    ) AS blocker";
+
+struct Stall {
+    start_time: Instant,
+    replayed_lsn: u64,
+    /// The end of the WAL at `start_time`.
+    end_lsn: u64,
+}
+
+#[derive(Default)]
+pub(super) struct ReplayMonitor {
+    stall: Option<Stall>,
+    /// How far this standby has replayed, including a partial record at which replay is idle.
+    pub(super) processed_lsn: u64,
+    /// The same of a standby that acknowledges commits in place of this one, or 0.
+    pub(super) peer_lsn: u64,
+}
+
+impl ReplayMonitor {
+    /// Takes one measure for each `STALL_TIMEOUT` in which replay is neither idle nor advancing.
+    pub(super) async fn resolve_stall(
+        &mut self,
+        client: &Client,
+        standby: &StandbyState,
+        is_replay_idle: bool,
+    ) -> Result<(), Error> {
+        let end_lsn = standby.received_lsn.max(standby.replayed_lsn);
+        let previous = self.stall.take();
+        if is_replay_idle {
+            self.processed_lsn = end_lsn;
+            return Ok(());
+        }
+        self.processed_lsn = standby.replayed_lsn;
+        let previous = previous.filter(|stall| stall.replayed_lsn == standby.replayed_lsn);
+        let stall = previous.unwrap_or_else(|| Stall {
+            start_time: Instant::now(),
+            replayed_lsn: standby.replayed_lsn,
+            end_lsn,
+        });
+        if stall.start_time.elapsed() < STALL_TIMEOUT {
+            self.stall = Some(stall);
+            return Ok(());
+        }
+        let Some(row) = client.query_opt(STARTUP_QUERY, &[]).await? else {
+            return Ok(());
+        };
+        let (startup_pid, is_paused): (i32, bool) = (row.get(0), row.get(1));
+        if is_paused && self.peer_lsn < stall.end_lsn {
+            tracing::warn!("resuming the paused replay, which commits or an election need");
+            client.execute("SELECT pg_wal_replay_resume()", &[]).await?;
+        } else if has_conflict(startup_pid) {
+            (client.execute(TERMINATE_BLOCKER_QUERY, &[&startup_pid])).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Only its title shows a conflict while the startup process repeats the cancellation.
+fn has_conflict(startup_pid: i32) -> bool {
+    fs::read_to_string(format!("/proc/{startup_pid}/cmdline"))
+        .is_ok_and(|title| title.trim_end_matches(['\0', ' ']).ends_with(" waiting"))
+}
