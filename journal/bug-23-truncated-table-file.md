@@ -52,6 +52,17 @@ What failed on the way:
 A damaged page made every base backup of the primary fail. A member now copies the standby instead, from a checkpoint that the primary made after the
 member stopped, so the copy is as new as one of the primary.
 
+## Visibility maps, multixacts and tablespaces
+
+A model tester made index-only scans return deleted rows with an old `_vm` file. Its bits are cleared without a new LSN, so it has no version. The agent compares it with
+the table's pages, which it reads anyway: a bit is stale if the page lacks its own flag, and neither page has changed since the checkpoint's start. It then restarts the server
+and removes the map, which is always safe. A copy was rejected, because a bug of PostgreSQL can give all three members the same stale bit. An old all-frozen bit on a page that is still
+all-visible is not found. It changes no result, but lets a vacuum skip freezing that page.
+
+A multixact page's version is its number of nonzero bytes. A checkpoint reads the next multixact after its redo LSN, so replay can still zero a page before that one, and only the
+previous checkpoint's value counts as durable. PostgreSQL 19 has another layout, which was not available for a test. Tablespaces work on separate machines, so they are checked like `base/`.
+The tests are in `failover::auxiliary_files`.
+
 ## Wrong findings of damage
 
 A damaged member first voted as an empty one, as the one lost disk that an election of all three tolerates. Model testers found three ways in which an intact primary
@@ -86,6 +97,5 @@ and rewrites a record of about 0.15% of the database's size up to twice for each
 A member of 488863d has no record until its first start on this version.
 
 **Open:** a running primary that writes to a zeroed or truncated page before the agent has seen it logs a new page, which replaces the good one on both
-standbys. Only PostgreSQL could check each read. Tablespaces and multixact files are not checked. Nor is the visibility map, whose bits are cleared
-without a new LSN, so only a comparison with every table page could find an old one (`known_issue_old_visibility_map_is_not_detected`).
-`known_issue_primary_overwrites_a_page_that_it_has_just_lost` shows the first.
+standbys. Only PostgreSQL could check each read.
+`known_issue_primary_overwrites_a_page_that_it_has_just_lost` shows it.

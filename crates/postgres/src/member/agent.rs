@@ -256,7 +256,7 @@ impl<'a> Agent<'a> {
         tokio::select! {
             action = self.control_server(&wal_files, &monitor, wal_end) => action,
             description = monitor.monitor_files(context) => {
-                self.last_damage = Some(description);
+                self.last_damage = description;
                 Ok(Action::Restart)
             }
             () = record_flushed_lsn(context, reports.clone()) => Ok(Action::Restart),

@@ -1,29 +1,31 @@
-//! Detects table, index and commit log files that have lost what they once had.
+//! Detects table, index, commit log and multixact files that have lost what they once had.
 //!
 //! PostgreSQL takes a short file for a small table, a page of zeros for an unused one, and an old page
 //! for the current one. No checksum covers those, and replay restores only what changed after the last
 //! checkpoint. So the agent records the files' sizes and their pages' durable versions. Either may
 //! decrease only if the WAL has a record that says so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::{ControlData, read_control_data};
 use super::file_sizes::{
-    COMMIT_LOG_DIRECTORY, Measurements, Record, Sizes, measure_files, read_record,
-    run_in_data_directory, write_record,
+    Measurements, Record, Sizes, measure_files, read_record, run_in_data_directory, write_record,
 };
 use super::identity::CONTROL_FILE;
 use super::page_lsns::{EMPTIED_FILE_LSN, PageLsns};
 use super::page_schedule::PageSchedule;
-use super::pages::{PAGE_BYTES, Page, locate_file, read_pages};
+use super::pages::{PAGE_BYTES, Page, locate_file, parse_relation_path, read_pages};
 use super::process_group::ProcessGroup;
+use super::visibility_map::{format_map_path, is_map_stale};
 use super::wal_files::WalFiles;
 use super::wal_search::{REMOVAL_FILTER, WalCursor};
 use crate::error::Result;
+use crate::files::remove_path;
 use crate::writeback::FIRST_USER_FILE_NUMBER;
 
 /// Each round reads at most 32 MiB.
@@ -40,6 +42,8 @@ pub(super) struct FileCheck {
     wal_files: WalFiles,
     control_file: Option<Vec<u8>>,
     control_data: ControlData,
+    /// The previous checkpoint's next multixact. The last one's was read after its redo LSN.
+    durable_multixact: Option<(u32, u32)>,
     record: Record,
     /// Whether `record` has page versions that are not stored yet.
     has_new_versions: bool,
@@ -51,6 +55,8 @@ pub(super) struct FileCheck {
     schedule: PageSchedule,
     /// The index of one unreadable page in each file that has any.
     unreadable_pages: BTreeMap<String, u64>,
+    /// The paths of the visibility maps that contradict their tables. They are removed before a start.
+    pub(super) stale_maps: BTreeSet<String>,
     /// Collected only before the server starts.
     pub(super) page_lsns: PageLsns,
     is_server_started: bool,
@@ -77,11 +83,14 @@ impl FileCheck {
         if wal_files.is_backup(&control_data) {
             // Replay starts before the control file's checkpoint, so no version is durable yet.
             (control_data.redo_lsn, control_data.oldest_active_xid) = (0, None);
+            control_data.next_multixact = None;
         }
         let mut check = Self {
             wal_files,
             control_file: None,
             control_data,
+            durable_multixact: None,
+            stale_maps: BTreeSet::new(),
             has_new_versions: false,
             synced_sizes: None,
             largest_sizes: record.sizes.clone(),
@@ -109,6 +118,11 @@ impl FileCheck {
                     .are_unreadable_pages_torn(context)
                     .await
                     .unwrap_or(true);
+                // A table without a map has no all-visible page, until a vacuum creates another.
+                for path in std::mem::take(&mut check.stale_maps) {
+                    tracing::warn!(path, "removing a visibility map that contradicts its table");
+                    remove_path(&context.get_path(DATA_DIRECTORY).join(path))?;
+                }
                 return Ok((check, damage.map(|damage| damage.description)));
             }
         }
@@ -118,9 +132,9 @@ impl FileCheck {
     /// the catalog, apart from the catalog's own.
     fn exclude_emptied_files(&mut self, context: &Context, has_crashed: bool) {
         for (path, size) in self.largest_sizes.iter().filter(|_| has_crashed) {
-            let mut numbers = locate_file(path).0.split('/').skip(1);
-            let is_user_file = path.starts_with("base/")
-                && numbers.any(|text| text.parse().ok() >= Some(FIRST_USER_FILE_NUMBER));
+            let is_user_file = parse_relation_path(path).is_some_and(|[_, database_id, number]| {
+                database_id != 0 && database_id.max(number) >= FIRST_USER_FILE_NUMBER
+            });
             if is_user_file
                 && *size > 0
                 && self.files.get(path).is_none_or(|file| file.size == 0)
@@ -141,13 +155,13 @@ impl FileCheck {
     async fn are_unreadable_pages_torn(&self, context: &Context) -> Result<bool> {
         let is_backup = self.wal_files.is_backup(&self.control_data);
         for (path, index) in self.unreadable_pages.iter().filter(|_| !is_backup) {
-            let (relation, first_block) = locate_file(path);
-            // The numbers of the two built-in tablespaces.
-            let locator = relation.replace("base", "1663").replace("global", "1664/0");
+            let Some([tablespace_id, database_id, number]) = parse_relation_path(path) else {
+                return Ok(false);
+            };
             let filter = [
                 "blkref",
-                &format!("--relation={locator}"),
-                &format!("--block={}", first_block + index),
+                &format!("--relation={tablespace_id}/{database_id}/{number}"),
+                &format!("--block={}", locate_file(path).1 + index),
                 "--limit=1",
             ];
             let mut cursor = WalCursor::new(self.control_data.redo_lsn);
@@ -194,7 +208,11 @@ impl FileCheck {
         // Read first, so that the WAL from its redo LSN explains whatever shrinks after the measurement.
         let control_file = fs::read(context.get_path(CONTROL_FILE)).ok();
         if control_file != self.control_file {
-            self.control_data = read_control_data(context).await?;
+            let control_data = read_control_data(context).await?;
+            if control_data.redo_lsn > self.control_data.redo_lsn {
+                self.durable_multixact = self.control_data.next_multixact;
+            }
+            self.control_data = control_data;
             self.control_file = control_file;
         }
         self.files = measure_files(context).await?;
@@ -317,6 +335,18 @@ impl FileCheck {
         if let Some(damage) = describe_damage(self) {
             return Ok(Some(damage));
         }
+        let control_data = self.control_data;
+        let find_stale_maps = move |directory: &Path| {
+            let mut paths = Vec::new();
+            for (path, range, pages) in &results {
+                if is_map_stale(directory, path, range.start, pages, &control_data)? {
+                    paths.push(format_map_path(path));
+                }
+            }
+            Ok((results, paths))
+        };
+        let (results, paths) = run_in_data_directory(context, find_stale_maps).await?;
+        self.stale_maps.extend(paths);
         for (path, range, pages) in results {
             self.record_pages(&path, range, &pages);
         }
@@ -328,10 +358,10 @@ impl FileCheck {
         context: &Context,
         ranges: Vec<(String, Range<u64>)>,
     ) -> Result<Vec<(String, Range<u64>, Vec<Page>)>> {
-        let control_data = self.control_data;
+        let (control_data, multixact) = (self.control_data, self.durable_multixact);
         run_in_data_directory(context, move |directory| {
             let read_range = |(path, range): (String, Range<u64>)| {
-                let pages = read_pages(directory, &path, range.clone(), &control_data)?;
+                let pages = read_pages(directory, &path, range.clone(), &control_data, multixact)?;
                 Ok((path, range, pages))
             };
             ranges.into_iter().map(read_range).collect()
@@ -378,18 +408,19 @@ impl FileCheck {
     fn record_pages(&mut self, path: &str, range: Range<u64>, pages: &[Page]) {
         let versions = self.record.page_versions.entry(path.to_owned());
         let versions = versions.or_default();
+        let is_relation = parse_relation_path(path).is_some();
         let mut has_recent_page = false;
         for (index, page) in range.clone().zip(pages) {
             let Page::Readable {
                 version,
                 durable_version,
+                ..
             } = *page
             else {
                 self.unreadable_pages.insert(path.to_owned(), index);
                 continue;
             };
             has_recent_page |= version > durable_version;
-            let is_relation = !path.starts_with(COMMIT_LOG_DIRECTORY);
             if is_relation && version > durable_version && !self.is_server_started {
                 let highest_lsn = self.page_lsns.entry(path.to_owned()).or_default();
                 *highest_lsn = version.max(*highest_lsn);

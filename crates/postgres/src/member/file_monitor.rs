@@ -71,8 +71,8 @@ impl FileMonitor {
         self.observation.lock().unreadable_page.clone()
     }
 
-    /// Returns the description of the first damage.
-    pub(super) async fn monitor_files(&self, context: &Context) -> String {
+    /// Returns the description of the first damage, or `None` for damage that the next start repairs.
+    pub(super) async fn monitor_files(&self, context: &Context) -> Option<String> {
         let mut check = self.check.lock().await;
         let mut receiver = self.consistent_lsn.subscribe();
         let consistent_lsn = receiver.wait_for(Option::is_some).await.map(|lsn| *lsn);
@@ -86,7 +86,14 @@ impl FileMonitor {
             let result = self.find_lasting_damage(context, &mut check).await;
             if let Ok(Some(description)) = result {
                 log_failure(check.record_largest_sizes(context).await);
-                return description;
+                return Some(description);
+            }
+            if let Some(path) = check.stale_maps.first() {
+                tracing::warn!(
+                    path,
+                    "restarting, because a visibility map contradicts its table"
+                );
+                return None;
             }
             // A check that fails is no evidence, and must not block an election.
             self.observation.lock().round_time = Some(start_time);

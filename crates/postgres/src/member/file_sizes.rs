@@ -1,4 +1,4 @@
-//! Measures table, index and commit log files, and stores what they must contain at least.
+//! Measures table, index, commit log and multixact files, and stores what they must contain at least.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::removals::Removals;
+use super::visibility_map::format_map_path;
 use crate::error::{IoContext, Result};
 use crate::files::write_private_file;
 
 /// Because of its name's prefix, `pg_basebackup` omits it and `pg_rewind` removes it.
 pub(super) const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
 pub(super) const COMMIT_LOG_DIRECTORY: &str = "pg_xact";
+pub(super) const MULTIXACT_OFFSET_DIRECTORY: &str = "pg_multixact/offsets";
+pub(super) const MULTIXACT_MEMBER_DIRECTORY: &str = "pg_multixact/members";
 /// Longer than a tick of the clock that stamps files.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(50);
 
@@ -26,7 +29,7 @@ pub(super) type Measurements = BTreeMap<String, Measurement>;
 
 pub(super) struct Measurement {
     pub(super) size: u64,
-    /// `None` if the file has just changed, so that another change could get the same time.
+    /// The last change of the file or its visibility map. `None` if that has just happened, so that another change could get the same time.
     pub(super) change_time: Option<(i64, i64)>,
 }
 
@@ -94,7 +97,7 @@ pub(super) async fn write_record(
     write.await.with_path("write", RECORD_FILE)?
 }
 
-/// Returns the sizes of the commit log and of the main forks of logged relations.
+/// Returns the sizes of the commit log, of the multixact files and of the main forks of logged relations.
 pub(super) async fn measure_files(context: &Context) -> Result<Measurements> {
     run_in_data_directory(context, |data_directory| {
         let list_names = |directory: &str| -> io::Result<BTreeSet<String>> {
@@ -105,12 +108,30 @@ pub(super) async fn measure_files(context: &Context) -> Result<Measurements> {
                 .collect()
         };
         let is_number = |text: &str| text.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let databases = list_names("base")?
-            .into_iter()
-            .filter(|name| is_number(name));
-        let directories = databases.map(|name| format!("base/{name}"));
+        let list_paths = |directory: &str, is_included: &dyn Fn(&str) -> bool| {
+            let names = list_names(directory)?.into_iter();
+            let names = names.filter(|name| is_included(name));
+            io::Result::Ok(Vec::from_iter(
+                names.map(|name| format!("{directory}/{name}")),
+            ))
+        };
+        let mut directories = list_paths("base", &is_number)?;
+        for tablespace in list_paths("pg_tblspc", &is_number)? {
+            // Servers of other major versions can share the tablespace's directory.
+            let version = fs::read_to_string(data_directory.join("PG_VERSION"))?;
+            let prefix = format!("PG_{}_", version.trim());
+            for directory in list_paths(&tablespace, &|name| name.starts_with(&prefix))? {
+                directories.extend(list_paths(&directory, &is_number)?);
+            }
+        }
+        let logs = [
+            COMMIT_LOG_DIRECTORY,
+            MULTIXACT_OFFSET_DIRECTORY,
+            MULTIXACT_MEMBER_DIRECTORY,
+        ];
+        directories.extend(["global"].into_iter().chain(logs).map(str::to_owned));
         let mut files = Measurements::new();
-        for directory in directories.chain(["global", COMMIT_LOG_DIRECTORY].map(str::to_owned)) {
+        for directory in directories {
             let names = list_names(&directory)?;
             for name in &names {
                 let relation = name.split('.').next().unwrap_or_default();
@@ -118,9 +139,20 @@ pub(super) async fn measure_files(context: &Context) -> Result<Measurements> {
                     continue;
                 }
                 let path = format!("{directory}/{name}");
-                if let Some(metadata) = skip_missing(data_directory.join(&path).metadata())? {
-                    files.insert(path, Measurement::new(&metadata));
+                let measure_file = |path: &str| {
+                    let metadata = skip_missing(data_directory.join(path).metadata())?;
+                    io::Result::Ok(metadata.as_ref().map(Measurement::new))
+                };
+                let Some(mut file) = measure_file(&path)? else {
+                    continue;
+                };
+                if names.contains(&format_map_path(name))
+                    && let Some(map) = measure_file(&format_map_path(&path))?
+                {
+                    let times = file.change_time.zip(map.change_time);
+                    file.change_time = times.map(|(own, other)| own.max(other));
                 }
+                files.insert(path, file);
             }
         }
         Ok(files)

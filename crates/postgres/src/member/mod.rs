@@ -29,6 +29,7 @@ mod removals;
 mod replay_stall;
 mod retained_wal;
 mod timeline;
+mod visibility_map;
 mod wal_end;
 mod wal_files;
 mod wal_search;

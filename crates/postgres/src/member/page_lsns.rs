@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use super::context::{Context, DATA_DIRECTORY};
-use super::pages::locate_file;
+use super::pages::parse_relation_path;
 use super::process_group::ProcessGroup;
 use crate::election::Position;
 use crate::error::Result;
@@ -56,7 +56,7 @@ pub(super) async fn judge_files(context: &Context, position: Position) -> Result
         if (timeline, lsn) <= (position.timeline, position.replayed_lsn) {
             continue;
         }
-        if is_in_use(context, locate_file(&path).0).await? {
+        if is_in_use(context, &path).await? {
             verdict.damage = Some(match lsn {
                 EMPTIED_FILE_LSN => format!("{DATA_DIRECTORY}/{path} was empty or missing"),
                 _ => format!("{DATA_DIRECTORY}/{path} has a page that is newer than the WAL"),
@@ -79,29 +79,25 @@ pub(super) fn read_emptied_files(context: &Context, timeline: u32) -> PageLsns {
     lsns
 }
 
-async fn is_in_use(context: &Context, relation_path: &str) -> Result<bool> {
+async fn is_in_use(context: &Context, path: &str) -> Result<bool> {
     let run_query = async |database_name: &str, query: String| {
         let mut command = context.create_client_command("psql", context.member_index);
         command.env("PGDATABASE", database_name);
         command.args(["-XAt", "--command", &query]);
         ProcessGroup::run_command("psql", command).await
     };
-    let (directory, file_name) = relation_path.rsplit_once('/').unwrap_or_default();
-    let Ok(file_number) = file_name.parse::<u32>() else {
+    let Some([tablespace_id, database_id, file_number]) = parse_relation_path(path) else {
         return Ok(false);
     };
-    let database_id = directory
-        .strip_prefix("base/")
-        .and_then(|id| id.parse::<u32>().ok());
-    let (database_line, tablespace_id) = match database_id {
-        None => ("postgres\n".to_owned(), 1664),
-        Some(id) => {
+    let database_line = match database_id {
+        0 => "postgres\n".to_owned(),
+        id => {
             // The limit -2 marks a database whose drop was interrupted.
             let query = format!(
                 "SELECT CASE WHEN datallowconn THEN datname END FROM pg_database 
                  WHERE oid = {id} AND datconnlimit <> -2"
             );
-            (run_query("postgres", query).await?, 0)
+            run_query("postgres", query).await?
         }
     };
     let database_name = match database_line.strip_suffix('\n') {

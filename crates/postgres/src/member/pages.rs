@@ -1,6 +1,7 @@
-//! Reads the pages of table, index and commit log files, and gives each a version that never decreases.
+//! Reads the pages of table, index, commit log and multixact files, and gives each a version that never decreases.
 //!
-//! A relation page's version is its LSN, and a commit log page's is its number of commits. Replay can
+//! A relation page's version is its LSN, a commit log page's is its number of commits, and a multixact
+//! page's is its number of bytes that are not zero. Replay can
 //! undo only what came after the last checkpoint's start, so a version from before that is durable.
 
 use std::fs::File;
@@ -12,12 +13,15 @@ use std::path::Path;
 use rustix::io::Errno;
 
 use super::control_data::ControlData;
-use super::file_sizes::{COMMIT_LOG_DIRECTORY, skip_missing};
+use super::file_sizes::{
+    COMMIT_LOG_DIRECTORY, MULTIXACT_MEMBER_DIRECTORY, MULTIXACT_OFFSET_DIRECTORY, skip_missing,
+};
 
 pub(super) const PAGE_BYTES: u64 = 8192;
 /// A relation continues in another file after 1 GiB.
 const PAGES_PER_RELATION_FILE: u64 = 1 << 17;
-const PAGES_PER_COMMIT_LOG_FILE: u64 = 32;
+/// Of the commit log and the multixacts.
+const PAGES_PER_LOG_FILE: u64 = 32;
 /// Each transaction's status has two bits.
 const TRANSACTIONS_PER_PAGE: u64 = PAGE_BYTES * 4;
 const COMMITTED_STATUS: u8 = 1;
@@ -31,6 +35,13 @@ const CHECKSUM_SEEDS: [u32; 32] = [
     0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756,
 ];
 const CHECKSUM_RANGE: Range<usize> = 8..10;
+const FLAGS_OFFSET: usize = 10;
+const ALL_VISIBLE_FLAG: u16 = 4;
+/// The number of entries and of bytes in the smallest unit of a multixact page.
+const OFFSET_GROUP: (u64, usize) = (1, 4);
+const MEMBER_GROUP: (u64, usize) = (4, 20);
+const DEFAULT_TABLESPACE_ID: u32 = 1663;
+const GLOBAL_TABLESPACE_ID: u32 = 1664;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Page {
@@ -40,6 +51,7 @@ pub(super) enum Page {
         version: u64,
         /// No crash or replay leaves the page with a lower version.
         durable_version: u64,
+        is_all_visible: bool,
     },
 }
 
@@ -50,20 +62,36 @@ pub(super) fn locate_file(path: &str) -> (&str, u64) {
     (relation, number.saturating_mul(PAGES_PER_RELATION_FILE))
 }
 
+/// Returns the IDs of the tablespace and the database, and the file number, of a relation's file. The
+/// database of a shared catalog is 0.
+pub(super) fn parse_relation_path(path: &str) -> Option<[u32; 3]> {
+    let names: Vec<&str> = locate_file(path).0.split('/').collect();
+    let (tablespace_id, database, file) = match names[..] {
+        ["global", file] => (GLOBAL_TABLESPACE_ID, "0", file),
+        ["base", database, file] => (DEFAULT_TABLESPACE_ID, database, file),
+        ["pg_tblspc", id, _, database, file] => (id.parse().ok()?, database, file),
+        _ => return None,
+    };
+    Some([tablespace_id, database.parse().ok()?, file.parse().ok()?])
+}
+
 /// Returns the pages at `indexes` of the file at `path`, as far as they exist. `control_data` must
-/// have been read before this call.
+/// have been read before this call. The multixacts before `durable_multixact` precede its redo LSN.
 pub(super) fn read_pages(
     data_directory: &Path,
     path: &str,
     indexes: Range<u64>,
     control_data: &ControlData,
+    durable_multixact: Option<(u32, u32)>,
 ) -> io::Result<Vec<Page>> {
     let Some(file) = skip_missing(File::open(data_directory.join(path)))? else {
         return Ok(Vec::new());
     };
-    let commit_log_number = path
-        .strip_prefix(COMMIT_LOG_DIRECTORY)
-        .and_then(|name| u64::from_str_radix(name.trim_start_matches('/'), 16).ok());
+    let (directory, name) = path.rsplit_once('/').unwrap_or_default();
+    let first_log_page = u64::from_str_radix(name, 16)
+        .unwrap_or(0)
+        .wrapping_mul(PAGES_PER_LOG_FILE);
+    let (multixact_id, member_offset) = durable_multixact.unzip();
     let first_block = locate_file(path).1;
     let (mut pages, mut bytes) = (Vec::new(), [0; 8192]);
     for index in indexes {
@@ -79,19 +107,28 @@ pub(super) fn read_pages(
                 Page::Unreadable
             }
             Err(cause) => return Err(cause),
-            Ok(()) => match commit_log_number {
-                Some(number) => {
-                    let page_number = number * PAGES_PER_COMMIT_LOG_FILE + index;
-                    parse_commit_log_page(&bytes, page_number, control_data.oldest_active_xid)
+            Ok(()) => match (directory, first_log_page + index) {
+                (COMMIT_LOG_DIRECTORY, number) => {
+                    parse_commit_log_page(&bytes, number, control_data.oldest_active_xid)
                 }
-                None => parse_relation_page(&mut bytes, first_block + index, control_data),
+                (MULTIXACT_OFFSET_DIRECTORY, number) => {
+                    parse_multixact_page(&bytes, number, OFFSET_GROUP, multixact_id)
+                }
+                (MULTIXACT_MEMBER_DIRECTORY, number) => {
+                    parse_multixact_page(&bytes, number, MEMBER_GROUP, member_offset)
+                }
+                _ => parse_relation_page(&mut bytes, first_block + index, control_data),
             },
         });
     }
     Ok(pages)
 }
 
-fn parse_relation_page(bytes: &mut [u8; 8192], block: u64, control_data: &ControlData) -> Page {
+pub(super) fn parse_relation_page(
+    bytes: &mut [u8; 8192],
+    block: u64,
+    control_data: &ControlData,
+) -> Page {
     let is_zero = *bytes == [0; 8192];
     if control_data.has_checksums && !is_zero {
         let stored_checksum = u16::from_ne_bytes([bytes[8], bytes[9]]);
@@ -104,7 +141,9 @@ fn parse_relation_page(bytes: &mut [u8; 8192], block: u64, control_data: &Contro
     let [high, low] = [words[0], words[1]].map(|word| u64::from(u32::from_ne_bytes(word)));
     let version = Some(high << 32 | low).filter(|lsn| *lsn > MAX_UNLOGGED_LSN);
     let durable_version = version.filter(|lsn| *lsn <= control_data.redo_lsn);
+    let flags = u16::from_ne_bytes([bytes[FLAGS_OFFSET], bytes[FLAGS_OFFSET + 1]]);
     Page::Readable {
+        is_all_visible: flags & ALL_VISIBLE_FLAG != 0,
         version: version.unwrap_or(0),
         durable_version: durable_version.unwrap_or(0),
     }
@@ -115,20 +154,45 @@ fn parse_commit_log_page(bytes: &[u8], page_number: u64, oldest_active_xid: Opti
     let statuses = bytes
         .iter()
         .flat_map(|byte| [0, 2, 4, 6].map(|shift| byte >> shift & 3));
-    // Transaction IDs wrap around, and the 2^31 before an ID are older than it.
-    let is_older = |xid: u64| {
-        oldest_active_xid.is_some_and(|limit| xid.wrapping_sub(limit.into()) & (1 << 31) != 0)
-    };
     let (mut version, mut durable_version) = (0, 0);
     for (status, xid) in statuses.zip(page_number * TRANSACTIONS_PER_PAGE..) {
         let is_committed = status == COMMITTED_STATUS;
         version += u64::from(is_committed);
-        durable_version += u64::from(is_committed && is_older(xid));
+        durable_version += u64::from(is_committed && is_older(xid, oldest_active_xid));
     }
     Page::Readable {
         version,
         durable_version,
+        is_all_visible: false,
     }
+}
+
+/// Each entry is written once, and those before `durable_end` are durable.
+fn parse_multixact_page(
+    bytes: &[u8],
+    page_number: u64,
+    (entry_count, group_bytes): (u64, usize),
+    durable_end: Option<u32>,
+) -> Page {
+    let groups = bytes.chunks_exact(group_bytes);
+    let first_group = page_number * groups.len() as u64;
+    let (mut version, mut durable_version) = (0, 0);
+    for (group, number) in groups.zip(first_group..) {
+        let byte_count = group.iter().filter(|byte| **byte != 0).count() as u64;
+        let is_durable = is_older((number + 1) * entry_count - 1, durable_end);
+        version += byte_count;
+        durable_version += byte_count * u64::from(is_durable);
+    }
+    Page::Readable {
+        version,
+        durable_version,
+        is_all_visible: false,
+    }
+}
+
+/// IDs wrap around, and the 2^31 before `limit` are older than it.
+fn is_older(id: u64, limit: Option<u32>) -> bool {
+    limit.is_some_and(|limit| id.wrapping_sub(limit.into()) & (1 << 31) != 0)
 }
 
 /// The checksum's own field in `bytes` must be zero.
@@ -150,6 +214,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_complete_multixact_groups_before_the_end_are_durable() {
+        for (page_number, group, durable_end, version, durable_version) in [
+            (0, OFFSET_GROUP, None, 8192, 0),
+            (1, OFFSET_GROUP, Some(2050), 8192, 8),
+            (0, OFFSET_GROUP, Some(u32::MAX), 8192, 0),
+            (1, MEMBER_GROUP, Some(1636 + 7), 8180, 20),
+            (1, MEMBER_GROUP, Some(1636 + 8), 8180, 40),
+        ] {
+            let expected = Page::Readable {
+                version,
+                durable_version,
+                is_all_visible: false,
+            };
+            let page = parse_multixact_page(&[1; 8192], page_number, group, durable_end);
+            assert_eq!(page, expected, "{page_number}, {group:?}, {durable_end:?}");
+        }
+    }
+
+    #[test]
     fn only_commits_before_the_oldest_active_transaction_are_durable() {
         // Committed, aborted, in progress and committed.
         let bytes = [0b01_00_10_01];
@@ -165,6 +248,7 @@ mod tests {
             let expected = Page::Readable {
                 version: 2,
                 durable_version,
+                is_all_visible: false,
             };
             let page = parse_commit_log_page(&bytes, page_number, oldest_active_xid);
             assert_eq!(page, expected, "{page_number}, {oldest_active_xid:?}");

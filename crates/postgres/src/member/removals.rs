@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::file_sizes::COMMIT_LOG_DIRECTORY;
-use super::pages::locate_file;
+use super::file_sizes::{
+    COMMIT_LOG_DIRECTORY, MULTIXACT_MEMBER_DIRECTORY, MULTIXACT_OFFSET_DIRECTORY,
+};
+use super::pages::{locate_file, parse_relation_path};
 use super::timeline::parse_lsn;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +41,11 @@ impl Removals {
     /// Returns how many pages of the file at `path` no removal affects.
     pub(super) fn count_kept_pages(&self, path: &str) -> u64 {
         let (relation, first_block) = locate_file(path);
-        let directory = path.rsplit_once('/').unwrap_or_default().0;
+        // A database's removal is recorded under its directory in the default tablespace.
+        let directory = match parse_relation_path(path) {
+            Some([_, database_id, _]) => &format!("base/{database_id}"),
+            None => path.rsplit_once('/').unwrap_or_default().0,
+        };
         let removals = [relation, directory].map(|key| self.0.get(key));
         let block_counts = removals.into_iter().flatten().flatten();
         let block_count = block_counts.map(|removal| removal.block_count.unwrap_or(0));
@@ -65,6 +71,10 @@ fn parse_record(line: &str) -> Option<(u64, Vec<String>, Option<u64>)> {
     let words: Vec<&str> = description.split_whitespace().collect();
     let (paths, block_count) = match (line.split_whitespace().nth(1)?, &words[..]) {
         ("CLOG", _) => (vec![COMMIT_LOG_DIRECTORY.to_owned()], Some(0)),
+        ("MultiXact", _) => {
+            let directories = [MULTIXACT_OFFSET_DIRECTORY, MULTIXACT_MEMBER_DIRECTORY];
+            (directories.map(str::to_owned).into(), Some(0))
+        }
         ("Storage", [_, relation, "to", count, ..]) => {
             (vec![(*relation).to_owned()], Some(count.parse().ok()?))
         }
@@ -89,6 +99,7 @@ mod tests {
     const DESCRIPTIONS: &str = "\
 rmgr: Storage     len (rec/tot): 46/46, tx: 0, lsn: 0/00000010, prev 0/0, desc: TRUNCATE base/5/100 to 2 blocks flags 7
 rmgr: Transaction len (rec/tot): 99/99, tx: 9, lsn: 0/00000020, prev 0/0, desc: COMMIT 2027-01-08; rels: base/5/200 base/5/201; inval msgs: 7
+rmgr: MultiXact   len (rec/tot): 46/46, tx: 0, lsn: 0/00000028, prev 0/0, desc: TRUNCATE_ID offsets [1, 70000), members [1, 140000)
 rmgr: Database    len (rec/tot): 38/38, tx: 9, lsn: 0/00000030, prev 0/0, desc: DROP dir 1663/16384
 rmgr: Database    len (rec/tot): 42/42, tx: 9, lsn: 0/00000040, prev 0/0, desc: CREATE_FILE_COPY copy dir 1663/1 to 1663/16385";
 
@@ -105,6 +116,9 @@ rmgr: Database    len (rec/tot): 42/42, tx: 9, lsn: 0/00000040, prev 0/0, desc: 
             ("base/1638/7", u64::MAX),
             ("base/1/7", u64::MAX),
             ("base/16385/7", 0),
+            ("pg_tblspc/16400/PG_15_1/16384/7", 0),
+            ("pg_tblspc/16400/PG_15_1/5/100", u64::MAX),
+            ("pg_multixact/members/0000", 0),
             ("pg_xact/0000", u64::MAX),
         ] {
             assert_eq!(removals.count_kept_pages(path), expected, "{path}");

@@ -14,10 +14,11 @@ const SEARCH_SCRIPT: &str = r#"pattern=$1; shift
 test $? -le 1"#;
 
 /// Selects the records that shorten or remove files.
-pub(super) const REMOVAL_FILTER: [&str; 5] = [
+pub(super) const REMOVAL_FILTER: [&str; 6] = [
     "desc: (TRUNCATE|DROP|CREATE_FILE_COPY)| rels:",
     "--rmgr=Storage",
     "--rmgr=CLOG",
+    "--rmgr=MultiXact",
     "--rmgr=Transaction",
     "--rmgr=Database",
 ];

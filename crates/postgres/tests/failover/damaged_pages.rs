@@ -15,14 +15,14 @@ use crate::writer::{Writer, start_writing};
 pub const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
 
 /// A cluster under load, with a table of one page that no later WAL record changes.
-struct Scenario {
-    cluster: Cluster,
+pub struct Scenario {
+    pub cluster: Cluster,
     writer: Writer,
-    table_path: String,
+    pub table_path: String,
 }
 
 impl Scenario {
-    async fn start() -> (Self, [usize; MEMBER_COUNT]) {
+    pub async fn start() -> (Self, [usize; MEMBER_COUNT]) {
         let (cluster, writer, indexes) = start_writing("").await;
         let client = cluster.connect_member(indexes[0]).await;
         let statement =
@@ -39,12 +39,12 @@ impl Scenario {
         (scenario, indexes)
     }
 
-    fn get_table_file(&self, index: usize) -> PathBuf {
+    pub fn get_table_file(&self, index: usize) -> PathBuf {
         let directory = self.cluster.get_directory(index);
         directory.join("data").join(&self.table_path)
     }
 
-    async fn run_checkpoints(&self) {
+    pub async fn run_checkpoints(&self) {
         for index in self.cluster.wait_until_healthy().await {
             let client = self.cluster.connect_member(index).await;
             client.batch_execute("CHECKPOINT").await.unwrap();
@@ -52,7 +52,7 @@ impl Scenario {
     }
 
     /// Waits until each member has written the table's current page, and recorded its version.
-    async fn wait_for_records(&self) {
+    pub async fn wait_for_records(&self) {
         let [primary, ..] = self.cluster.wait_until_healthy().await;
         self.run_checkpoints().await;
         let page = fs::read(self.get_table_file(primary)).unwrap();
@@ -74,12 +74,12 @@ impl Scenario {
         POLLER.wait_until("the page versions", have_records).await;
     }
 
-    async fn wait_for_log(&self, index: usize, text: &str) {
+    pub async fn wait_for_log(&self, index: usize, text: &str) {
         let has_text = async || self.cluster.read_log(index).contains(text);
         POLLER.wait_until(text, has_text).await;
     }
 
-    async fn assert_amount_on_all_members(&self, expected: &str) {
+    pub async fn assert_amount_on_all_members(&self, expected: &str) {
         self.writer.assert_recovery(&self.cluster).await;
         for index in 0..MEMBER_COUNT {
             let client = self.cluster.connect_member(index).await;
@@ -89,13 +89,13 @@ impl Scenario {
         }
     }
 
-    fn assert_damage_is_kept(&self, index: usize) {
+    pub fn assert_damage_is_kept(&self, index: usize) {
         let path = self.cluster.get_directory(index).join("data.damaged-1");
         assert!(path.exists(), "member {index} was not rebuilt as damaged");
     }
 }
 
-fn zero_first_page(path: PathBuf) {
+pub fn zero_first_page(path: PathBuf) {
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(&[0; 8192], 0).unwrap();
 }
@@ -389,29 +389,6 @@ async fn files_of_aborted_transactions_are_no_damage() {
         results.iter().all(Result::is_ok) && !log.contains("is damaged"),
         "a file counted as damaged: {log}"
     );
-}
-
-/// Clearing a bit of the visibility map changes no LSN, so the map has no version.
-#[tokio::test]
-#[should_panic(expected = "a trusted standby returns a deleted row")]
-async fn known_issue_old_visibility_map_is_not_detected() {
-    let (mut scenario, [primary, standby, _]) = Scenario::start().await;
-    let client = scenario.cluster.connect_member(primary).await;
-    let path = format!("{}_vm", scenario.get_table_file(standby).display());
-    let old_contents = fs::read(&path).unwrap();
-    let statement = "CREATE INDEX ON balance (amount); DELETE FROM balance";
-    client.batch_execute(statement).await.unwrap();
-    scenario.wait_for_records().await;
-    scenario.cluster.kill_member(standby);
-    fs::write(path, old_contents).unwrap();
-    scenario.cluster.start_member(standby);
-    scenario.cluster.wait_until_healthy().await;
-    let client = scenario.cluster.connect_member(standby).await;
-    let statement = "SET enable_seqscan = off; SET enable_bitmapscan = off";
-    client.batch_execute(statement).await.unwrap();
-    let query = "SELECT count(*)::text FROM balance WHERE amount = 1";
-    let row_count = query_text(&client, query).await;
-    assert_eq!(row_count, "0", "a trusted standby returns a deleted row");
 }
 
 /// PostgreSQL takes a page of zeros for an unused one, and logs its first row as a new page.

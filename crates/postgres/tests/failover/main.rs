@@ -4,6 +4,7 @@
 
 mod archive;
 mod authentication;
+mod auxiliary_files;
 mod cluster;
 mod damaged_files;
 mod damaged_pages;
