@@ -13,7 +13,7 @@ use super::control_data::{ControlData, read_control_data};
 use super::disk::DiskMonitor;
 use super::etcd_client::EtcdClient;
 use super::file_check::FileCheck;
-use super::file_monitor::FileMonitor;
+use super::file_monitor::{FileMonitor, Finding};
 use super::flush_record::record_flushed_lsn;
 use super::fork_segment::PendingUpstream;
 use super::heartbeat::{Heartbeat, Report};
@@ -27,6 +27,7 @@ use super::patroni::{Scope, supervise_patroni};
 use super::postmaster::Postmaster;
 use super::probe::Probe;
 use super::retained_wal::{append_retained_wal, find_retained_wal};
+use super::sync_failure::has_lost_writes;
 use super::wal_end::find_wal_end;
 use super::wal_files::WalFiles;
 use super::{data, fence, timeline};
@@ -44,6 +45,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a member waits for its replay before it votes by its WAL files.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long Patroni may take to point a standby at its primary, before the agent does.
+const UPSTREAM_TIMEOUT: Duration = Duration::from_secs(5);
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// A rewind needs a clean shutdown, and the alternative is a full copy.
 const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
@@ -65,6 +68,8 @@ pub(super) struct Agent<'a> {
     file_monitor: Option<Arc<FileMonitor>>,
     /// The damage that ended the last server.
     last_damage: Option<String>,
+    /// The redo LSN from before a failed sync, until its writes are replayed or the data is replaced.
+    sync_failure_lsn: Option<u64>,
     /// `None` if the data is not recognized.
     contents: Option<Contents>,
     database_id: Option<u64>,
@@ -124,6 +129,7 @@ impl<'a> Agent<'a> {
             disk_monitor: DiskMonitor::start(context)?,
             file_monitor: None,
             last_damage: None,
+            sync_failure_lsn: None,
             contents,
             database_id,
             data_problem: None,
@@ -210,6 +216,11 @@ impl<'a> Agent<'a> {
         }
         let control_data = read_control_data(self.context).await?;
         let wal_files = WalFiles::new(self.context, &control_data);
+        if has_lost_writes(self.context, control_data.redo_lsn, self.sync_failure_lsn)? {
+            self.last_damage = Some("a checkpoint has followed a failed write".to_owned());
+        } else {
+            self.sync_failure_lsn = None;
+        }
         if let Some(description) = self.last_damage.clone() {
             self.inspect_wal(&wal_files).await?;
             self.last_damage = None;
@@ -255,8 +266,12 @@ impl<'a> Agent<'a> {
         self.file_monitor = Some(monitor.clone());
         tokio::select! {
             action = self.control_server(&wal_files, &monitor, wal_end) => action,
-            description = monitor.monitor_files(context) => {
-                self.last_damage = description;
+            finding = monitor.monitor_files(context) => {
+                match finding {
+                    Finding::Damage(description) => self.last_damage = Some(description),
+                    Finding::StaleMap => {}
+                    Finding::SyncFailure { redo_lsn } => self.sync_failure_lsn = Some(redo_lsn),
+                }
                 Ok(Action::Restart)
             }
             () = record_flushed_lsn(context, reports.clone()) => Ok(Action::Restart),
@@ -389,7 +404,7 @@ impl<'a> Agent<'a> {
         monitor: &FileMonitor,
         mut wal_end: Option<WalEnd>,
     ) -> Result<Action> {
-        let mut pending_upstream = None;
+        let (mut pending_upstream, mut allowed_upstream) = (None, None);
         let start_time = Instant::now();
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -450,6 +465,7 @@ impl<'a> Agent<'a> {
             wal_end.take_if(|_| action.is_some());
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());
+            allowed_upstream.take_if(|_| action.is_some());
             match action {
                 None => {}
                 Some(Action::Detach) if is_injected("skip_promotion_fence") => {}
@@ -472,7 +488,14 @@ impl<'a> Agent<'a> {
                 && upstream.prepare_streaming(self.context).await
             {
                 self.start_streaming(upstream.primary_index)?;
+                allowed_upstream = Some((upstream.primary_index, Instant::now()));
                 pending_upstream = None;
+            }
+            if let Some((primary_index, time)) = &mut allowed_upstream
+                && time.elapsed() > UPSTREAM_TIMEOUT
+            {
+                *time = Instant::now();
+                self.correct_upstream(&state, *primary_index);
             }
             self.publish_report();
             sleep(STEP_INTERVAL).await;
@@ -512,6 +535,16 @@ impl<'a> Agent<'a> {
                 postmaster.set_upstream(self.context, primary_index)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Patroni may hang, and does not repeat a write of the configuration that has failed.
+    fn correct_upstream(&mut self, state: &ServerState, primary_index: usize) {
+        if let (ServerState::Standby(standby), Some(postmaster)) = (state, &mut self.postmaster)
+            && standby.upstream_index != Some(primary_index)
+            && let Err(error) = postmaster.set_upstream(self.context, primary_index)
+        {
+            tracing::warn!(%error, "cannot point the standby at its primary");
         }
     }
 
@@ -576,6 +609,7 @@ impl<'a> Agent<'a> {
             data::install_staged_data(context, self.is_damaged || is_repair).await?;
             (self.start_failure_count, self.has_new_data) = (0, true);
             self.had_unreadable_page &= is_rewound;
+            self.sync_failure_lsn = None;
             if is_rewound {
                 self.elector.record_rewind(source);
             }

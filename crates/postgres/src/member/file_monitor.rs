@@ -8,9 +8,19 @@ use tokio::sync::{Notify, watch};
 use super::context::Context;
 use super::file_check::FileCheck;
 use crate::election::{Position, ServerState};
-use crate::error::Result;
+use crate::error::{PostgresError, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why the server must stop.
+pub(super) enum Finding {
+    Damage(String),
+    /// The next start removes the visibility map.
+    StaleMap,
+    SyncFailure {
+        redo_lsn: u64,
+    },
+}
 
 #[derive(Default)]
 struct Observation {
@@ -71,8 +81,8 @@ impl FileMonitor {
         self.observation.lock().unreadable_page.clone()
     }
 
-    /// Returns the description of the first damage, or `None` for damage that the next start repairs.
-    pub(super) async fn monitor_files(&self, context: &Context) -> Option<String> {
+    /// Returns once the server must stop.
+    pub(super) async fn monitor_files(&self, context: &Context) -> Finding {
         let mut check = self.check.lock().await;
         let mut receiver = self.consistent_lsn.subscribe();
         let consistent_lsn = receiver.wait_for(Option::is_some).await.map(|lsn| *lsn);
@@ -86,14 +96,14 @@ impl FileMonitor {
             let result = self.find_lasting_damage(context, &mut check).await;
             if let Ok(Some(description)) = result {
                 log_failure(check.record_largest_sizes(context).await);
-                return Some(description);
+                return Finding::Damage(description);
             }
             if let Some(path) = check.stale_maps.first() {
                 tracing::warn!(
                     path,
                     "restarting, because a visibility map contradicts its table"
                 );
-                return None;
+                return Finding::StaleMap;
             }
             // A check that fails is no evidence, and must not block an election.
             self.observation.lock().round_time = Some(start_time);
@@ -105,7 +115,13 @@ impl FileMonitor {
                 }
                 check.update_record(context, false).await
             };
-            log_failure(finish_round.await);
+            match finish_round.await {
+                Err(error @ PostgresError::SyncFailed { redo_lsn, .. }) => {
+                    tracing::error!(%error, "restarting the server, which replays those writes");
+                    return Finding::SyncFailure { redo_lsn };
+                }
+                result => log_failure(result),
+            }
             let _ = tokio::time::timeout(POLL_INTERVAL, self.round_request.notified()).await;
         }
     }

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::removals::Removals;
+use super::sync_failure;
 use super::visibility_map::format_map_path;
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, PostgresError, Result};
 use crate::files::write_private_file;
 
 /// Because of its name's prefix, `pg_basebackup` omits it and `pg_rewind` removes it.
@@ -75,26 +76,39 @@ pub(super) async fn read_record(context: &Context) -> Result<Option<Record>> {
 }
 
 /// Syncs the files that differ from `synced_sizes`, so that a power loss leaves none below its
-/// recorded size.
+/// recorded size. After [`PostgresError::SyncFailed`], the server must stop at once.
 pub(super) async fn write_record(
     context: &Context,
     record: Record,
     synced_sizes: Sizes,
 ) -> Result<()> {
-    let text = run_in_data_directory(context, move |directory| {
-        for (path, size) in &record.sizes {
-            if synced_sizes.get(path) != Some(size)
-                && let Some(file) = skip_missing(File::open(directory.join(path)))?
-            {
-                file.sync_data()?;
+    let [directory, record_path, failure_path] =
+        [DATA_DIRECTORY, RECORD_FILE, sync_failure::RECORD_FILE].map(|name| context.get_path(name));
+    let account = context.account.clone();
+    let write = move || {
+        let sizes = record.sizes.iter();
+        for (path, _) in sizes.filter(|(path, size)| synced_sizes.get(*path) != Some(size)) {
+            let path = directory.join(path);
+            let file = skip_missing(File::open(&path)).with_path("open", &path)?;
+            if let Some(Err(cause)) = file.map(|file| file.sync_data()) {
+                // The caller may have been cancelled by a shutdown, which makes a checkpoint.
+                let redo_lsn = record.redo_lsn;
+                if let Err(error) =
+                    write_private_file(&failure_path, redo_lsn.to_string(), &account)
+                {
+                    tracing::warn!(%error, "cannot record a failed sync");
+                }
+                return Err(PostgresError::SyncFailed {
+                    path,
+                    cause,
+                    redo_lsn,
+                });
             }
         }
-        Ok(serde_json::to_vec(&record)?)
-    })
-    .await?;
-    let (path, account) = (context.get_path(RECORD_FILE), context.account.clone());
-    let write = tokio::task::spawn_blocking(move || write_private_file(&path, text, &account));
-    write.await.with_path("write", RECORD_FILE)?
+        let text = serde_json::to_vec(&record).with_path("write", &record_path)?;
+        write_private_file(&record_path, text, &account)
+    };
+    (tokio::task::spawn_blocking(write).await).with_path("write", RECORD_FILE)?
 }
 
 /// Returns the sizes of the commit log, of the multixact files and of the main forks of logged relations.

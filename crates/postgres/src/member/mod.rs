@@ -28,6 +28,7 @@ mod process_group;
 mod removals;
 mod replay_stall;
 mod retained_wal;
+mod sync_failure;
 mod timeline;
 mod visibility_map;
 mod wal_end;

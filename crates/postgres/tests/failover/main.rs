@@ -21,4 +21,5 @@ mod retained_wal;
 mod rewind;
 mod safety;
 mod unrecognized_data;
+mod write_errors;
 mod writer;
