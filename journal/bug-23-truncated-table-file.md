@@ -96,6 +96,16 @@ Each start of a server first reads the whole database. A running member reads up
 and rewrites a record of about 0.15% of the database's size up to twice for each checkpoint. A failover waits for one round, about 0.1 s.
 A member of 488863d has no record until its first start on this version.
 
-**Open:** a running primary that writes to a zeroed or truncated page before the agent has seen it logs a new page, which replaces the good one on both
-standbys. Only PostgreSQL could check each read.
-`known_issue_primary_overwrites_a_page_that_it_has_just_lost` shows it.
+## Open: a primary overwrites a page that it has just lost
+
+A running primary that writes to a zeroed or truncated page before the agent has seen it logs a new page, which replaces the good one on both
+standbys (`known_issue_primary_overwrites_a_page_that_it_has_just_lost`). These attempts ran on a primary and a standby of PostgreSQL 15:
+
+| Attempt | Result |
+|---|---|
+| The standby refuses the record, with `wal_consistency_checking = all` | It replayed it without a message. Replay initializes the page without reading it, so both sides have the same result. |
+| The agent recognizes the record in the WAL | An insert into a page that a vacuum has emptied logs the same `INSERT+INIT off 1` for a page that had a version. The standby has also replayed it before any agent reads it. |
+| The agent keeps the standby's old page | It stays on that disk only until its next write, and lacks the changes since the last one. Both acknowledged rows had the address `(0,1)`, so no page can have both, and the old index entry returned the new row. |
+
+The primary also answered a query from the zeroed page, with no rows, before it wrote anything. So no check outside the server's read of the page can close the window, and stock PostgreSQL accepts
+a page of zeros there by design and has no hook. What remains is a patched server, or storage that verifies each read, such as ZFS. A base backup and its WAL archive still have the old rows.
