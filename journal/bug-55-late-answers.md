@@ -10,6 +10,7 @@
 | Tasks that overflow the runtime's local queue waited for seconds while newer ones ran | The gateway alternates between the two queues | None |
 | The payload's timeout of 5 s started when the gateway read the request, and so added to a late read | Reading and routing end 5.5 s after the kernel's receipt | `payload_timeout_does_not_add_to_a_late_read` |
 | The wait for a TLS handshake did not count, so a pause of 3 s gave an answer after up to 10.5 s | It counts from the ClientHello, if the request follows within 1 s. The first version counted from the accept, and so refused a connection that was opened in advance. | `tls_handshake_counts_toward_the_deadline_of_an_invocation` |
+| The 300 ms for an old version's number started with the outcome, and so added to a late one | They end 300 ms after the deadline at the latest | `version_lookup_does_not_add_to_a_late_outcome` |
 | A gateway that had just started answered 503 after waiting 2 s for its pool | The waits for routes and credentials now last 5 s, since they also have to outlast a failover | None |
 
 The limit needs three stalls because refusing on any lag would also refuse the backlog after one pause, which the gateway can serve.

@@ -9,6 +9,16 @@
 | With a paused ledger node, a row lock lasted 11.4 s of a 7.5 s deadline. | The server's timeouts restart with each statement. | Each request ends by shortening them to the remaining time, and starts so after a pause. | `sql::operations::timeouts_of_the_server_end_with_the_deadline` |
 
 An error restores the timeouts of its savepoint, and nothing can be set in the failed state. So the host sends the rollback at once. A ledger node that is paused
-between those two requests can still keep locks for up to one more timeout.
+during the failing statement or before that rollback can still keep locks for up to one more timeout, which
+`known_issue_lock_outlives_the_deadline_after_an_error_in_a_savepoint` shows. Nothing is lost: that transaction cannot commit, and other executions wait or are retried.
+
+The session cannot prevent it, because every way to change a setting is undone with the savepoint. These options were rejected without a trial:
+
+| Option | Reason |
+|---|---|
+| Send the rollback together with the statements | The protocol has no conditional statement, so it would undo successful ones too. |
+| Set a short timeout before each savepoint, which an error then restores | A node that is merely busy would lose valid transactions after each handled error. |
+| Let other nodes terminate expired backends | They do not know the deadline, and a step of the server's clock would make them end valid transactions. |
+| `transaction_timeout`, which does not restart | It needs PostgreSQL 17, and is the option left to try there. |
 
 **Cost.** One more statement in each request to a backend, and one more round trip after an error.
