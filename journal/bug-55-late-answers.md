@@ -43,4 +43,17 @@ With these fixes, the whole test suite ran beside other builds, at a load averag
 1 of 36,643 and 1 of 36,975, the slowest after 9.3 s. Restores missed their 2 s in the same runs, and three of those responses, in two separate clusters, ended within 0.1 s.
 That suggests a stall of the machine, which was not confirmed.
 
+History tests also had late responses at a load average of 700 on 32 cores, which is 22 runnable threads for each core. To separate the gateway from the rest of such a machine, a test build's gateway
+then shared one core with busy loops, while its client and the other nodes had other cores. The ledger node was paused after 3 s of 15 s of open-loop load, so most attempts ran until their timeouts. One run each:
+
+| Busy loops | Requests/s | Gateway's share of the core | Its most delayed thread waited for the core | Slowest | Late |
+|---|---|---|---|---|---|
+| 22 | 20, 100, 400 | 4 to 8% | 36 to 60% of the time | 7.3 s | 0 of 7,800 |
+| 100 | 20, 100 | 2% | 63 to 75% | 7.0 s | 0 of 1,800 |
+| 100 | 400 | 4% | 94% | 9.3 s | 585 of 6,000 |
+| 300 | 20, 100 | 1% | 80 to 97% | 8.7 s | 9 of 1,800 |
+
+So a load of 22 threads for each core does not by itself make the gateway late; those tests' failures were not reproduced. Responses are late once its threads wait for the scheduler nearly all of the time. The timeouts on an invocation's path
+are all bounded by the time of the kernel's receipt, and no earlier timeout can cover every stall: a thread that loses its core just before it answers is late by as long as the scheduler decides.
+
 **Cost.** Three pauses within 20 s count as starvation, and refuse load that the gateway might have served, for up to 5 s after the last.
