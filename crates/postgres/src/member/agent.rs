@@ -45,8 +45,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a member waits for its replay before it votes by its WAL files.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long Patroni may take to point a standby at its primary, before the agent does.
-const UPSTREAM_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long Patroni may take to promote the server or to point it at its primary, before the agent does.
+const PATRONI_TIMEOUT: Duration = Duration::from_secs(5);
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// A rewind needs a clean shutdown, and the alternative is a full copy.
 const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
@@ -404,7 +404,9 @@ impl<'a> Agent<'a> {
         monitor: &FileMonitor,
         mut wal_end: Option<WalEnd>,
     ) -> Result<Action> {
-        let (mut pending_upstream, mut allowed_upstream) = (None, None);
+        let mut pending_upstream = None;
+        // The action that Patroni is to complete, and since when.
+        let mut delegated_action = None;
         let start_time = Instant::now();
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -465,7 +467,7 @@ impl<'a> Agent<'a> {
             wal_end.take_if(|_| action.is_some());
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());
-            allowed_upstream.take_if(|_| action.is_some());
+            delegated_action.take_if(|_| action.is_some());
             match action {
                 None => {}
                 Some(Action::Detach) if is_injected("skip_promotion_fence") => {}
@@ -481,21 +483,25 @@ impl<'a> Agent<'a> {
                 Some(Action::Promote { term }) => {
                     remove_path(&self.context.get_path(SEED_MARKER))?;
                     fence::permit_promotion(self.context, term)?;
+                    delegated_action = Some((Action::Promote { term }, Instant::now()));
                 }
                 Some(action) => return Ok(action),
             }
             if let Some(upstream) = &mut pending_upstream
                 && upstream.prepare_streaming(self.context).await
             {
-                self.start_streaming(upstream.primary_index)?;
-                allowed_upstream = Some((upstream.primary_index, Instant::now()));
+                let primary_index = upstream.primary_index;
+                self.start_streaming(primary_index)?;
+                delegated_action = Some((Action::Follow { primary_index }, Instant::now()));
                 pending_upstream = None;
             }
-            if let Some((primary_index, time)) = &mut allowed_upstream
-                && time.elapsed() > UPSTREAM_TIMEOUT
+            if let Some((action, time)) = &mut delegated_action
+                && time.elapsed() > PATRONI_TIMEOUT
             {
                 *time = Instant::now();
-                self.correct_upstream(&state, *primary_index);
+                if let Err(error) = self.complete_action(*action, &state) {
+                    tracing::warn!(%error, ?action, "cannot act in place of Patroni");
+                }
             }
             self.publish_report();
             sleep(STEP_INTERVAL).await;
@@ -538,13 +544,18 @@ impl<'a> Agent<'a> {
         }
     }
 
-    /// Patroni may hang, and does not repeat a write of the configuration that has failed.
-    fn correct_upstream(&mut self, state: &ServerState, primary_index: usize) {
-        if let (ServerState::Standby(standby), Some(postmaster)) = (state, &mut self.postmaster)
-            && standby.upstream_index != Some(primary_index)
-            && let Err(error) = postmaster.set_upstream(self.context, primary_index)
-        {
-            tracing::warn!(%error, "cannot point the standby at its primary");
+    /// Patroni may hang or have no etcd, and does not repeat a write of the configuration that has failed.
+    fn complete_action(&mut self, action: Action, state: &ServerState) -> Result<()> {
+        let (ServerState::Standby(standby), Some(postmaster)) = (state, &mut self.postmaster)
+        else {
+            return Ok(());
+        };
+        match action {
+            Action::Follow { primary_index } if standby.upstream_index != Some(primary_index) => {
+                postmaster.set_upstream(self.context, primary_index)
+            }
+            Action::Promote { .. } => postmaster.request_promotion(self.context),
+            _ => Ok(()),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! etcd only carries the election's result to Patroni, so its data is disposable. It also cannot
 //! be reused: an etcd with an old disk can silently corrupt its cluster. So whenever an agent
-//! starts, it begins a new *epoch*, in which all members found a new, empty etcd cluster.
+//! starts or its etcd keeps exiting, it begins a new *epoch*, in which all members found a new, empty etcd cluster.
 
 use std::time::Duration;
 
@@ -22,6 +22,10 @@ use crate::files::{create_private_directory, remove_path};
 
 const ETCD_DIRECTORY: &str = "run/etcd";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After this many exits in an epoch that all members share, the data of etcd counts as damaged.
+const MAX_EXIT_COUNT: u32 = 10;
+/// A new epoch interrupts the peers' etcd too, and does not help one whose port is in use.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Keeps the etcd of the newest epoch running, and puts that epoch into `own_report`. Never
 /// returns; dropping the future kills etcd.
@@ -32,13 +36,16 @@ pub(super) async fn supervise_etcd(
 ) {
     let start_time = Instant::now();
     let mut process: Option<Child> = None;
-    let mut epoch = 0;
+    let (mut epoch, mut exit_count) = (0, 0);
+    let mut renewal_time: Option<Instant> = None;
     loop {
         sleep(POLL_INTERVAL).await;
         let reports = heartbeat.get_reports(start_time);
         let peer_epochs = context
             .list_peer_indexes()
             .map(|index| Some(reports[index].as_ref()?.etcd_epoch));
+        let is_shared = peer_epochs == [Some(epoch); MEMBER_COUNT - 1];
+        let may_renew = renewal_time.is_none_or(|time| time.elapsed() > MIN_RENEWAL_INTERVAL);
         let newest_epoch = match (epoch, peer_epochs) {
             (0, [Some(first), Some(second)]) => first.max(second) + 1,
             (0, [Some(epoch), None] | [None, Some(epoch)])
@@ -47,6 +54,11 @@ pub(super) async fn supervise_etcd(
                 epoch + 1
             }
             (0, _) => continue,
+            _ if exit_count >= MAX_EXIT_COUNT && is_shared && may_renew => {
+                tracing::warn!("founding a new etcd cluster, because etcd exits at each start");
+                renewal_time = Some(Instant::now());
+                epoch + 1
+            }
             _ => peer_epochs.into_iter().flatten().fold(epoch, u64::max),
         };
         if newest_epoch > epoch {
@@ -57,7 +69,7 @@ pub(super) async fn supervise_etcd(
                 tracing::error!(%error, "cannot discard the data of etcd");
                 continue;
             }
-            epoch = newest_epoch;
+            (epoch, exit_count) = (newest_epoch, 0);
             own_report.send_modify(|report| report.etcd_epoch = epoch);
             // etcd refuses to start while a peer of the previous epoch still answers.
             sleep(2 * POLL_INTERVAL).await;
@@ -66,6 +78,7 @@ pub(super) async fn supervise_etcd(
             .as_mut()
             .is_none_or(|process| !matches!(process.try_wait(), Ok(None)))
         {
+            exit_count += u32::from(is_shared);
             let result = start_etcd(context, epoch);
             process = result
                 .inspect_err(|error| tracing::error!(%error, "cannot start etcd"))

@@ -19,6 +19,7 @@ use crate::settings::{ServerSize, USER_NAME, build_settings};
 use crate::writeback::TableWriteback;
 
 const HBA_FILE: &str = "data/pg_hba.conf";
+const PROMOTION_FILE: &str = "data/promote";
 const SETTINGS_FILE: &str = "data/postgresql.conf";
 /// Patroni includes this file from the one that it writes.
 const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
@@ -110,6 +111,13 @@ impl Postmaster {
             &format!("primary_conninfo = {}\n", quote(&parameters.join(" "))),
         )?;
         self.send_signal(Signal::HUP);
+        Ok(())
+    }
+
+    /// Does what `pg_ctl promote` does. The next start removes a request that the server has not used.
+    pub(super) fn request_promotion(&mut self, context: &Context) -> Result<()> {
+        context.write_file(PROMOTION_FILE, "")?;
+        self.send_signal(Signal::USR1);
         Ok(())
     }
 

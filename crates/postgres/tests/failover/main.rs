@@ -9,6 +9,7 @@ mod cluster;
 mod damaged_files;
 mod damaged_pages;
 mod divergence;
+mod failed_tools;
 mod fork_segment;
 mod missing_position;
 mod outages;

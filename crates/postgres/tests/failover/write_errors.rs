@@ -1,15 +1,11 @@
-//! A standby on which the agent's sync of a table file fails, or whose Patroni does not act.
+//! A standby on which the agent's sync of a table file fails.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use rustix::process::Signal;
-
 use crate::cluster::POLLER;
 use crate::damaged_files::query_text;
 use crate::damaged_pages::Scenario;
-use crate::processes::send_signal;
-use crate::writer::start_writing;
 
 #[tokio::test]
 async fn failed_sync_stops_the_server_and_is_damage_only_after_a_checkpoint() {
@@ -40,21 +36,4 @@ async fn failed_sync_stops_the_server_and_is_damage_only_after_a_checkpoint() {
     scenario.cluster.start_member(standby);
     scenario.assert_amount_on_all_members("1").await;
     scenario.assert_damage_is_kept(standby);
-}
-
-/// Patroni does not repeat a write of the configuration that has failed on a full disk.
-#[tokio::test]
-async fn standby_follows_a_new_primary_without_its_patroni() {
-    let (mut cluster, writer, [primary, _, behind]) = start_writing("").await;
-    cluster.isolate_standby(behind, primary).await;
-    writer.wait_for_writes().await;
-    cluster.kill_member(primary);
-    // The agent would replace a Patroni that has exited.
-    for pid in cluster.list_processes(behind) {
-        let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        if !command.contains("patroni.json") {
-            send_signal(pid, Signal::CONT);
-        }
-    }
-    writer.wait_for_writes().await;
 }
