@@ -13,13 +13,17 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const STARTUP_QUERY: &str =
     "SELECT pid, pg_is_wal_replay_paused() FROM pg_stat_activity WHERE backend_type = 'startup'";
 
-/// A backend whose client has stopped reading ignores that cancellation. PostgreSQL names the backends
-/// that conflict with a lock. Any snapshot that conflicts is older than those that do not.
+/// A backend whose client has stopped reading ignores that cancellation. Unless the conflict is about a
+/// lock, a snapshot that conflicts is older than those that do not. `pg_blocking_pids` does not know
+/// the startup process.
 const TERMINATE_BLOCKER_QUERY: &str = "
+    WITH locks AS (SELECT * FROM pg_locks WHERE locktype = 'relation'),
+        request AS (SELECT database, relation FROM locks WHERE pid = $1 AND NOT granted)
     SELECT pg_terminate_backend(pid) FROM (
-        SELECT pid FROM pg_stat_activity, pg_blocking_pids($1) AS blocker_pids
+        SELECT pid FROM pg_stat_activity
         WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'
-            AND (pid = ANY (blocker_pids) OR blocker_pids = '{}')
+            AND (NOT EXISTS (TABLE request)
+                OR pid IN (SELECT pid FROM locks NATURAL JOIN request WHERE granted))
         ORDER BY age(backend_xmin) DESC NULLS LAST LIMIT 1
     ) AS blocker";
 

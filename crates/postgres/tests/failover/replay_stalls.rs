@@ -22,8 +22,9 @@ impl Reader {
     async fn start(cluster: &Cluster, index: usize, table_clause: &str) -> Self {
         let client = cluster.connect_member(index).await;
         let pid = query_text(&client, "SELECT pg_backend_pid()::text").await;
-        let statement =
-            format!("COPY (SELECT generate_series(1, 1000000000) {table_clause}) TO STDOUT");
+        // One row exceeds the socket's buffers, so the backend never gets to handle a cancellation.
+        let columns = "generate_series(1, 1000), repeat('x', 16000000)";
+        let statement = format!("COPY (SELECT {columns} {table_clause}) TO STDOUT");
         let rows = client.copy_out(&statement).await.unwrap();
         let reader = Self {
             pid,
@@ -68,7 +69,7 @@ async fn paused_replay_is_resumed_for_commits_and_for_an_election() {
 
 #[tokio::test]
 async fn stalled_replay_ends_no_reader_without_a_conflict() {
-    let (cluster, _writer, [primary, standby, _]) = start_writing("").await;
+    let (cluster, writer, [primary, standby, _]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
     // No vacuum causes a conflict with a snapshot.
     for statement in [
@@ -82,6 +83,8 @@ async fn stalled_replay_ends_no_reader_without_a_conflict() {
     let has_table = async || observer.batch_execute("TABLE dropped").await.is_ok();
     POLLER.wait_until("the table's replay", has_table).await;
     let unrelated = Reader::start(&cluster, standby, "").await;
+    // The unrelated snapshot is the older one.
+    writer.wait_for_writes().await;
     let conflicting = Reader::start(&cluster, standby, "FROM dropped").await;
 
     cluster.signal_child(standby, "startup", Signal::STOP);
