@@ -74,8 +74,11 @@ Only `KILL`, `TRAP`, `ERRNO` and `TRACE` are seccomp actions that no signal inte
 | A tracer for each worker's life | Every signal and new thread would wait for the host. |
 | **A trampoline for each `mov eax, 28` before a `syscall`, and for glibc's `syscall` function** | Chosen. It needs no symbol, and covers inline assembly. |
 
+musl's `syscall` function is compiled from C, so its site is recognized by the load of the last argument, by instructions that only use the stack, and by the `mov rdi, rax` after the call.
+Patching the `syscall` instruction itself would work with any compiler, but threads of the image are blocked in it.
+
 Only `.text` is searched, because an executable segment can hold an embedded program as data. The trampoline keeps the flags, as `syscall` does.
-It costs an image one more page and mapping, and a deploy one read of all code. `tests/system/interrupted_discards.rs` has four linkages, each with a control.
+It costs an image one more page and mapping, and a deploy one read of all code. `tests/system/interrupted_discards.rs` has six linkages, each with a control.
 
 ## Format 1
 
@@ -85,6 +88,9 @@ glibc's heaps, which need no zeros, and whose untrimmed chunks would make `mallo
 
 ## What remains
 
-A call whose number is computed can still be interrupted, as in musl's `syscall` function (`interrupted_discards.rs`), and so can any call in an image of format 1.
-A writable mapping that extends beyond the end of a deleted and closed file is taken for anonymous memory, and a discard zeroes it: denying that shape would deny most allocators' arenas.
+Other code that computes the call's number can still be interrupted (`interrupted_discards.rs`), perhaps also musl's `syscall` from another compiler, and so can any call in an image of format 1.
+
+In format 1, a writable mapping that extends beyond the end of a deleted and closed file is taken for anonymous memory, and a discard zeroes it (`released_workers.rs`). No rule is right for it:
+0.1.0 stores such a mapping and an arena with the same written prefix as identical records, keeps no trace of a deleted file, and does not store the time of `/tmp` itself. Denying the call returns old data as zeros under snmalloc.
+Ending the worker is never wrong, but would end the workers of every such image whose allocator purges its arena, which serve correctly today. The call always failed under 0.1.0, so no program that worked there needs the file's bytes back.
 Those images keep the denial for the mappings above. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.

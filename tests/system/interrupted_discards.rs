@@ -40,11 +40,13 @@ int main(void) {
 "#;
 const LIBRARY_CALL: &str = "madvise(memory, length, MADV_DONTNEED)";
 const GENERIC_CALL: &str = "syscall(SYS_madvise, memory, length, MADV_DONTNEED)";
-const PROGRAMS: [(&str, &str, &str); 4] = [
+const PROGRAMS: [(&str, &str, &str); 6] = [
     ("musl", "musl-gcc", LIBRARY_CALL),
     ("musl-stripped", "musl-gcc -static -s", LIBRARY_CALL),
     ("glibc-stripped", "cc -static -s", LIBRARY_CALL),
     ("glibc-generic", "cc", GENERIC_CALL),
+    ("musl-generic", "musl-gcc", GENERIC_CALL),
+    ("musl-generic-stripped", "musl-gcc -static -s", GENERIC_CALL),
 ];
 const CALL_COUNT: u32 = 2000;
 /// A program ends at its first failure.
@@ -89,9 +91,12 @@ async fn discard_fails_with_each_linkage_without_the_trampolines() {
 
 #[tokio::test]
 #[should_panic(expected = "a signal made MADV_DONTNEED fail")]
-async fn known_issue_signal_interrupts_a_discard_with_a_computed_call_number() {
+async fn known_issue_signal_interrupts_a_discard_in_assembly_with_a_computed_call_number() {
+    const CALL: &str = r#"({ volatile long number = SYS_madvise; long result = number; \
+        asm volatile("syscall" : "+a"(result) : "D"(memory), "S"(length), "d"(MADV_DONTNEED) \
+                     : "rcx", "r11", "memory"); result; })"#;
     let cluster = Cluster::start_default().await;
-    let program = ("musl-generic", "musl-gcc", GENERIC_CALL);
+    let program = ("assembly", "cc", CALL);
     let is_interrupted = is_discard_interrupted(&cluster, program, CONTROL_CALL_COUNT).await;
     assert!(!is_interrupted, "a signal made MADV_DONTNEED fail");
 }

@@ -9,7 +9,7 @@ use crate::harness::{Binary, Cluster, find_released_path, run_command};
 const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
 
 /// Returns the error number of a discard of each region, and the region's first byte afterwards.
-async fn discard_in_released_image() -> Value {
+async fn discard_in_released_image(statement: &str) -> Value {
     const SOURCE: &str = "import ctypes, mmap, os
 libc = ctypes.CDLL(None, use_errno=True)
 libc.sbrk.restype = ctypes.c_long
@@ -40,7 +40,8 @@ def handler(event, context):
     return {name: discard_pages(address) for name, address in addresses.items()}";
     let builder = Cluster::create_builder().set_binary(Binary::Released);
     let mut cluster = builder.set_host_count(1).start_cluster().await;
-    let directory = cluster.write_python_function("discard", SOURCE, SETTINGS);
+    let source = format!("{SOURCE}\n{statement}");
+    let directory = cluster.write_python_function("discard", &source, SETTINGS);
     cluster.deploy_directory(directory, &[]).await;
     cluster.restart_with_binary(Binary::Current).await;
     let response = (cluster.get_client()).invoke_until_acknowledged("discard", "request", "{}");
@@ -51,7 +52,22 @@ def handler(event, context):
 async fn released_image_discards_anonymous_memory_and_keeps_a_mapped_file() {
     let (zeroed, denied) = (json!([0, 0]), json!([nix::libc::ENOSYS, b'x']));
     let expected = json!({"arena": zeroed, "new": zeroed, "file": denied, "beyond_file": denied, "heap": denied});
-    assert_eq!(discard_in_released_image().await, expected, "other results");
+    assert_eq!(
+        discard_in_released_image("").await,
+        expected,
+        "other results"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a discard has zeroed a mapped file")]
+async fn known_issue_released_image_zeroes_a_long_mapping_of_a_deleted_and_closed_file() {
+    let results =
+        discard_in_released_image("regions.pop('file').close()\ndel addresses['file']").await;
+    assert_ne!(
+        results["beyond_file"][1], 0,
+        "a discard has zeroed a mapped file"
+    );
 }
 
 /// The released command line bundles the released SDK.

@@ -17,16 +17,21 @@ use crate::error::CheckpointError;
 
 /// `mov eax, SYS_madvise`
 const LOAD_NUMBER: [u8; 5] = *b"\xb8\x1c\0\0\0";
-/// `mov r9, [rsp + 8]`, with which `syscall` of the C library loads its last argument.
-const LOAD_LAST_ARGUMENT: [u8; 5] = *b"\x4c\x8b\x4c\x24\x08";
+/// `mov r9, [rsp + ...]`, with which `syscall` of the C library loads its last argument.
+const LOAD_LAST_ARGUMENT: [u8; 4] = *b"\x4c\x8b\x4c\x24";
+/// The operand of that instruction in glibc, whose function has no stack frame.
+const GLIBC_ARGUMENT_OFFSET: u8 = 8;
+/// `syscall; mov rdi, rax`, with which musl passes the result to the function that sets `errno`.
+const MUSL_CALL: [u8; 5] = *b"\x0f\x05\x48\x89\xc7";
 const MAX_SITE_LENGTH: usize = 32;
+const MAX_MUSL_SITE_LENGTH: usize = 96;
 /// `lea ecx, [rax - SYS_madvise]; jrcxz $+7`. `syscall` overwrites `rcx` but keeps the flags.
 const SKIP_JUMP_IF_MADVISE: [u8; 5] = *b"\x8d\x48\xe4\xe3\x05";
 /// `start: mov eax, SYS_madvise; syscall; lea ecx, [rax + EINTR]; jrcxz start`
 const RETRY_LOOP: [u8; 12] = *b"\xb8\x1c\0\0\0\x0f\x05\x8d\x48\x04\xe3\xf4";
 const JUMP_OPCODE: u8 = 0xe9;
 const JUMP_LENGTH: usize = 5;
-const TRAMPOLINE_LENGTH: u64 = 64;
+const TRAMPOLINE_LENGTH: u64 = 128;
 const BLOCK_SIZE: u64 = 1 << 20;
 /// Leaves a margin below the range of a jump.
 const MAX_DISTANCE: u64 = (1 << 31) - (1 << 20);
@@ -74,7 +79,7 @@ fn find_sites(tracer: &Tracer, range: Range<u64>) -> Vec<Site> {
     let block_size = usize::try_from(BLOCK_SIZE).expect("a block fits into memory");
     for start in range.clone().step_by(block_size) {
         let remaining_length = usize::try_from(range.end - start).unwrap_or(usize::MAX);
-        block.resize(remaining_length.min(block_size + MAX_SITE_LENGTH), 0);
+        block.resize(remaining_length.min(block_size + MAX_MUSL_SITE_LENGTH), 0);
         // A mapping can extend beyond the end of its file.
         let Ok(length) = tracer.memory.read_at(&mut block, start) else {
             break;
@@ -86,7 +91,11 @@ fn find_sites(tracer: &Tracer, range: Range<u64>) -> Vec<Site> {
         sites.extend(offsets.filter_map(|offset| {
             // `mov r8d, 28` has the same bytes after a REX prefix.
             let has_prefix = bytes[..offset].last() == Some(&0x41);
-            let code = read_site_code(&bytes[offset..]).filter(|_| !has_prefix)?;
+            let code = match bytes[offset..].strip_prefix(&LOAD_LAST_ARGUMENT) {
+                None | Some([GLIBC_ARGUMENT_OFFSET, ..]) => read_site_code(&bytes[offset..]),
+                Some(_) => read_musl_site_code(&bytes[offset..]),
+            };
+            let code = code.filter(|_| !has_prefix)?;
             Some(Site {
                 address: start + offset as u64,
                 code: code.to_vec(),
@@ -105,16 +114,51 @@ fn read_site_code(bytes: &[u8]) -> Option<&[u8]> {
         if rest.starts_with(&SYSCALL_INSTRUCTION) {
             return Some(&bytes[..length]);
         }
-        length += match rest {
-            // `xor`, `movsxd` and `mov` between registers.
-            [0x31 | 0x89 | 0x8b, 0xc0..=0xff, ..] => 2,
-            [0x41..=0x4d, 0x31 | 0x63 | 0x89 | 0x8b, 0xc0..=0xff, ..] => 3,
-            // `mov` of a constant to `edx` or `esi`.
-            [0xba | 0xbe, ..] => 5,
-            _ => return None,
-        };
+        length += measure_register_instruction(rest)?;
     }
     None
+}
+
+/// As [`read_site_code`]. musl's `syscall` is compiled from C, and so also accesses its stack frame.
+fn read_musl_site_code(bytes: &[u8]) -> Option<&[u8]> {
+    let mut length = JUMP_LENGTH;
+    while length + MUSL_CALL.len() <= MAX_MUSL_SITE_LENGTH {
+        let rest = bytes.get(length..)?;
+        if rest.starts_with(&MUSL_CALL) {
+            return Some(&bytes[..length]);
+        }
+        length += measure_register_instruction(rest).or_else(|| measure_stack_instruction(rest))?;
+    }
+    None
+}
+
+fn measure_register_instruction(bytes: &[u8]) -> Option<usize> {
+    match bytes {
+        // `xor`, `movsxd` and `mov` between registers.
+        [0x31 | 0x89 | 0x8b, 0xc0..=0xff, ..] => Some(2),
+        [0x41..=0x4d, 0x31 | 0x63 | 0x89 | 0x8b, 0xc0..=0xff, ..] => Some(3),
+        // `mov` of a constant to `edx` or `esi`.
+        [0xba | 0xbe, ..] => Some(5),
+        _ => None,
+    }
+}
+
+/// Accepts no operand that is relative to `rip`.
+fn measure_stack_instruction(bytes: &[u8]) -> Option<usize> {
+    /// The `rm` field of a ModRM byte that a SIB byte follows.
+    const HAS_SIB: u8 = 4;
+    match bytes {
+        // `mov` and `lea` with a register and an 8-bit displacement.
+        [0x48..=0x4d, 0x89 | 0x8b | 0x8d, mod_rm @ 0x40..=0x7f, ..] => {
+            Some(4 + usize::from(mod_rm & 7 == HAS_SIB))
+        }
+        // `mov dword [rsp], ...` and `mov dword [rsp + ...], ...`
+        [0xc7, 0x04, 0x24, ..] => Some(7),
+        [0xc7, 0x44, 0x24, ..] => Some(8),
+        // The load of the stack canary from `fs:0x28`.
+        [0x64, 0x48 | 0x4c, 0x8b, mod_rm, 0x25, ..] if mod_rm & 0xc7 == HAS_SIB => Some(9),
+        _ => None,
+    }
 }
 
 /// Any other call continues at the site's own `syscall`.
