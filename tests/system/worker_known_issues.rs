@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use crate::fork_equivalence::is_thread_left_waiting;
-use crate::harness::{Cluster, Response, lock_descriptor_passing};
+use crate::harness::{Cluster, Response};
 
 async fn deploy_function(cluster: &Cluster, source: &str, settings: &str) {
     let settings = format!(
@@ -61,30 +61,6 @@ def handler(event, context):
     assert_ne!(
         response.body, "0",
         "the alarm did not interrupt the main thread"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "a worker held more than its memory_mib")]
-async fn known_issue_pipe_buffers_escape_the_polled_memory_limit() {
-    const SOURCE: &str = "import os, time
-def handler(event, context):
-    pipes = [os.pipe2(os.O_NONBLOCK) for _ in range(480)]
-    byte_count = sum(os.write(pipe[1], bytes(1 << 16)) for pipe in pipes)
-    time.sleep(2)
-    return byte_count > 16 << 20";
-    // Without root, the pipes count toward the quota of a user whom other tests share.
-    let _lock = (!rustix::process::geteuid().is_root()).then(lock_descriptor_passing);
-    let builder = Cluster::create_builder().add_arguments(&["--no-cgroups"]);
-    let cluster = builder.start_cluster().await;
-    deploy_function(&cluster, SOURCE, "memory_mib = 16").await;
-    let response = cluster
-        .get_client()
-        .invoke_function("issue", "request", "{}");
-    assert_ne!(
-        response.await.body,
-        "true",
-        "a worker held more than its memory_mib"
     );
 }
 

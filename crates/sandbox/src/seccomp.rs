@@ -149,19 +149,52 @@ fn create_setsockopt_rules() -> Result<Vec<SeccompRule>, BackendError> {
     Ok(rules)
 }
 
-/// Returns instructions that ignore a guest's choice of a socket's buffer sizes, and otherwise
-/// continue after their end. The kernel too reports success when it caps a size.
-fn compile_buffer_size_filter() -> Result<BpfProgram, BackendError> {
+/// Ignores a guest's choice of a socket's buffer sizes, or of a scheduling policy that needs no
+/// privilege. The kernel too reports success when it caps a size, and libzmq aborts if it cannot set
+/// the policy that it already has.
+fn compile_hint_filter() -> Result<BpfProgram, BackendError> {
+    let create_policy_rule = |policy: c_int| {
+        let operator = SeccompCmpOp::MaskedEq((!SCHED_RESET_ON_FORK).cast_unsigned().into());
+        SeccompRule::new(vec![create_condition(
+            1,
+            operator,
+            policy.cast_unsigned().into(),
+        )?])
+    };
     let create_rule = |name: c_int| {
         SeccompRule::new(vec![
             create_condition(1, SeccompCmpOp::Eq, SOL_SOCKET.cast_unsigned().into())?,
             create_condition(2, SeccompCmpOp::Eq, name.cast_unsigned().into())?,
         ])
     };
-    let rules = [SO_SNDBUF, SO_RCVBUF, SO_RESERVE_MEM].map(create_rule);
-    let rules = [(SYS_setsockopt, rules.into_iter().collect::<Result<_, _>>()?)].into();
-    let (other_action, success) = (SeccompAction::Allow, SeccompAction::Errno(0));
-    let filter = SeccompFilter::new(rules, other_action, success, TargetArch::x86_64)?;
+    let policy_rules = [SCHED_OTHER, SCHED_BATCH, SCHED_IDLE].map(create_policy_rule);
+    let policy_rules = policy_rules.into_iter().collect::<Result<_, _>>()?;
+    let mut rules = BTreeMap::from([(SYS_sched_setscheduler, policy_rules)]);
+    if !clonesafe_faults::is_injected("skip_socket_bounds") {
+        let size_rules = [SO_SNDBUF, SO_RCVBUF, SO_RESERVE_MEM].map(create_rule);
+        rules.insert(
+            SYS_setsockopt,
+            size_rules.into_iter().collect::<Result<_, _>>()?,
+        );
+    }
+    compile_prefix(rules, 0)
+}
+
+/// glibc's `getifaddrs` needs netlink, and libzmq aborts unless it fails with this error.
+fn compile_netlink_filter() -> Result<BpfProgram, BackendError> {
+    let condition = create_condition(0, SeccompCmpOp::Eq, AF_NETLINK as u64)?;
+    let rules = [(SYS_socket, vec![SeccompRule::new(vec![condition])?])];
+    compile_prefix(rules.into(), EOPNOTSUPP)
+}
+
+/// Returns instructions that answer each call in `rules` with `errno` without making it, and otherwise
+/// continue after their end.
+fn compile_prefix(
+    rules: BTreeMap<c_long, Vec<SeccompRule>>,
+    errno: c_int,
+) -> Result<BpfProgram, BackendError> {
+    let action = SeccompAction::Errno(errno.cast_unsigned());
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, action, TargetArch::x86_64)?;
     let mut instructions = BpfProgram::try_from(filter)?;
     for (instruction, following_count) in instructions.iter_mut().rev().zip(0..) {
         if (instruction.code, instruction.k) == (RETURN_CODE, SECCOMP_RET_ALLOW) {
@@ -197,11 +230,12 @@ pub(crate) fn compile_filter(
         SeccompAction::Errno(ENOSYS as u32)
     };
     let filter = SeccompFilter::new(rules, denial, SeccompAction::Allow, TargetArch::x86_64)?;
-    let prefix = match clonesafe_faults::is_injected("skip_socket_bounds") {
-        true => Vec::new(),
-        false => compile_buffer_size_filter()?,
-    };
-    Ok([prefix, BpfProgram::try_from(filter)?].concat())
+    Ok([
+        compile_hint_filter()?,
+        compile_netlink_filter()?,
+        BpfProgram::try_from(filter)?,
+    ]
+    .concat())
 }
 
 pub(crate) fn encode_instruction(instruction: &seccompiler::sock_filter) -> u64 {

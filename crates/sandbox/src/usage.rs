@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use crate::cgroup::SlotCgroup;
 use crate::guest_user::{SlotUser, find_exceeded_quota};
 use crate::launcher::Launcher;
+use crate::pipe_memory::measure_pipe_buffers;
 use crate::procfs::{
     list_children, list_live_threads, read_proc_file, read_proc_number, read_stat_field,
     shares_address_space,
@@ -77,8 +78,8 @@ impl UsageMonitor {
         }
     }
 
-    /// Kills the slot's processes if they exceed a limit. Unless `is_thorough` is set, sockets and
-    /// quotas are not checked, and a worker with no page fault and no new thread is not measured again.
+    /// Kills the slot's processes if they exceed a limit. Unless `is_thorough` is set, sockets, pipes
+    /// and quotas are not checked, and a worker with no page fault and no new thread is not measured again.
     pub fn enforce_limits(&self, is_thorough: bool) {
         if let Some(violation) = self.detect_violation(is_thorough) {
             self.kill_for_violation(violation);
@@ -109,22 +110,26 @@ impl UsageMonitor {
         } else if !is_thorough {
             None
         } else {
-            (self.detect_exceeded_socket_limit(usage.memory_bytes))
+            (self.detect_exceeded_buffer_limit(usage.memory_bytes))
                 .or_else(|| self.detect_exceeded_quota())
         }
     }
 
     /// A cgroup counts the buffers itself. Those of a few sockets are too small to be worth a query.
-    fn detect_exceeded_socket_limit(&self, memory_bytes: u64) -> Option<LimitViolation> {
+    fn detect_exceeded_buffer_limit(&self, memory_bytes: u64) -> Option<LimitViolation> {
         let (pid, limit_bytes) = (self.launcher.pid, self.limits.memory_bytes);
         let socket_count = count_sockets(pid);
         if socket_count > MAX_SOCKET_COUNT {
             return Some(LimitViolation::Sockets(MAX_SOCKET_COUNT));
         }
-        let is_exceeded = self.cgroup.is_none()
-            && socket_count > GUARANTEED_SOCKET_COUNT
-            && memory_bytes + measure_socket_queues(pid) > limit_bytes;
-        is_exceeded.then_some(LimitViolation::Memory(limit_bytes))
+        if self.cgroup.is_some() {
+            return None;
+        }
+        let mut buffer_bytes = measure_pipe_buffers(&list_live_threads(list_children(pid)));
+        if socket_count > GUARANTEED_SOCKET_COUNT {
+            buffer_bytes += measure_socket_queues(pid);
+        }
+        (memory_bytes + buffer_bytes > limit_bytes).then_some(LimitViolation::Memory(limit_bytes))
     }
 
     /// A user's epoll watches can take 4% of the machine's memory, so without a cgroup they are

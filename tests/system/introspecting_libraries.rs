@@ -1,0 +1,75 @@
+//! Libraries that set their threads' scheduling policy or inspect their process work in the sandbox.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::Cluster;
+
+async fn invoke_with_requirements(source: &str, requirements: &str) -> Value {
+    let builder = Cluster::create_builder().set_host_count(1);
+    let cluster = builder.start_cluster().await;
+    let settings = "handler_timeout = '25s'\nhook_timeout = '25s'\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("library", source, settings);
+    fs::write(directory.join("requirements.txt"), requirements).unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    let response = (cluster.get_client()).invoke_until_acknowledged("library", "request", "{}");
+    response.await.parse_json()
+}
+
+#[tokio::test]
+async fn pyzmq_starts_its_threads_before_and_after_the_checkpoint() {
+    const SOURCE: &str = "import zmq
+def transfer_message(address):
+    with zmq.Context() as context, context.socket(zmq.PAIR) as sender, context.socket(zmq.PAIR) as receiver:
+        receiver.bind(address)
+        sender.connect(address)
+        sender.send_string('message')
+        return receiver.recv_string()
+first_message = transfer_message('ipc:///tmp/socket')
+def handler(event, context): return [first_message, transfer_message('tcp://127.0.0.1:5555')]";
+    let messages = invoke_with_requirements(SOURCE, "pyzmq==27.3.0").await;
+    assert_eq!(messages, json!(["message", "message"]), "a message is lost");
+}
+
+#[tokio::test]
+async fn scheduling_policy_of_a_worker_never_changes() {
+    const SOURCE: &str = "import os
+def set_policy(policy):
+    try:
+        os.sched_setscheduler(0, policy, os.sched_param(os.sched_get_priority_min(policy)))
+        return 0
+    except OSError as error:
+        return error.errno
+def handler(event, context):
+    initial_policy = os.sched_getscheduler(0)
+    policies = (os.SCHED_OTHER, os.SCHED_BATCH, os.SCHED_IDLE, os.SCHED_FIFO, os.SCHED_RR)
+    return [*map(set_policy, policies), os.sched_getscheduler(0) == initial_policy]";
+    let expected = json!([0, 0, 0, nix::libc::ENOSYS, nix::libc::ENOSYS, true]);
+    let results = invoke_with_requirements(SOURCE, "").await;
+    assert_eq!(results, expected, "other results");
+}
+
+const PSUTIL_REQUIREMENTS: &str = "dask==2027.1.0\npsutil==7.2.2";
+
+#[tokio::test]
+async fn dask_counts_its_cpus_with_psutil_during_initialization() {
+    const SOURCE: &str = "import dask, psutil
+def handler(event, context):
+    return [dask.system.CPU_COUNT, dask.delayed(sum)([dask.delayed(abs)(-2), 3]).compute()]";
+    let results = invoke_with_requirements(SOURCE, PSUTIL_REQUIREMENTS).await;
+    assert_eq!(results, json!([1, 5]), "other results");
+}
+
+#[tokio::test]
+#[should_panic(expected = "psutil does not find the worker")]
+async fn known_issue_psutil_does_not_find_a_worker() {
+    const SOURCE: &str = "import psutil
+def handler(event, context):
+    try:
+        return psutil.Process().memory_info().rss > 0
+    except psutil.NoSuchProcess:
+        return False";
+    let is_found = invoke_with_requirements(SOURCE, PSUTIL_REQUIREMENTS).await;
+    assert_eq!(is_found, true, "psutil does not find the worker");
+}
