@@ -34,8 +34,36 @@ buffer's words rule out arrays of numbers before any ChaCha block is computed. T
 
 An emptied buffer holds output that the key no longer proves. Accepting any random bytes before the number 64 could overwrite a secret key, so a further mark is
 required: ChaCha's constants, a `ReseedingRng`'s two equal lengths, or the key's output at an early position. A small counter was accepted too, until a model tester's table of keys lost that of record 64.
-The zeros of a new `rand_chacha` 0.10 have that shape as well, and nothing proves them. Accepting them only in a process that links the crate still overwrote such a key, so **that generator repeats** unless it has produced output before the checkpoint.
-Also requiring a counter and a stream of 0 would be as strict as the layouts before 0.10, and was not tried.
+The zeros of a new `rand_chacha` 0.10 have that shape as well, and nothing proves them.
+
+## States that nothing proves
+
+A seek can leave a buffer of zeros, or the output of a position that the generator no longer stores. Inverting ChaCha would need that position, so no search can verify it.
+
+| State | Outcome |
+|---|---|
+| All 304 bytes of a new generator of 0.10, aligned to 16, with counter and stream 0 | Reseeded, unless a record elsewhere has the same shape and a smaller number, as in a table |
+| An empty buffer next to the key of a generator that was found | Reseeded. It is a copy, usually a stale one on the stack. |
+| Any other empty buffer next to a key that differs between initializations | `deploy` refuses it, unless the manifest has `reseeds_itself` |
+| Any of these in a process without Rust code | Left alone |
+
+Requiring a mark of the crate failed: with LTO and without symbols, neither `rand_chacha` nor `rand_core` leaves a string. The first test was refused for generators that it had
+seeked and dropped unused, whose stale bytes look alive. That false refusal remains, as does one for a table of keys in a Rust program.
+
+## Python's `_random.Random`
+
+The garbage collector does not track its own instances. `gc.get_referents` would copy every large container, and miss what only C code refers to. The checkpoint instead searches memory
+for an object of that type, as it does for event loops. That costs a Python build one more pass over its memory. A child handler puts back the state of an exempt one.
+
+The model tester for clients found two more gaps. An at-fork child handler, or a thread that it starts, drew from stored generators before the SDK had reseeded them. A function with such a handler is now
+reseeded before it too, and so twice in each resume. And `random` repeated in a subinterpreter. Its at-fork handlers do not run either, so `deploy` refuses a process that has one.
+
+## Stripped programs
+
+The initial state of `random` in glibc and musl, that of musl's `drand48` and the code of musl's `rand` are in the file, and give each state's address. glibc's `drand48` is found by its constants once it has been used.
+
+The statics of `bson` and `xid` are a few random bytes in a `Lazy`, like any static key. Their panic messages are linked only with the code that creates an ID, so `deploy` refuses a stripped file that has one.
+That also refuses a program that creates its first ID in a worker, which was right. Keeping the symbols costs it nothing but file size.
 
 ## Statics
 
@@ -43,7 +71,7 @@ Also requiring a counter and a stream of 0 would be as strict as the layouts bef
 |---|---|
 | Overwrite the state | Needs the layout of `Lazy`, `LazyLock` and `Mutex` in each version, and padding looks like state. |
 | Call `polars.set_random_seed` from the SDK | Covers one library, and replaces a constant seed. |
-| Refuse a program that links one | Most never use the generator before the checkpoint, and work. |
+| Refuse a program that links one | Most never use the generator before the checkpoint, and work. Chosen only where there is no symbol. |
 | **Reset the variable to its initial value** | Chosen. It needs no layout, and an unused variable is left alone. |
 
 At first a constant seed of Polars was compared together with the variable's padding, and was lost in 1 of 4 deployments.
@@ -57,6 +85,8 @@ No test runs an SDK under musl.
 `SmallRng`, and the other as the HMAC key of tokens that any worker must verify. Their system calls and their memory at the checkpoint are the same, and after inlining neither has a symbol for the type.
 They differ only in a branch that nothing has run. A restore must change the bytes for the first and keep them for the second, so any rule that reads the process is wrong for one.
 Refusing both would refuse every program with a `HashMap` or a key from initialization. Refusing by the crate's name would refuse every program that links `rand`.
+Refusing by the algorithm's constants or symbols is no more precise. Add to the second program a `SmallRng` that each request seeds and drops, as for a retry's jitter: it now has the first one's code too, and is right.
+Whether the stored bytes ever reach that code is a question of reachability, which is undecidable, and NumPy alone puts a PCG into most Python images.
 Such a generator repeats after `fork` too. `unique_fields` and a probe are the protections that remain.
 
 **`drand48`** has one cycle of 2^48 states, and its output is its state. A restore picks the state uniformly, which is the best that independent hosts can do: two workers
@@ -64,10 +94,10 @@ that each draw N values overlap with a probability of N / 2^47. Another multipli
 
 ## What remains
 
-- A stripped file has no symbol for these statics, and a stripped static program none for libc's generators.
-- A generator of `rand_chacha` that a seek has left with an empty buffer, if its earlier stream was above 15 or, in 0.10, it had produced more than 4 KiB.
-- An instance of `_random.Random` itself, which the garbage collector does not track. Subclasses are reseeded.
+- A stripped file has no symbol for `fastrand`, Polars or Arrow. `tempfile` links the first, so a refusal would reach ordinary programs.
+- In a stripped static program, glibc's `drand48` is missed if it was only seeded.
+- An unproven ChaCha state is missed if its counter has over five distinct bytes, or a word of its key is below 2^48 (1 key in 16,000). Accepting those would accept pointers.
 - A stored ChaCha generator that serves as a shared key differs between workers. No search can tell that use from the other, so the changelog has an upgrade step.
 
-`tests/system/native_generators.rs`, `deploy/pinned_generators.rs` and `foreign_runtimes.rs` show the fixes, with controls in which every generator repeats.
+`tests/system/native_generators.rs`, `hidden_generators.rs`, `deploy/pinned_generators.rs` and `foreign_runtimes.rs` show the fixes, with controls in which every generator repeats.
 `worker_known_issues.rs` shows a plain state that still does.

@@ -21,6 +21,7 @@ mod doctor;
 mod foreign_runtimes;
 mod fork_equivalence;
 pub mod harness;
+mod hidden_generators;
 mod host_compatibility;
 mod images;
 mod interrupted_discards;

@@ -6,10 +6,10 @@ use std::fs;
 use crate::harness::Cluster;
 
 const CLONE_COUNT: usize = 8;
-const GENERATOR_COUNT: usize = 49;
-const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
+const GENERATOR_COUNT: usize = 50;
+pub const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
 
-async fn list_repeating_rows(cluster: &Cluster, name: &str) -> BTreeSet<String> {
+pub async fn list_repeating_rows(cluster: &Cluster, name: &str) -> BTreeSet<String> {
     let mut rows = cluster.collect_clone_values(name, "{}", CLONE_COUNT).await;
     rows.retain(|_, values| values.len() < CLONE_COUNT);
     rows.into_keys().collect()
@@ -36,15 +36,6 @@ async fn only_rust_generators_with_a_constant_seed_repeat() {
             "{settings}"
         );
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "an unused generator repeats")]
-async fn known_issue_unused_generator_of_rand_chacha_0_10_repeats() {
-    let settings = format!("{SETTINGS}\nenv.HAS_UNUSED_CHACHA = '1'");
-    let repeats = list_rust_repeats(&[], &settings).await;
-    let is_repeating = repeats.contains("new_chacha_0_10/first");
-    assert!(!is_repeating, "an unused generator repeats");
 }
 
 #[tokio::test]
@@ -88,6 +79,8 @@ async fn generators_of_each_c_library_are_distinct() {
         ("glibc", "cc"),
         ("musl", "musl-gcc"),
         ("static", "cc -static"),
+        ("glibc-stripped", "cc -static -s"),
+        ("musl-stripped", "musl-gcc -static -s"),
     ] {
         let directory = cluster.create_directory(name);
         let manifest = format!(

@@ -4,6 +4,7 @@
 //! would come too late under a runtime that starts all threads together, so the restore updates it.
 
 use std::collections::HashMap;
+use std::ffi::CStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,7 +12,6 @@ use std::os::unix::fs::FileExt;
 use super::memory_scan::scan_words;
 use crate::format::{Backing, ChannelKind, Mapping, OpenFileKind, ProcessImage};
 
-const HOLDER_TYPE_NAME: [u8; 19] = *b"_RunningLoopHolder\0";
 /// Of `tp_name` in `PyTypeObject`.
 const TYPE_NAME_OFFSET: u64 = 24;
 
@@ -33,7 +33,7 @@ pub(super) fn find_stored_pids(memory: &File, image: &ProcessImage) -> io::Resul
                 .iter()
                 .any(|range| range.contains(&type_address))
             && *(checked_types.entry(type_address))
-                .or_insert_with(|| is_holder_type(memory, type_address))
+                .or_insert_with(|| has_type_name(memory, type_address, c"_RunningLoopHolder"))
             && addresses.len() < image.threads.len()
         {
             addresses.push(address + 24);
@@ -60,9 +60,10 @@ fn can_have_event_loop(image: &ProcessImage) -> bool {
         || files.any(|file| matches!(file.kind, OpenFileKind::Epoll { .. }))
 }
 
-fn is_holder_type(memory: &File, type_address: u64) -> bool {
-    let (mut pointer, mut name) = ([0; 8], [0; HOLDER_TYPE_NAME.len()]);
+pub(super) fn has_type_name(memory: &File, type_address: u64, expected_name: &CStr) -> bool {
+    let expected_name = expected_name.to_bytes_with_nul();
+    let (mut pointer, mut name) = ([0; 8], vec![0; expected_name.len()]);
     let result = (memory.read_exact_at(&mut pointer, type_address + TYPE_NAME_OFFSET))
         .and_then(|()| memory.read_exact_at(&mut name, u64::from_le_bytes(pointer)));
-    result.is_ok() && name == HOLDER_TYPE_NAME
+    result.is_ok() && name == expected_name
 }

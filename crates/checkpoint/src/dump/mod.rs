@@ -130,9 +130,14 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
     main_thread_id::plan_replacement(&tracer, &mut image)
         .context("find the main thread's locks")?;
-    let generators =
-        Generators::find_in_process(&tracer, &modules, &image, preparation.python_records)
-            .context("find random generators")?;
+    let generators = Generators::find_in_process(
+        &tracer,
+        &modules,
+        &image,
+        preparation.python_records,
+        preparation.has_subinterpreters,
+    )
+    .context("find random generators")?;
     tracer.check_still_stopped()?;
     image.tmp_entries = tmp.into_entries();
     image.data_length = writer.get_length();

@@ -152,6 +152,15 @@ impl Modules {
         inspect(&ModuleFile::parse(&ReadCache::new(file.into())).ok()?)
     }
 
+    /// Returns whether the module's read-only data contains all of `constants`.
+    pub(super) fn has_constants(&self, module: ModuleIndex, constants: &[&[u8]]) -> bool {
+        let result = self.inspect_file(module, |file| {
+            let data = file.section_by_name(".rodata")?.data().ok()?;
+            Some((constants.iter()).all(|constant| memchr::memmem::find(data, constant).is_some()))
+        });
+        result == Some(true)
+    }
+
     pub(super) fn resolve_symbols<const N: usize>(
         &self,
         module: ModuleIndex,

@@ -138,15 +138,15 @@ impl Build {
         }
         let image = if self.settings.skip_clone_check {
             if !checkpoint_a.1.generators.is_empty() {
-                add_generators(&checkpoint_a, &self.checkpoint_again(&root).await?)?;
+                self.add_generators(&checkpoint_a, &self.checkpoint_again(&root).await?)?;
             }
             let image = self.load_image(checkpoint_a).await?;
             self.check_resume(&image.version).await?;
             image
         } else {
             let checkpoint_b = self.checkpoint_again(&root).await?;
-            add_generators(&checkpoint_a, &checkpoint_b)?;
-            add_generators(&checkpoint_b, &checkpoint_a)?;
+            self.add_generators(&checkpoint_a, &checkpoint_b)?;
+            self.add_generators(&checkpoint_b, &checkpoint_a)?;
             let (image_a, image_b) =
                 tokio::try_join!(self.load_image(checkpoint_a), self.load_image(checkpoint_b))?;
             self.report_progress("Comparing the outputs of clones")
@@ -186,6 +186,23 @@ impl Build {
         self.checkpoint_function(directory).await
     }
 
+    fn add_generators(
+        &self,
+        (directory, report): &Checkpoint,
+        (_, other): &Checkpoint,
+    ) -> Result<(), BuildError> {
+        if let Some(refusal) = report.generators.find_refusal(&other.generators)
+            && !self.settings.reseeds_itself
+        {
+            return Err(BuildError::Function(format!(
+                "all workers could produce the same IDs and nonces: {refusal}. If the function \
+                 reseeds it or has no such generator, set `reseeds_itself = true` in function.toml"
+            )));
+        }
+        let result = (report.generators).add_to_image(&other.generators, directory.get_path());
+        Ok(result.map_err(EngineError::from)?)
+    }
+
     async fn load_image(&self, (directory, report): Checkpoint) -> Result<BuiltImage, BuildError> {
         let (engine, name) = (&self.images.engine, &self.function_name);
         Ok(BuiltImage {
@@ -211,10 +228,6 @@ impl Build {
         let event = Some(event);
         let _ = self.events.send(Ok(BuildImageEvent { event })).await;
     }
-}
-
-fn add_generators((directory, report): &Checkpoint, other: &Checkpoint) -> Result<(), EngineError> {
-    Ok((report.generators).add_to_image(&other.1.generators, directory.get_path())?)
 }
 
 fn compute_grant_deadline() -> Instant {

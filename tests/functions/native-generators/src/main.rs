@@ -44,7 +44,10 @@ fn create_stored_generators() -> [(&'static str, Draw); 5] {
 
 /// Returns generators of `$generator_type` at various positions in their streams.
 macro_rules! create_repositioned_generators {
-    ($generator_type:ty) => {{
+    ($generator_type:ty) => {
+        create_repositioned_generators!($generator_type, |_| true)
+    };
+    ($generator_type:ty, $is_included:expr) => {{
         let seek_functions: [(&str, fn(&mut $generator_type)); 8] = [
             ("new", |_| {}),
             ("drawn", |generator| generator.fill_bytes(&mut [0; 8])),
@@ -68,6 +71,7 @@ macro_rules! create_repositioned_generators {
                 generator.set_word_pos(0);
             }),
         ];
+        let seek_functions = (seek_functions.into_iter()).filter(|(name, _)| $is_included(*name));
         seek_functions.map(|(name, seek)| {
             let mut generator = <$generator_type>::from_seed(rand_0_9::random());
             seek(&mut generator);
@@ -127,8 +131,53 @@ const IDLE_THREAD_GENERATORS: [(&str, fn(), DrawFunction); 5] = [
     ),
 ];
 
+/// Has the layout of a new generator of `rand_chacha` 0.10 if `id` is 64.
+#[repr(C, align(16))]
+struct KeyRecord {
+    id: u32,
+    label: [u8; 252],
+    key: [u8; 32],
+    use_counts: [u64; 2],
+}
+
+/// Returns a state with an empty buffer, which holds no output that a restore can compute.
+fn create_unproven_state(name: &str) -> Option<Draw> {
+    match name {
+        "late_seek" | "constant" => {
+            let seed = match name {
+                "constant" => *b"\xffanother constant, 0123456789ABC",
+                _ => rand_0_9::random(),
+            };
+            let mut generator = rand_chacha_0_10::ChaCha20Rng::from_seed(seed);
+            generator.fill_bytes(&mut [0; 8192]);
+            generator.set_word_pos(0);
+            Some(store_generator!(generator))
+        }
+        "large_stream" => {
+            let mut generator = ChaCha20Rng::from_os_rng();
+            generator.set_stream(1000);
+            generator.fill_bytes(&mut [0; 256]);
+            generator.set_stream(1);
+            Some(store_generator!(generator))
+        }
+        "table" => {
+            let records = Vec::from_iter((0..99).map(|id| KeyRecord {
+                id,
+                label: [0; 252],
+                key: rand_0_9::random(),
+                use_counts: [0; 2],
+            }));
+            Some(Box::new(move || {
+                u64::from_le_bytes(*records[64].key.last_chunk().unwrap())
+            }))
+        }
+        _ => None,
+    }
+}
+
 fn create_generators() -> BTreeMap<String, Draw> {
     let mut generators = BTreeMap::<String, Draw>::new();
+    let extra_state = std::env::var("EXTRA_STATE").unwrap_or_default();
     for (name, draw) in create_stored_generators() {
         generators.insert(format!("used_{name}"), draw);
     }
@@ -155,12 +204,11 @@ fn create_generators() -> BTreeMap<String, Draw> {
     for (name, draw) in create_repositioned_generators!(chacha20::ChaCha20Rng) {
         generators.insert(format!("{name}_0_10"), draw);
     }
-    for (name, draw) in create_repositioned_generators!(rand_chacha_0_10::ChaCha20Rng) {
-        // These have produced no output, so a restore does not find them.
-        let is_unused = ["new", "block", "far"].contains(&name);
-        if !is_unused || std::env::var_os("HAS_UNUSED_CHACHA").is_some() {
-            generators.insert(format!("{name}_chacha_0_10"), draw);
-        }
+    // These have produced no output after a seek, so `deploy` refuses them.
+    let is_included = |name| !["block", "far"].contains(&name) || name == extra_state;
+    for (name, draw) in create_repositioned_generators!(rand_chacha_0_10::ChaCha20Rng, is_included)
+    {
+        generators.insert(format!("{name}_chacha_0_10"), draw);
     }
     for (name, prepare, draw) in IDLE_THREAD_GENERATORS {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
@@ -170,6 +218,7 @@ fn create_generators() -> BTreeMap<String, Draw> {
     }
     let constant_generator = store_generator!(rand_0_10::rngs::StdRng::seed_from_u64(42));
     generators.insert("constant_unused".to_owned(), constant_generator);
+    generators.extend(create_unproven_state(&extra_state).map(|draw| (extra_state, draw)));
     generators
 }
 

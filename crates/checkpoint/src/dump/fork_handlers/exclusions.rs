@@ -1,6 +1,6 @@
 //! The at-fork handlers that reseed nothing, and break the threads or sockets that a resume keeps.
 
-use object::{Object, ObjectSection, ObjectSymbol};
+use object::{Object, ObjectSymbol};
 
 use super::libc_registry::Handler;
 use crate::dump::modules::{ModuleIndex, Modules};
@@ -35,13 +35,12 @@ fn belongs_to_jemalloc(handler: &Handler, module: ModuleIndex, modules: &Modules
     let result = modules.inspect_file(module, |file| {
         let load_bias = modules.read_load_bias(module, file)?;
         let mut symbols = file.symbols().filter(ObjectSymbol::is_definition);
-        if let Some(symbol) =
-            symbols.find(|symbol| load_bias.wrapping_add(symbol.address()) == child)
-        {
-            return Some(symbol.name().ok()?.contains("jemalloc_postfork_child"));
-        }
-        let constants = file.section_by_name(".rodata")?.data().ok()?;
-        Some(memchr::memmem::find(constants, JEMALLOC_MESSAGE).is_some())
+        let symbol = symbols.find(|symbol| load_bias.wrapping_add(symbol.address()) == child)?;
+        Some(
+            symbol
+                .name()
+                .is_ok_and(|name| name.contains("jemalloc_postfork_child")),
+        )
     });
-    result == Some(true)
+    result.unwrap_or_else(|| modules.has_constants(module, &[JEMALLOC_MESSAGE]))
 }

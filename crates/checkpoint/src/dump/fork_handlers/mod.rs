@@ -40,6 +40,7 @@ pub(super) struct ForkPreparation {
     pub random_ranges: Vec<Range<u64>>,
     /// The `generator_records` of `prepare_fork.py`.
     pub python_records: Range<u64>,
+    pub has_subinterpreters: bool,
 }
 
 /// Runs the prepare handlers on the thread with `tid`, and stops the process again.
@@ -56,6 +57,7 @@ pub(super) fn run_prepare_handlers(
     let stack_pointer = caller.get_stack_pointer();
     // As in `os.fork`, Python's handlers enclose those of the C library.
     let (python_calls, python_records) = prepare_python(&mut caller, &modules)?;
+    let has_subinterpreters = has_subinterpreters(&caller, &modules)?;
     // A prepare handler may leave the allocator locked.
     trim_heap(&caller, &modules)?;
     let mut handlers = libc_registry::list_handlers(&caller, &modules)?;
@@ -85,6 +87,7 @@ pub(super) fn run_prepare_handlers(
         fork_handlers,
         random_ranges: libc_reseeding.random_ranges,
         python_records,
+        has_subinterpreters,
     };
     Ok((caller.stop_process()?, preparation))
 }
@@ -95,6 +98,16 @@ fn list_sqlite_reseeders(modules: &Modules) -> impl Iterator<Item = u64> {
     let libraries = modules.list_all_modules();
     let resolve = |module| modules.resolve_symbols(module, ["sqlite3_randomness"]);
     libraries.filter_map(resolve).flatten()
+}
+
+/// Neither the SDK's scan nor the main interpreter's handlers reach another interpreter.
+fn has_subinterpreters(caller: &GuestCaller, modules: &Modules) -> Result<bool, CheckpointError> {
+    let names = ["PyInterpreterState_Head", "PyInterpreterState_Next"];
+    let Some((_, [get_first, get_next])) = modules.find_functions(&["libpython"], names) else {
+        return Ok(false);
+    };
+    let interpreter = caller.call_function(names[0], get_first, &[])?;
+    Ok(interpreter != 0 && caller.call_function(names[1], get_next, &[interpreter])? != 0)
 }
 
 /// Runs `prepare_fork.py` if the process has a CPython interpreter. Returns the child calls, and the

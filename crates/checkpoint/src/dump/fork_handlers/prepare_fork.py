@@ -73,6 +73,9 @@ def list_registered_handlers() -> list[list[Handler]]:
 
 
 def is_skipped(handler: Handler) -> bool:
+    # These finish the work of `threading`'s handler, and fail without it.
+    if getattr(handler, "__module__", None) == "gevent.threading":
+        return True
     owner = getattr(handler, "__self__", None)
     if owner is None:
         return str(getattr(handler, "__module__", "")).partition(".")[0] in SKIPPED_PACKAGES
@@ -169,7 +172,29 @@ def prepare_reseeding() -> None:
         child_handlers.append(reseeding.reseed_worker)
 
 
+def save_exempt_generators() -> None:
+    """A restore overwrites each instance of `_random.Random` itself, also one that is exempt."""
+    base_type = getattr(sys.modules.get("_random"), "Random", None)
+    exempt_objects = getattr(sys.modules.get("clonesafe._reseeding"), "_exempt_objects", {})
+    generator: Any
+    for generator in list(exempt_objects.values()):
+        if type(generator) is base_type:
+            child_handlers.append(functools.partial(generator.setstate, generator.getstate()))
+
+
+def reseed_before_handlers(handlers: list[Handler]) -> None:
+    """The SDK reseeds only after `handlers`, which can draw values or start threads that do."""
+    reseeding: Any = sys.modules.get("clonesafe._reseeding")
+    if (
+        getattr(reseeding, "_frozen_generators", None)
+        and reseeding.reseed_worker not in child_handlers
+        and any(getattr(handler, "__module__", None) != "random" for handler in handlers)
+    ):
+        child_handlers.append(reseeding.reseed_worker)
+
+
 def run_before_handlers() -> None:
+    save_exempt_generators()
     prepare_reseeding()
     before_handlers, parent_handlers, registered_child_handlers = (
         [handler for handler in handlers if not is_skipped(handler)]
@@ -180,6 +205,7 @@ def run_before_handlers() -> None:
     if threading and (update_id := getattr(threading.current_thread(), "_set_native_id", None)):
         child_handlers.append(update_id)
     child_handlers.append(functools.partial(adopt_finalizers, os.getpid()))
+    reseed_before_handlers(registered_child_handlers)
     child_handlers.extend(registered_child_handlers)
     child_handlers.append(functools.partial(unblock_threads, before_handlers, parent_handlers))
     for handler in reversed(before_handlers):

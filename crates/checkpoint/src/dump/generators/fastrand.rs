@@ -44,7 +44,7 @@ pub(super) fn find_generators(
                 start,
                 end: start + 8,
             }],
-            initial_value: None,
+            ..Generator::default()
         })
     };
     let offsets = offsets.unwrap_or_default();

@@ -21,6 +21,11 @@ const VARIABLES: [([&str; 2], bool); 5] = [
     (["_ZGVZN5arrow", "8seed_gen"], false),
 ];
 const MAX_VARIABLE_LENGTH: u64 = 128;
+/// Each crate with the message and the source file of a panic that only its code for a new ID has.
+const ID_CRATES: [(&str, [&[u8]; 2]); 2] = [
+    ("bson", [b"system clock is before 1970", b"/src/oid.rs"]),
+    ("xid", [b"Clock may have gone backwards", b"/xid-"]),
+];
 
 pub(super) fn find_generators(memory: &File, modules: &Modules) -> Vec<Generator> {
     let find_in_module = |module| {
@@ -48,6 +53,24 @@ pub(super) fn find_generators(memory: &File, modules: &Modules) -> Vec<Generator
     };
     let modules = modules.list_all_modules();
     modules.filter_map(find_in_module).flatten().collect()
+}
+
+/// Returns a refusal for each stripped module that can create the IDs of one of [`ID_CRATES`].
+pub(super) fn find_stripped_crates(modules: &Modules) -> impl Iterator<Item = Generator> {
+    modules.list_all_modules().filter_map(|module| {
+        modules.inspect_file(module, |file| file.symbols().next().is_none().then_some(()))?;
+        let mut crates = ID_CRATES.into_iter();
+        let (name, _) = crates.find(|(_, constants)| modules.has_constants(module, constants))?;
+        let path = modules.find_path(modules.get_first_area(module).start);
+        let refusal = format!(
+            "{path} creates IDs with the `{name}` crate and has no symbol table, without which a \
+             restore cannot reseed that crate. Keep the symbol table: `strip = \"debuginfo\"` in Cargo"
+        );
+        Some(Generator {
+            refusal: Some(refusal),
+            ..Generator::default()
+        })
+    })
 }
 
 /// Omits the words of the variable's locks. Each is a small 32-bit number, and then padding that

@@ -6,6 +6,8 @@
 mod chacha;
 mod fastrand;
 mod lazy_statics;
+mod python_random;
+mod stripped_libc;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -23,6 +25,8 @@ use crate::format::{DATA_FILE_NAME, ProcessImage};
 
 /// Bounds the host's memory and the steps of a restore.
 const MAX_GENERATOR_COUNT: usize = 1 << 16;
+const SUBINTERPRETER_REFUSAL: &str = "the process has a Python subinterpreter, in which a restore \
+    cannot reseed `random`. Create it, or its `InterpreterPoolExecutor`, in an after-restore hook";
 
 #[derive(Default)]
 struct Generator {
@@ -32,6 +36,8 @@ struct Generator {
     state_ranges: Vec<Range<u64>>,
     /// An address, and the bytes with which the generator seeds itself on its next use.
     initial_value: Option<(u64, Vec<u8>)>,
+    /// Why a restore cannot reseed it, and the remedy.
+    refusal: Option<String>,
 }
 
 /// The generators of one initialization.
@@ -44,13 +50,25 @@ impl Generators {
         modules: &Modules,
         image: &ProcessImage,
         python_records: Range<u64>,
+        has_subinterpreters: bool,
     ) -> io::Result<Self> {
         if is_search_disabled() {
             return Ok(Self::default());
         }
-        let mut generators = chacha::find_generators(memory, &image.mappings)?;
+        let mut generators = chacha::find_generators(memory, modules, &image.mappings)?;
         generators.extend(fastrand::find_generators(memory, modules, &image.threads));
         generators.extend(lazy_statics::find_generators(memory, modules));
+        generators.extend(lazy_statics::find_stripped_crates(modules));
+        generators.extend(stripped_libc::find_generators(memory, modules)?);
+        generators.extend(python_random::find_generators(
+            memory,
+            modules,
+            &image.mappings,
+        )?);
+        generators.extend(has_subinterpreters.then(|| Generator {
+            refusal: Some(SUBINTERPRETER_REFUSAL.to_owned()),
+            ..Generator::default()
+        }));
         for address in python_records.step_by(16).take(MAX_GENERATOR_COUNT) {
             generators.push(read_python_record(memory, address)?);
         }
@@ -61,18 +79,29 @@ impl Generators {
         self.0.is_empty()
     }
 
-    /// Makes the image in `directory` reseed each generator whose seed is not in `other`, the
-    /// generators of another initialization.
+    /// Returns each generator whose seed is not in `other`, the generators of another initialization.
+    fn select_varying_generators(&self, other: &Self) -> Vec<&Generator> {
+        let other_seeds: HashSet<_> = other.0.iter().map(|generator| &generator.seed).collect();
+        (self.0.iter())
+            .filter(|generator| generator.seed.is_none() || !other_seeds.contains(&generator.seed))
+            .collect()
+    }
+
+    /// Describes a generator that [`Self::add_to_image`] leaves the same in all workers, although its
+    /// seed is not in `other`.
+    pub fn find_refusal(&self, other: &Self) -> Option<&str> {
+        let mut generators = self.select_varying_generators(other).into_iter();
+        generators.find_map(|generator| generator.refusal.as_deref())
+    }
+
+    /// Makes the image in `directory` reseed each generator whose seed is not in `other`.
     pub fn add_to_image(&self, other: &Self, directory: &Path) -> Result<(), CheckpointError> {
         if self.0.len() >= MAX_GENERATOR_COUNT {
             let description = format!("{MAX_GENERATOR_COUNT} or more random generators");
             return Err(CheckpointError::Unsupported(description));
         }
-        let other_seeds: HashSet<_> = other.0.iter().map(|generator| &generator.seed).collect();
-        let generators = (self.0.iter())
-            .filter(|generator| generator.seed.is_none() || !other_seeds.contains(&generator.seed));
         let mut image = ProcessImage::read_from(directory)?;
-        for generator in generators {
+        for generator in self.select_varying_generators(other) {
             (image.random_ranges).extend_from_slice(&generator.state_ranges);
             if let Some((address, bytes)) = &generator.initial_value {
                 write_stored_memory(&image, directory, *address, bytes)
@@ -90,7 +119,7 @@ fn read_python_record(memory: &File, address: u64) -> io::Result<Generator> {
     Ok(Generator {
         seed: Some(hash),
         state_ranges: Vec::from_iter(Some(address + 8..address + 16)),
-        initial_value: None,
+        ..Generator::default()
     })
 }
 

@@ -4,6 +4,8 @@
 //! generator is certain, because its buffer holds the output of its key. Any other has an empty
 //! buffer. No symbol is needed, so this finds every linked version on every thread.
 
+mod unproven;
+
 use std::cell::LazyCell;
 use std::fs::File;
 use std::io;
@@ -14,8 +16,10 @@ use clonesafe_sandbox::layout::PAGE_SIZE;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rand_chacha::{ChaCha8Rng, ChaCha12Rng, ChaCha20Rng};
 
+use self::unproven::UnprovenStates;
 use super::{Generator, MAX_GENERATOR_COUNT, is_large_word};
 use crate::dump::memory_scan::scan_words;
+use crate::dump::modules::Modules;
 use crate::format::Mapping;
 
 /// In the `chacha20` crate, which `rand` 0.10 uses, the key follows these bytes.
@@ -46,16 +50,28 @@ const EARLIER_POSITION_COUNT: u64 = 16;
 
 type Buffer = [u8; BUFFER_LENGTH];
 
-pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Generator>> {
+pub(super) fn find_generators(
+    memory: &File,
+    modules: &Modules,
+    mappings: &[Mapping],
+) -> io::Result<Vec<Generator>> {
     // The constants are aligned to only four bytes.
     let markers = [(*b"expand 3", 16), (*b"nd 32-by", 12)];
     let markers = markers.map(|(bytes, key_offset)| (u64::from_le_bytes(bytes), key_offset));
     let (mut generators, mut last_key_address) = (Vec::new(), 0);
+    let mut unproven_states = UnprovenStates::default();
     let mut inspect_key = |key_address| {
-        if key_address > last_key_address && generators.len() < MAX_GENERATOR_COUNT {
-            let generator = Candidate::read_from(memory, key_address)
-                .and_then(|candidate| candidate.inspect_state());
-            generators.extend(generator.inspect(|_| last_key_address = key_address));
+        if key_address > last_key_address
+            && generators.len() < MAX_GENERATOR_COUNT
+            && let Some(candidate) = Candidate::read_from(memory, key_address)
+        {
+            match candidate.inspect_state() {
+                Some(generator) => {
+                    generators.push(generator);
+                    last_key_address = key_address;
+                }
+                None => unproven_states.inspect_candidate(&candidate),
+            }
         }
     };
     let mut history = History::default();
@@ -87,6 +103,7 @@ pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result
             inspect_key(address);
         }
     })?;
+    generators.extend(unproven_states.into_generators(&generators, modules));
     Ok(generators)
 }
 
@@ -198,29 +215,43 @@ impl Candidate {
         .copied()
     }
 
+    /// Returns the words of the key, the counter and the stream, unless the first four are no key.
+    fn read_state(&self) -> Option<[u64; 6]> {
+        let bytes = self.read_bytes::<48>(0)?;
+        let words = std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        is_key(*words.first_chunk()?).then_some(words)
+    }
+
     fn inspect_state(&self) -> Option<Generator> {
-        let words = self.read_bytes::<48>(0)?;
-        let [key_words @ .., counter, stream]: [u64; 6] =
-            std::array::from_fn(|index| u64::from_le_bytes(words.as_chunks().0[index]));
-        if !is_key(key_words) {
-            return None;
-        }
-        let key = *words.first_chunk()?;
+        let [key_words @ .., counter, stream] = self.read_state()?;
+        let key = self.read_bytes(0)?;
         let key_range = self.key_address..self.key_address + KEY_LENGTH;
         let state_ranges = match self.find_buffer(key, counter, stream) {
             Some(buffer_range) => vec![key_range, buffer_range],
             None if !self.has_empty_buffer(counter, stream) => return None,
-            // No output proves that the key is intact. In a stale copy, an allocator may have
-            // replaced its first two words, and a pointer any other.
-            None => (key_range.step_by(8).zip(key_words).skip(2))
-                .filter(|(_, word)| is_large_word(*word))
-                .map(|(address, _)| address..address + 8)
-                .collect(),
+            None => self.list_unproven_key_ranges(key_words),
         };
         Some(Generator {
             seed: Some(key.to_vec()),
             state_ranges,
-            initial_value: None,
+            ..Generator::default()
+        })
+    }
+
+    /// No output proves that the key is intact. In a stale copy, an allocator may have replaced its
+    /// first two words, and a pointer any other.
+    fn list_unproven_key_ranges(&self, key_words: [u64; 4]) -> Vec<Range<u64>> {
+        ((self.key_address..).step_by(8).zip(key_words).skip(2))
+            .filter(|(_, word)| is_large_word(*word))
+            .map(|(address, _)| address..address + 8)
+            .collect()
+    }
+
+    /// Returns whether one of `layouts` has an empty buffer whose content `is_valid`.
+    fn has_layout(&self, layouts: [(i64, i64); 4], is_valid: impl Fn(&Buffer) -> bool) -> bool {
+        layouts.into_iter().any(|(buffer_offset, index_offset)| {
+            self.read_bytes(index_offset) == Some(u64::from(EMPTY_INDEX).to_le_bytes())
+                && (self.read_bytes(buffer_offset)).is_some_and(|buffer| is_valid(&buffer))
         })
     }
 
@@ -265,19 +296,11 @@ impl Candidate {
         if self.read_bytes(-16) == Some(CONSTANTS) {
             return BUFFER_OFFSETS.into_iter().any(has_inline_index);
         }
-        let has_layout = |layouts: [(i64, i64); 4], is_valid: &dyn Fn(&Buffer) -> bool| {
-            layouts.into_iter().any(|(buffer_offset, index_offset)| {
-                self.read_bytes(index_offset) == Some(u64::from(EMPTY_INDEX).to_le_bytes())
-                    && (self.read_bytes(buffer_offset)).is_some_and(|buffer| is_valid(&buffer))
-            })
-        };
         let read_word = |offset| self.read_bytes(offset).map_or(0, u64::from_le_bytes);
         let is_reseeded =
             (counter, stream) == (0, 0) && read_word(48) != 0 && read_word(48) == read_word(56);
-        // An unused generator of `rand_chacha` 0.10 has the shape of a record with the number 64, zeros
-        // and a key, so it does not count.
-        (counter == 0 && has_layout(UNUSED_LAYOUTS, &|buffer| *buffer == [0; BUFFER_LENGTH]))
-            || (is_reseeded && has_layout(RESEEDING_LAYOUTS, &is_new_or_old))
+        (counter == 0 && self.has_layout(UNUSED_LAYOUTS, |buffer| *buffer == [0; BUFFER_LENGTH]))
+            || (is_reseeded && self.has_layout(RESEEDING_LAYOUTS, is_new_or_old))
     }
 }
 

@@ -1,0 +1,85 @@
+//! The states of `rand_chacha` that have an empty buffer, no further mark, and no known output.
+//!
+//! Other data can have these shapes, and an overwritten key is worse than a refusal. So only the exact
+//! bytes of a new generator are overwritten, and `deploy` refuses a function with any other shape.
+
+use std::collections::HashSet;
+
+use super::{
+    BUFFER_LENGTH, Buffer, Candidate, EMPTY_INDEX, PRECEDING_BUFFER_OFFSET, UNUSED_LAYOUTS,
+    count_distinct_bytes, count_large_words, is_random,
+};
+use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT};
+use crate::dump::modules::Modules;
+
+/// Of the SIMD registers in which `rand_chacha` keeps its state.
+const KEY_ALIGNMENT: u64 = 16;
+/// A counter below 2^32 has no more, and most pointers and random words do.
+const MAX_COUNTER_DISTINCT_BYTE_COUNT: u32 = 5;
+/// Rust's standard library reads this variable. An optimized program has no mark of the crate itself.
+const RUST_MARKER: &[u8] = b"RUST_BACKTRACE";
+const REFUSAL: &str = "the process has memory in the shape of a `rand_chacha` generator with an empty \
+    buffer, as after `set_stream` or `set_word_pos`. A restore cannot prove that it is one, and so \
+    does not reseed it. Draw one value from the generator before the checkpoint, or create it in an \
+    after-restore hook";
+
+#[derive(Default)]
+pub(super) struct UnprovenStates {
+    /// Each with whether it equals a new generator of version 0.10.
+    generators: Vec<(Generator, bool)>,
+    /// Whether a record has the same shape and a smaller number, which no generator has before zeros.
+    has_table: bool,
+}
+
+impl UnprovenStates {
+    pub(super) fn inspect_candidate(&mut self, candidate: &Candidate) {
+        let Some([key_words @ .., counter, stream]) = candidate.read_state() else {
+            return;
+        };
+        let key = key_words.map(u64::to_le_bytes).concat();
+        if !candidate.key_address.is_multiple_of(KEY_ALIGNMENT)
+            || count_large_words(&key_words) < key_words.len()
+            || key.is_ascii()
+            || count_distinct_bytes(&counter.to_le_bytes()) > MAX_COUNTER_DISTINCT_BYTE_COUNT
+        {
+            return;
+        }
+        let buffer: Option<Buffer> = candidate.read_bytes(PRECEDING_BUFFER_OFFSET);
+        let index = (candidate.read_bytes(PRECEDING_BUFFER_OFFSET)).map_or(0, u32::from_le_bytes);
+        let has_zeros = buffer.is_some_and(|buffer| buffer[4..] == [0; BUFFER_LENGTH - 4]);
+        self.has_table |= has_zeros && (1..EMPTY_INDEX.into()).contains(&index);
+        let has_inline_index = index == u32::from(EMPTY_INDEX)
+            && (has_zeros || buffer.as_ref().is_some_and(is_random));
+        let has_separate_index = counter != 0 && candidate.has_layout(UNUSED_LAYOUTS, is_random);
+        if (has_inline_index || has_separate_index) && self.generators.len() < MAX_GENERATOR_COUNT {
+            let generator = Generator {
+                seed: Some(key),
+                state_ranges: candidate.list_unproven_key_ranges(key_words),
+                ..Generator::default()
+            };
+            let is_new = has_inline_index && has_zeros && (counter, stream) == (0, 0);
+            self.generators.push((generator, is_new));
+        }
+    }
+
+    /// A state that has the key of one of `found_generators` is a copy of that generator.
+    pub(super) fn into_generators(
+        self,
+        found_generators: &[Generator],
+        modules: &Modules,
+    ) -> Vec<Generator> {
+        let is_rust = |module| modules.has_constants(module, &[RUST_MARKER]);
+        if self.generators.is_empty() || !modules.list_all_modules().any(is_rust) {
+            return Vec::new();
+        }
+        let seeds: HashSet<_> = found_generators.iter().map(|found| &found.seed).collect();
+        let set_refusal = |(mut generator, is_new): (Generator, bool)| {
+            if !(seeds.contains(&generator.seed) || (is_new && !self.has_table)) {
+                generator.state_ranges.clear();
+                generator.refusal = Some(REFUSAL.to_owned());
+            }
+            generator
+        };
+        self.generators.into_iter().map(set_refusal).collect()
+    }
+}
