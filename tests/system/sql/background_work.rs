@@ -58,12 +58,28 @@ def handler(event, context):
 "#;
 
 async fn start_leftover_cluster(has_consumer: bool) -> Cluster {
+    start_cluster_with_library(has_consumer, "", "").await
+}
+
+/// `statement` runs after [`SOURCE`].
+async fn start_cluster_with_library(
+    has_consumer: bool,
+    requirement: &str,
+    statement: &str,
+) -> Cluster {
     let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     let path = crate::harness::find_repository_path("tests/functions/sql-programs/app.py");
     let source = std::fs::read_to_string(path).unwrap()
-        + &format!("HAS_CONSUMER = {}{SOURCE}", u8::from(has_consumer));
-    let settings = "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n[sql]";
+        + &format!(
+            "HAS_CONSUMER = {}{SOURCE}{statement}",
+            u8::from(has_consumer)
+        );
+    let settings = "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n\
+                    env.PGUSER = 'application'\n[sql]";
     let directory = cluster.write_python_function("leftover", &source, settings);
+    if !requirement.is_empty() {
+        std::fs::write(directory.join("requirements.txt"), requirement).unwrap();
+    }
     cluster.deploy_directory(directory, &[]).await;
     cluster
 }
@@ -90,6 +106,15 @@ async fn work_that_a_handler_leaves_behind_does_not_write_in_the_next_request() 
         }
     }
     check_next_request(&cluster, json!({"starts": "callback", "raises": true})).await;
+}
+
+#[tokio::test]
+async fn uvloop_task_does_not_write_in_the_next_request() {
+    let statement = "import uvloop\nloop = uvloop.new_event_loop()";
+    let cluster = start_cluster_with_library(false, "uvloop==0.24.0", statement).await;
+    check_next_request(&cluster, json!({"starts": "task"})).await;
+    let is_kept = check_next_request(&cluster, json!({})).await;
+    assert!(is_kept, "a worker without a task was terminated");
 }
 
 #[tokio::test]

@@ -65,6 +65,10 @@ impl Build {
         let user_variables = self.settings.environment.iter();
         environment.extend(user_variables.map(|(name, value)| (name.as_str(), value.as_str())));
         environment.extend(protocol_variables);
+        if self.config.has_sql_endpoint {
+            // Unlike the drivers' variables, the manifest cannot replace it.
+            environment.insert("_CLONESAFE_SQL", "1");
+        }
         let variables = environment.into_iter();
         variables
             .map(|(name, value)| (name.to_owned(), value.to_owned()))

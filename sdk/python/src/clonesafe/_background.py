@@ -16,7 +16,7 @@ _COMPLETION_TIMEOUT_S = 1.0
 # Their threads and tasks run no statement of their own. A pool's jobs count as futures or tasks.
 _POOL_MODULES = ("anyio.", "concurrent.futures.thread", "psycopg_pool.", "sentry_sdk.", "tqdm.")
 _WAITER_MODULES = ("asyncio.locks", "asyncio.queues", "psycopg_pool.")
-# Their tasks cannot be listed.
+# Their tasks or callbacks cannot be listed.
 _SCHEDULER_MODULES = frozenset(["eventlet", "gevent", "trio", "twisted", "uvloop"])
 
 # Plain sets, which another thread can change while `list` copies them.
@@ -26,13 +26,13 @@ _futures: set[concurrent.futures.Future[Any]] = set()
 
 def track_work() -> None:
     """Record each event loop and each future of a thread pool from now on."""
-    initialize_loop = asyncio.BaseEventLoop.__init__
     submit: Any = concurrent.futures.ThreadPoolExecutor.submit
 
-    @functools.wraps(initialize_loop)
-    def initialize_tracked_loop(loop: Any) -> None:
-        initialize_loop(loop)
-        _loop_references.add(weakref.ref(loop, _loop_references.discard))
+    def track_uvloop(loop_type: Any, /, **keywords: Any) -> None:
+        super(asyncio.AbstractEventLoop, loop_type).__init_subclass__(**keywords)
+        # It derives only from the abstract class, and the function has yet to import it.
+        if loop_type.__module__ == "uvloop":
+            _track_loops(loop_type)
 
     @functools.wraps(submit)
     def submit_tracked(*args: Any, **kwargs: Any) -> Any:
@@ -41,8 +41,20 @@ def track_work() -> None:
         future.add_done_callback(_futures.discard)
         return future
 
-    asyncio.BaseEventLoop.__init__ = initialize_tracked_loop  # type: ignore[method-assign,assignment]
+    _track_loops(asyncio.BaseEventLoop)
+    asyncio.AbstractEventLoop.__init_subclass__ = classmethod(track_uvloop)  # type: ignore[method-assign,assignment]
     concurrent.futures.ThreadPoolExecutor.submit = submit_tracked  # type: ignore[method-assign]
+
+
+def _track_loops(loop_type: Any) -> None:
+    initialize_loop = loop_type.__init__
+
+    @functools.wraps(initialize_loop)
+    def initialize_tracked_loop(loop: Any) -> None:
+        initialize_loop(loop)
+        _loop_references.add(weakref.ref(loop, _loop_references.discard))
+
+    loop_type.__init__ = initialize_tracked_loop
 
 
 def list_work() -> set[object]:
@@ -91,6 +103,8 @@ def _list_open_loops() -> list[Any]:
 
 def _may_have_unlisted_work() -> bool:
     """Return whether a callback, another scheduler's task or a child process may still run."""
+    if not _SCHEDULER_MODULES.isdisjoint(sys.modules):
+        return True
     for loop in _list_open_loops():
         # asyncio's own callbacks complete futures, and asyncpg's close idle connections.
         for handle in [*loop._ready, *loop._scheduled]:
@@ -100,5 +114,5 @@ def _may_have_unlisted_work() -> bool:
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:
-        return not _SCHEDULER_MODULES.isdisjoint(sys.modules)
+        return False
     return True

@@ -5,6 +5,7 @@
 
 from __future__ import annotations
 
+import _socket
 import json
 import os
 import socket
@@ -15,6 +16,7 @@ from ._generation_page import read_epoch
 
 _RECEIVE_SIZE = 16384
 _MAX_IDLE_CONNECTIONS = 64
+_STANDARD_SOCKET_TYPE = socket.socket
 
 
 class Response(NamedTuple):
@@ -47,10 +49,12 @@ def encode_request(path: str, body: bytes | None, headers: str = "") -> bytes:
 class Connection:
     """One connection. It belongs to the process and generation that opened it."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_blocking: bool = False) -> None:
+        """If `is_blocking` is set, no greenlet of gevent or eventlet runs during a call."""
         self.epoch = read_epoch()
         host, _, port = os.environ["AWS_LAMBDA_RUNTIME_API"].rpartition(":")
-        self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM)
+        socket_type = _socket.socket if is_blocking else socket.socket
+        self._socket = socket_type(socket.AF_INET, socket.SOCK_STREAM)
         # Overrides `socket.setdefaulttimeout`: the host answers some calls after days.
         self._socket.settimeout(None)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -113,6 +117,14 @@ def acquire_connection() -> Connection:
 def release_connection(connection: Connection) -> None:
     if len(_idle_connections) < _MAX_IDLE_CONNECTIONS:
         _idle_connections.append(connection)
+    else:
+        connection.close()
+
+
+def release_blocking_connection(connection: Connection) -> None:
+    """Close it if `socket` is patched, so that greenlets run while later calls wait."""
+    if socket.socket is _STANDARD_SOCKET_TYPE:
+        release_connection(connection)
     else:
         connection.close()
 

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from . import _hooks, _multiprocessing, _reseeding
-from ._connection import Connection, Response, acquire_connection, call_host, release_connection
+from ._connection import Connection, Response, call_host, release_blocking_connection
 from ._context import Context
 from ._credential import accept_credential
 from ._errors import HostRefusedError
@@ -36,12 +36,15 @@ def run_function(handler_name: str) -> NoReturn:
     with _exit_on_failure("init", "Runtime.InitError"):
         map_page()
         _hooks.declare_sdk_runtime()
-        serve = _create_sql_loop() if os.environ.get("PGUSER") == "function" else _serve_invocations
+        # A host of an earlier release sets only the second.
+        has_sql = "_CLONESAFE_SQL" in os.environ or os.environ.get("PGUSER") == "function"
+        serve = _create_sql_loop() if has_sql else _serve_invocations
         handler = _import_handler(handler_name)
     with _exit_on_failure("init", "Runtime.BeforeSnapshotError"):
         _hooks.run_before_checkpoint_hooks()
         _multiprocessing.stop_servers()
-        connection = acquire_connection()
+        # A greenlet would otherwise run in each worker before its generators are reseeded.
+        connection = Connection(is_blocking=True)
         _prepare_checkpoint(connection)
     with _exit_on_failure("restore", "Runtime.AfterRestoreError"):
         headers = _wait_for_restore(connection).headers
@@ -118,9 +121,9 @@ def _wait_for_restore(connection: Connection) -> Response:
     _reseeding.reseed_worker()
     _hooks.begin_restore()
     accept_credential(response)
-    release_connection(connection)
     if "clonesafe-report-reseed" in response.headers:
-        call_host("/clonesafe/v1/reseeded", b"")
+        connection.send_request("/clonesafe/v1/reseeded", b"").check_status()
+    release_blocking_connection(connection)
     return response
 
 

@@ -1,0 +1,14 @@
+# The Python SDK missed gevent's greenlets and uvloop's tasks
+
+**Found by** the model tester for clients.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 1 distinct random value in 12 workers | The SDK waited for the restore on gevent's socket, so due greenlets ran before it had reseeded | That one connection is an unpatched socket. Later ones are patched, so greenlets still run between requests. | `greenlets.rs` |
+| No function with `monkey.patch_all()` deployed, although 0.1.0 deploys it | gevent's at-fork handler asserts that `threading`'s has discarded the other threads, and a resume skips that one | It is skipped too | `greenlets.rs` |
+| 10 declined transfers left 10 credits, each committed in the next request | The SDK listed the tasks of `BaseEventLoop`, from which uvloop does not derive | It also records uvloop's loops | `sql/background_work.rs` |
+| The same on any loop, with `PGUSER` in `[env]` | The SDK took `PGUSER=function` as the sign of `[sql]` | The host also sets `_CLONESAFE_SQL` | `sql/background_work.rs` |
+
+**Still open.** A `call_later` callback that a successful handler leaves behind is not listed, because HTTP clients leave their keep-alive timers. Nor is a greenlet. gevent has a callback for new greenlets, but a patched thread pool's idle threads are greenlets too, so each request that starts one would end its worker.
+
+**Cost.** A worker whose handler leaves a uvloop task behind now terminates, as with asyncio's own loop.
