@@ -79,6 +79,10 @@ backup's own bytes take precedence, because the member's WAL may be what is dama
 | It leads, and hands over at once | Autovacuum or a client would write to the damaged pages, and the standbys would replay that. |
 | A peer streams from it | Needs a server that starts on the damaged data, and an exception to the fence. |
 
+The model tester of this fix lost rows in two ways. The segment in which the member's timeline forks was skipped if the peer had part of a record beyond it. And the peer could have orphaned pages
+of an index build, onto which no later timeline may be replayed, so members now report those. A repaired member also gives no position unless its replay reaches the last valid record of its
+old files, so any further mistake of this kind, like a damaged record before that one, stops the election instead of losing commits.
+
 If its WAL continues neither peer's data, the election waits for the operator. A member without a valid `pg_control` still votes as an empty one: PostgreSQL
 rejects that file too, so the finding cannot be wrong, and nothing shows to which database the WAL belongs.
 

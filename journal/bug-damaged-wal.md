@@ -43,7 +43,8 @@ The model tester of the election found both.
 - With `remote_apply`, a client that stopped reading from the only standby blocked every commit, because its backend ignores the cancellation for a recovery
   conflict. The agent now terminates such a backend after 1 s (`outages::client_that_stops_reading_from_the_only_standby_blocks_no_commit`).
 - That fix ended every backend whose client was not reading, also when replay was only slow or another backend conflicted, as the model tester of the last
-  fixes showed. The agent now acts only while the startup process's title shows a conflict, and ends one backend at a time: a holder of the lock, or else the oldest snapshot.
+  fixes showed. The agent now acts only while the startup process's title shows a conflict, and ends the holders of the lock, or else the oldest snapshot.
+  Ending one each second let 20 such clients stop commits for 22 s, so the number now doubles every 0.25 s. The first version also used `pg_blocking_pids`, which does not know the startup process.
   PostgreSQL does not say who conflicts with a buffer pin or in which database, so with several blocked clients an older, unrelated one can still go first
   (`replay_stalls::stalled_replay_ends_no_reader_without_a_conflict`).
 - With `remote_apply`, commits stopped while the only standby's replay was paused, which 0.1.0 survived. Always resuming would break a pause for `pg_dump`,

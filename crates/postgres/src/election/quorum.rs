@@ -136,6 +136,7 @@ mod tests {
             suspects_leader: true,
             is_stream_stalled: false,
             has_unreadable_page: false,
+            has_orphaned_pages: false,
         })
     }
 

@@ -570,6 +570,26 @@ fn damaged_primary_keeps_its_wal_after_a_power_loss_unless_it_continues_no_peer(
 }
 
 #[test]
+fn damaged_member_does_not_replay_its_wal_on_orphaned_pages() {
+    let mut simulation = Simulation::new(0, SAFEGUARDS, true);
+    assert!(simulation.run_without_faults());
+    let index = simulation.members.iter().position(|m| m.is_primary);
+    let index = index.unwrap();
+    simulation.write_record(index);
+    for index in 0..MEMBER_COUNT {
+        simulation.restart_agent(index);
+        (simulation.members[index].elector).set_has_orphaned_pages(true);
+    }
+    simulation.overlooked_record_count = Some(0);
+    simulation.retains_damaged_wal = Some(true);
+    simulation.members[index].is_damaged = true;
+    assert!(!simulation.run_without_faults(), "a peer was copied");
+    let peer = &mut simulation.members[(index + 1) % MEMBER_COUNT];
+    peer.elector.set_has_orphaned_pages(false);
+    assert!(simulation.run_without_faults(), "no peer was copied");
+}
+
+#[test]
 fn primary_is_replaced_only_if_its_disk_has_failed_and_both_standbys_have_a_better_one() {
     use DiskState::{Full, Healthy, LowOnSpace, Stalled};
     for (primary_state, standby_state, is_writing, expects_failover) in [

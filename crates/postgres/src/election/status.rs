@@ -91,6 +91,9 @@ pub struct Status {
     /// Whether a page fails its checksum or its read. That fails queries, and loses no commit.
     #[serde(default)]
     pub(crate) has_unreadable_page: bool,
+    /// Whether unused files have pages that are newer than the WAL, so that no other WAL may follow it.
+    #[serde(default)]
+    pub(crate) has_orphaned_pages: bool,
 }
 
 /// The recent status of each member that is reachable, by member index.

@@ -437,6 +437,14 @@ impl<'a> Agent<'a> {
             self.data_problem = unreadable_page.map(|page| {
                 format!("{page} is unreadable; the data is replaced once both other members work")
             });
+            if self.probe.is_repair_incomplete {
+                self.data_problem = Some(
+                    "replay ends before this member's last WAL record, which may be an acknowledged \
+                     commit; empty its directory to give that up"
+                        .to_owned(),
+                );
+            }
+            (self.elector).set_has_orphaned_pages(self.probe.has_orphaned_pages);
             // The restart ends the trust, and the next position is the end of the valid WAL.
             if self.probe.has_replay_failed() {
                 tracing::warn!("PostgreSQL cannot replay the WAL that it has received");

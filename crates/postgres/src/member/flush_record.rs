@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -24,7 +25,12 @@ pub(super) const NO_FOLLOW: i32 = rustix::fs::OFlags::NOFOLLOW.bits().cast_signe
 
 /// Returns the timeline and the LSN that this data last flushed as a primary.
 pub(super) fn read_flushed_lsn(context: &Context) -> Option<(u32, u64)> {
-    let text = fs::read_to_string(context.get_path(RECORD_FILE)).ok()?;
+    read_lsn_record(&context.get_path(RECORD_FILE))
+}
+
+/// Reads a file that has a timeline and an LSN in decimal.
+pub(super) fn read_lsn_record(path: &Path) -> Option<(u32, u64)> {
+    let text = fs::read_to_string(path).ok()?;
     let (timeline, lsn) = text.split_once(' ')?;
     Some((timeline.parse().ok()?, lsn.parse().ok()?))
 }

@@ -9,6 +9,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use super::context::{DATA_DIRECTORY, SEED_MARKER};
+use super::retained_wal::REPAIR_MARKER;
 use super::{file_sizes, flush_record, page_lsns, sync_failure};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
@@ -111,6 +112,7 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     remove_path(&directory.join(flush_record::RECORD_FILE))?;
     remove_path(&directory.join(page_lsns::RECORD_FILE))?;
     remove_path(&directory.join(sync_failure::RECORD_FILE))?;
+    remove_path(&directory.join(DATA_DIRECTORY).join(REPAIR_MARKER))?;
     let history_id = generate_secret()?;
     paths
         .iter()

@@ -15,7 +15,7 @@ use super::identity::is_seed;
 use super::page_lsns::judge_files;
 use super::process_group::ProcessGroup;
 use super::replay_stall::ReplayMonitor;
-use super::retained_wal::REPAIR_MARKER;
+use super::retained_wal::{REPAIR_MARKER, is_repair_incomplete};
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
 use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
@@ -78,6 +78,8 @@ pub(super) struct Probe {
     pub(super) damage: Option<String>,
     /// Whether the data may vote and lead, but must not replay another primary's WAL.
     pub(super) has_orphaned_pages: bool,
+    /// Whether replay has ended before WAL that the data's predecessor had.
+    pub(super) is_repair_incomplete: bool,
     pub(super) replay_monitor: ReplayMonitor,
 }
 
@@ -272,6 +274,10 @@ impl Probe {
                 self.damage = Some("the WAL ends before the LSN that was flushed".to_owned());
                 return None;
             }
+        }
+        self.is_repair_incomplete = is_repair_incomplete(context, position);
+        if self.is_repair_incomplete {
+            return None;
         }
         let verdict = judge_files(context, position)
             .await

@@ -9,6 +9,9 @@ use crate::election::StandbyState;
 
 /// Longer than `max_standby_streaming_delay`, after which PostgreSQL cancels a conflicting query.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Within this time after a termination, a conflict ends twice as many sessions after `REPEAT_TIMEOUT`.
+const ESCALATION_PERIOD: Duration = Duration::from_secs(3);
+const REPEAT_TIMEOUT: Duration = Duration::from_millis(250);
 
 const STARTUP_QUERY: &str =
     "SELECT pid, pg_is_wal_replay_paused() FROM pg_stat_activity WHERE backend_type = 'startup'";
@@ -24,7 +27,8 @@ const TERMINATE_BLOCKER_QUERY: &str = "
         WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'
             AND (NOT EXISTS (TABLE request)
                 OR pid IN (SELECT pid FROM locks NATURAL JOIN request WHERE granted))
-        ORDER BY age(backend_xmin) DESC NULLS LAST LIMIT 1
+        ORDER BY age(backend_xmin) DESC NULLS LAST
+        LIMIT CASE WHEN NOT EXISTS (TABLE request) THEN $2::bigint END
     ) AS blocker";
 
 struct Stall {
@@ -37,6 +41,8 @@ struct Stall {
 #[derive(Default)]
 pub(super) struct ReplayMonitor {
     stall: Option<Stall>,
+    /// When sessions were last terminated, and how many.
+    termination: Option<(Instant, u64)>,
     /// How far this standby has replayed, including a partial record at which replay is idle.
     pub(super) processed_lsn: u64,
     /// The same of a standby that acknowledges commits in place of this one, or 0.
@@ -44,7 +50,7 @@ pub(super) struct ReplayMonitor {
 }
 
 impl ReplayMonitor {
-    /// Takes one measure for each `STALL_TIMEOUT` in which replay is neither idle nor advancing.
+    /// Takes one measure for each timeout in which replay is neither idle nor advancing.
     pub(super) async fn resolve_stall(
         &mut self,
         client: &Client,
@@ -64,7 +70,10 @@ impl ReplayMonitor {
             replayed_lsn: standby.replayed_lsn,
             end_lsn,
         });
-        if stall.start_time.elapsed() < STALL_TIMEOUT {
+        self.termination
+            .take_if(|(time, _)| time.elapsed() > ESCALATION_PERIOD);
+        let timeout = self.termination.map_or(STALL_TIMEOUT, |_| REPEAT_TIMEOUT);
+        if stall.start_time.elapsed() < timeout {
             self.stall = Some(stall);
             return Ok(());
         }
@@ -76,7 +85,15 @@ impl ReplayMonitor {
             tracing::warn!("resuming the paused replay, which commits or an election need");
             client.execute("SELECT pg_wal_replay_resume()", &[]).await?;
         } else if has_conflict(startup_pid) {
-            (client.execute(TERMINATE_BLOCKER_QUERY, &[&startup_pid])).await?;
+            let limit = self
+                .termination
+                .map_or(1, |(_, count)| 2 * count)
+                .cast_signed();
+            let count = (client.execute(TERMINATE_BLOCKER_QUERY, &[&startup_pid, &limit])).await?;
+            if count > 0 {
+                tracing::warn!(count, "ended sessions that block replay");
+                self.termination = Some((Instant::now(), count));
+            }
         }
         Ok(())
     }

@@ -1,21 +1,24 @@
 //! Carries the WAL of unusable data over to a copy of a peer that has less.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use super::context::Context;
-use super::flush_record::NO_FOLLOW;
+use super::context::{Context, DATA_DIRECTORY};
+use super::flush_record::{NO_FOLLOW, read_lsn_record};
 use super::timeline::read_history;
+use super::wal_end::find_last_record;
 use super::wal_files::WalFiles;
-use crate::election::RetainedWal;
+use crate::election::{Position, RetainedWal, WalEnd};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::write_private_file;
 use crate::initdb::STAGING_DIRECTORY;
 
-/// Marks a copy that has WAL of its own, relative to the data directory. Because of its name's
-/// prefix, `pg_basebackup` omits it and `pg_rewind` removes it.
+/// Marks a copy that has WAL of its own, and has the position that its replay must reach. The path is
+/// relative to the data directory. Because of its name's prefix, `pg_basebackup` omits it and
+/// `pg_rewind` removes it.
 pub(super) const REPAIR_MARKER: &str = "global/pgsql_tmp_clonesafe_retained_wal";
 
 /// Returns `None` if the member has no WAL. No server may be running.
@@ -61,26 +64,47 @@ pub(super) async fn append_retained_wal(context: &Context, wal_files: &WalFiles)
         });
     };
     let timelines = wal_files.list_written_segments(context).await?;
-    let segments = timelines.range(staged_timeline..).flat_map(|(id, lsns)| {
-        let lsns = lsns.iter().filter(|lsn| **lsn >= staged_lsn);
-        lsns.map(|lsn| wal_files.format_name(*id, *lsn))
-    });
+    let segments = select_segments(&timelines, staged_timeline, staged_lsn);
+    let segments = segments.map(|(id, lsn)| wal_files.format_name(id, lsn));
     let histories = (staged_timeline + 1..=wal.timeline).map(|id| format!("{id:08X}.history"));
     let histories = histories.filter(|name| wal_files.get_path(name).exists());
     let paths: Vec<_> = (segments.chain(histories))
         .map(|name| (wal_files.get_path(&name), staged_files.get_path(&name)))
         .collect();
     let marker_path = context.get_path(STAGING_DIRECTORY).join(REPAIR_MARKER);
+    let marker = match find_last_record(context, wal_files).await {
+        Some((WalEnd { timeline, lsn }, true)) => format!("{timeline} {lsn}"),
+        _ => String::new(),
+    };
     let account = context.account.clone();
     let copy_files = move || {
         for (source, target) in paths {
             let contents = merge_files(&source, &target).with_path("read", &source)?;
             write_private_file(&target, contents, &account)?;
         }
-        write_private_file(&marker_path, "", &account)
+        write_private_file(&marker_path, marker, &account)
     };
     let result = tokio::task::spawn_blocking(copy_files).await;
     result.with_path("copy", wal_files.get_path(""))?
+}
+
+/// Returns the segments that continue a copy whose last one starts at `staged_lsn`. A later timeline can
+/// fork before that segment, if it has only a part of a record.
+fn select_segments(
+    timelines: &BTreeMap<u32, Vec<u64>>,
+    staged_timeline: u32,
+    staged_lsn: u64,
+) -> impl Iterator<Item = (u32, u64)> {
+    let segments = (timelines.iter()).flat_map(|(id, lsns)| lsns.iter().map(|lsn| (*id, *lsn)));
+    segments.filter(move |segment| *segment >= (staged_timeline, staged_lsn))
+}
+
+/// Returns whether replay has ended at `position` before a valid record of the WAL that was appended.
+pub(super) fn is_repair_incomplete(context: &Context, position: Position) -> bool {
+    let path = context.get_path(DATA_DIRECTORY).join(REPAIR_MARKER);
+    // A timeline's first segment also has records of the previous one.
+    read_lsn_record(&path)
+        .is_some_and(|(timeline, lsn)| position.timeline <= timeline && position.replayed_lsn < lsn)
 }
 
 /// Returns the newest timeline and the LSN at which its last written segment starts.
@@ -110,4 +134,16 @@ fn merge_files(source: &Path, target: &Path) -> io::Result<Vec<u8>> {
         contents[..length].copy_from_slice(&staged[..length]);
     }
     Ok(contents)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_timeline_is_copied_from_its_fork_even_before_the_last_staged_segment() {
+        let timelines = BTreeMap::from([(1, vec![0]), (2, vec![10, 20]), (3, vec![10, 20, 30])]);
+        let segments: Vec<_> = select_segments(&timelines, 2, 20).collect();
+        assert_eq!(segments, [(2, 20), (3, 10), (3, 20), (3, 30)]);
+    }
 }

@@ -11,6 +11,8 @@ use crate::writer::start_writing;
 
 /// Longer than two of the agent's timeouts for a stalled replay.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
+/// Any vacuum can conflict with a reader's snapshot.
+const DISABLE_VACUUM: &str = "ALTER SYSTEM SET autovacuum = off";
 
 /// A session that is blocked in sending rows which its client does not read.
 struct Reader {
@@ -71,9 +73,8 @@ async fn paused_replay_is_resumed_for_commits_and_for_an_election() {
 async fn stalled_replay_ends_no_reader_without_a_conflict() {
     let (cluster, writer, [primary, standby, _]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
-    // No vacuum causes a conflict with a snapshot.
     for statement in [
-        "ALTER SYSTEM SET autovacuum = off",
+        DISABLE_VACUUM,
         "SELECT pg_reload_conf()",
         "CREATE TABLE dropped AS SELECT 1",
     ] {
@@ -104,4 +105,33 @@ async fn stalled_replay_ends_no_reader_without_a_conflict() {
         is_running(&unrelated).await,
         "another reader's conflict ended a reader"
     );
+}
+
+#[tokio::test]
+async fn many_blocked_readers_are_not_ended_one_at_a_time() {
+    const READER_COUNT: usize = 6;
+    let (mut cluster, writer, [primary, standby, other]) = start_writing("").await;
+    cluster.kill_member(other);
+    let client = cluster.connect_member(primary).await;
+    for statement in [
+        DISABLE_VACUUM,
+        "SELECT pg_reload_conf()",
+        "CREATE TABLE report AS SELECT 1",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let mut readers = Vec::new();
+    for _ in 0..READER_COUNT {
+        readers.push(Reader::start(&cluster, standby, "").await);
+    }
+    client.batch_execute("DELETE FROM report").await.unwrap();
+    let is_ended = async || {
+        let statement = "VACUUM (TRUNCATE false) report";
+        client.batch_execute(statement).await.unwrap();
+        cluster.read_log(standby).contains("ended sessions")
+    };
+    POLLER.wait_until("the first termination", is_ended).await;
+    writer.wait_for_writes().await;
+    let round_count = cluster.read_log(standby).matches("ended sessions").count();
+    assert!(round_count < READER_COUNT, "each reader took a round");
 }

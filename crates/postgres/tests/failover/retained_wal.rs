@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, POLLER, find_primary};
-use crate::damaged_files::{query_text, wait_for_size_records};
+use crate::damaged_files::{invert_byte, locate_lsn, query_text, wait_for_size_records};
 use crate::damaged_pages::RECORD_FILE;
 use crate::writer::{Writer, start_writing};
 
@@ -17,6 +17,16 @@ async fn record_table(cluster: &Cluster, primary: usize) -> String {
     let path = query_text(&client, "SELECT pg_relation_filepath('rows')").await;
     wait_for_size_records(cluster, primary, &path).await;
     path
+}
+
+/// Starts a cluster whose first standby has a snapshot, and whose second one is stopped. Also returns
+/// the path of the writer's table.
+async fn start_with_one_standby() -> (Cluster, Writer, [usize; MEMBER_COUNT], String) {
+    let (mut cluster, writer, [primary, old, behind]) = start_writing("").await;
+    let path = record_table(&cluster, primary).await;
+    cluster.take_snapshot(old);
+    cluster.kill_member(behind);
+    (cluster, writer, [primary, old, behind], path)
 }
 
 /// Kills the members `damaged` and `old`, truncates a file of the first, and starts all members
@@ -37,10 +47,7 @@ async fn assert_repair(cluster: &Cluster, writer: &Writer, damaged: usize) {
 
 #[tokio::test]
 async fn commits_that_only_a_damaged_member_has_survive_an_old_disk() {
-    let (mut cluster, writer, [primary, old, behind]) = start_writing("").await;
-    let path = record_table(&cluster, primary).await;
-    cluster.take_snapshot(old);
-    cluster.kill_member(behind);
+    let (mut cluster, writer, [primary, old, behind], path) = start_with_one_standby().await;
     writer.wait_for_writes().await;
     // The missing commits are in several segments, and on both sides of a checkpoint.
     let client = cluster.connect_member(primary).await;
@@ -81,10 +88,7 @@ async fn timeline_that_only_a_damaged_member_has_survives_an_old_disk() {
 
 #[tokio::test]
 async fn damaged_member_whose_wal_continues_no_peer_blocks_the_election() {
-    let (mut cluster, writer, [primary, old, behind]) = start_writing("").await;
-    let path = record_table(&cluster, primary).await;
-    cluster.take_snapshot(old);
-    cluster.kill_member(behind);
+    let (mut cluster, writer, [primary, old, behind], path) = start_with_one_standby().await;
     // A checkpoint removes the segments beyond `wal_keep_size`.
     let client = cluster.connect_member(primary).await;
     for _ in 0..40 {
@@ -110,6 +114,28 @@ async fn damaged_member_whose_wal_continues_no_peer_blocks_the_election() {
         let path = cluster.get_directory(index).join("data.damaged-1");
         assert!(!path.exists(), "member {index} gave up its data");
     }
+    cluster.replace_disk(primary);
+    writer.wait_for_writes().await;
+}
+
+#[tokio::test]
+async fn member_whose_replay_ends_before_its_last_record_blocks_the_election() {
+    let (mut cluster, writer, [primary, old, behind], path) = start_with_one_standby().await;
+    writer.wait_for_writes().await;
+    let client = cluster.connect_member(primary).await;
+    let query = "SELECT pg_logical_emit_message(true, '', '')::text";
+    let (wal_path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
+    for _ in 0..3 {
+        writer.wait_for_writes().await;
+        client
+            .batch_execute("SELECT pg_switch_wal()")
+            .await
+            .unwrap();
+    }
+    writer.wait_for_writes().await;
+    invert_byte(cluster.get_directory(primary).join(wal_path), offset + 4);
+    restart_with_damage(&mut cluster, [primary, old, behind], &path);
+    cluster.wait_for_reason(primary, "replay ends before").await;
     cluster.replace_disk(primary);
     writer.wait_for_writes().await;
 }

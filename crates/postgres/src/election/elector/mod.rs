@@ -91,6 +91,7 @@ impl Elector {
                 suspects_leader: false,
                 is_stream_stalled: false,
                 has_unreadable_page: false,
+                has_orphaned_pages: false,
             },
             phase: Phase::Detached,
             safeguards,
@@ -118,6 +119,10 @@ impl Elector {
 
     pub(crate) fn set_has_unreadable_page(&mut self, has_unreadable_page: bool) {
         self.status.has_unreadable_page = has_unreadable_page;
+    }
+
+    pub(crate) fn set_has_orphaned_pages(&mut self, has_orphaned_pages: bool) {
+        self.status.has_orphaned_pages = has_orphaned_pages;
     }
 
     /// Lets the member vote without a position. It must be `None` after this incarnation's first action.

@@ -31,7 +31,7 @@ impl Elector {
             is_continued || (position.timeline > wal.timeline && position.replayed_lsn > 0)
         };
         let source = (peers.iter())
-            .filter(|peer| peer.get_position().is_some_and(is_usable))
+            .filter(|peer| !peer.has_orphaned_pages && peer.get_position().is_some_and(is_usable))
             .max_by_key(|peer| (!peer.has_unreadable_page, peer.get_position()));
         if source.is_none() {
             self.status.waiting_reason = Some(
