@@ -47,6 +47,5 @@ The model tester of the election found both.
   Ending one each second let 20 such clients stop commits for 22 s, so the number now doubles every 0.25 s. The first version also used `pg_blocking_pids`, which does not know the startup process.
   PostgreSQL does not say who conflicts with a buffer pin or in which database, so with several blocked clients an older, unrelated one can still go first
   (`replay_stalls::stalled_replay_ends_no_reader_without_a_conflict`).
-- With `remote_apply`, commits stopped while the only standby's replay was paused, which 0.1.0 survived. Always resuming would break a pause for `pg_dump`,
-  so standbys report how far they have replayed, and the agent resumes replay when the other one has not reached what this one had received 1 s earlier
-  (`replay_stalls::paused_replay_is_resumed_for_commits_and_for_an_election`). A standby of an earlier version reports nothing, so a pause beside it lasts 1 s.
+- With `remote_apply`, a paused replay on the only standby was believed to stop commits. The first test of a fix passed without it: Patroni resumes any pause within a second, and always has.
+  Commits stop only while Patroni hangs or has no etcd, so the agent now does the same after 1 s (`replay_stalls::paused_replay_of_the_only_standby_is_resumed_without_patroni`).

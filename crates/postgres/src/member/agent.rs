@@ -120,7 +120,6 @@ impl<'a> Agent<'a> {
                 status: elector.get_status().clone(),
                 database_id,
                 has_had_data: context.get_path(DATA_MARKER).exists(),
-                processed_lsn: 0,
                 etcd_epoch: 0,
             }),
             elector,
@@ -701,16 +700,6 @@ impl<'a> Agent<'a> {
         self.foreign_index = reports
             .iter()
             .position(|report| report.as_ref().is_some_and(is_foreign));
-        let own_status = self.elector.get_status();
-        let is_following = |status: &Status| {
-            matches!(status.role, Role::Standby { .. })
-                && status.term == own_status.term
-                && !status.suspects_leader
-        };
-        let standby = reports.iter().flatten().find(|report| {
-            !is_foreign(report) && is_following(&report.status) && is_following(own_status)
-        });
-        self.probe.replay_monitor.peer_lsn = standby.map_or(0, |report| report.processed_lsn);
         self.peers =
             reports.map(|report| Some(report.filter(|report| !is_foreign(report))?.status));
         if !is_injected("ignore_disk_state") {
@@ -742,10 +731,8 @@ impl<'a> Agent<'a> {
         if status.to_string() != self.report.borrow().status.to_string() {
             tracing::info!(member_index = self.context.member_index, "{status}");
         }
-        self.report.send_modify(|report| {
-            (report.status, report.database_id) = (status, self.database_id);
-            report.processed_lsn = self.probe.replay_monitor.processed_lsn;
-        });
+        self.report
+            .send_modify(|report| (report.status, report.database_id) = (status, self.database_id));
     }
 }
 

@@ -31,9 +31,6 @@ pub(super) struct Report {
     pub(super) database_id: Option<u64>,
     #[serde(default)]
     pub(super) has_had_data: bool,
-    /// How far a standby has replayed, including a partial record at which its replay is idle.
-    #[serde(default)]
-    pub(super) processed_lsn: u64,
     /// Zero until the member has started an etcd.
     pub(super) etcd_epoch: u64,
 }

@@ -80,7 +80,7 @@ pub(super) struct Probe {
     pub(super) has_orphaned_pages: bool,
     /// Whether replay has ended before WAL that the data's predecessor had.
     pub(super) is_repair_incomplete: bool,
-    pub(super) replay_monitor: ReplayMonitor,
+    replay_monitor: ReplayMonitor,
 }
 
 impl Probe {

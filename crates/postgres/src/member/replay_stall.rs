@@ -34,8 +34,6 @@ const TERMINATE_BLOCKER_QUERY: &str = "
 struct Stall {
     start_time: Instant,
     replayed_lsn: u64,
-    /// The end of the WAL at `start_time`.
-    end_lsn: u64,
 }
 
 #[derive(Default)]
@@ -43,10 +41,6 @@ pub(super) struct ReplayMonitor {
     stall: Option<Stall>,
     /// When sessions were last terminated, and how many.
     termination: Option<(Instant, u64)>,
-    /// How far this standby has replayed, including a partial record at which replay is idle.
-    pub(super) processed_lsn: u64,
-    /// The same of a standby that acknowledges commits in place of this one, or 0.
-    pub(super) peer_lsn: u64,
 }
 
 impl ReplayMonitor {
@@ -57,18 +51,14 @@ impl ReplayMonitor {
         standby: &StandbyState,
         is_replay_idle: bool,
     ) -> Result<(), Error> {
-        let end_lsn = standby.received_lsn.max(standby.replayed_lsn);
         let previous = self.stall.take();
         if is_replay_idle {
-            self.processed_lsn = end_lsn;
             return Ok(());
         }
-        self.processed_lsn = standby.replayed_lsn;
         let previous = previous.filter(|stall| stall.replayed_lsn == standby.replayed_lsn);
         let stall = previous.unwrap_or_else(|| Stall {
             start_time: Instant::now(),
             replayed_lsn: standby.replayed_lsn,
-            end_lsn,
         });
         self.termination
             .take_if(|(time, _)| time.elapsed() > ESCALATION_PERIOD);
@@ -81,8 +71,9 @@ impl ReplayMonitor {
             return Ok(());
         };
         let (startup_pid, is_paused): (i32, bool) = (row.get(0), row.get(1));
-        if is_paused && self.peer_lsn < stall.end_lsn {
-            tracing::warn!("resuming the paused replay, which commits or an election need");
+        // Patroni does so too, but only while it has etcd.
+        if is_paused {
+            tracing::warn!("resuming the paused replay, which commits and elections need");
             client.execute("SELECT pg_wal_replay_resume()", &[]).await?;
         } else if has_conflict(startup_pid) {
             let limit = self

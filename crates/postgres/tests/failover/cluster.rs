@@ -136,6 +136,16 @@ impl Cluster {
         send_signal(pid.expect("a matching process"), signal);
     }
 
+    /// Stops a member's Patroni, if it has started. The agent would replace one that exits.
+    pub fn stop_patroni(&self, index: usize) {
+        for pid in self.list_processes(index) {
+            let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+            if command.contains("patroni.json") {
+                send_signal(pid, Signal::STOP);
+            }
+        }
+    }
+
     /// Returns a member's agent and its descendants, parents first.
     pub fn list_processes(&self, index: usize) -> Vec<u32> {
         let agent = self.agents[index].as_ref();

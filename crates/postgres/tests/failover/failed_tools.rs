@@ -5,22 +5,13 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::cluster::POLLER;
-use crate::processes::send_signal;
 use crate::writer::start_writing;
 
 #[tokio::test]
 async fn failover_completes_while_both_patronis_hang() {
     let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
-    // The agent would replace a Patroni that has exited.
-    for pid in [first, second]
-        .map(|index| cluster.list_processes(index))
-        .concat()
-    {
-        let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        if command.contains("patroni.json") {
-            send_signal(pid, Signal::STOP);
-        }
-    }
+    cluster.stop_patroni(first);
+    cluster.stop_patroni(second);
     cluster.kill_member(primary);
     writer.wait_for_writes().await;
     cluster.start_member(primary);

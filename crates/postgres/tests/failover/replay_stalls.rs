@@ -46,26 +46,14 @@ impl Reader {
     }
 }
 
-async fn pause_replay(cluster: &Cluster, index: usize) -> Client {
-    let client = cluster.connect_member(index).await;
+#[tokio::test]
+async fn paused_replay_of_the_only_standby_is_resumed_without_patroni() {
+    let (mut cluster, writer, [_, standby, other]) = start_writing("").await;
+    cluster.kill_member(other);
+    cluster.stop_patroni(standby);
+    let client = cluster.connect_member(standby).await;
     let statement = "SELECT pg_wal_replay_pause()";
     client.batch_execute(statement).await.unwrap();
-    client
-}
-
-#[tokio::test]
-async fn paused_replay_is_resumed_for_commits_and_for_an_election() {
-    let (mut cluster, writer, [primary, paused, other]) = start_writing("").await;
-    pause_replay(&cluster, paused).await;
-    cluster.kill_member(other);
-    writer.wait_for_writes().await;
-    cluster.start_member(other);
-    cluster.wait_until_healthy().await;
-    pause_replay(&cluster, paused).await;
-    pause_replay(&cluster, other).await;
-    writer.wait_for_writes().await;
-    pause_replay(&cluster, paused).await;
-    cluster.kill_member(primary);
     writer.wait_for_writes().await;
 }
 
