@@ -14,11 +14,11 @@ count too, except for catalogs and the runner's tables.
 | Rejected | Reason |
 |---|---|
 | Accept every lock that is already granted | `CREATE RULE` gets its lock before the privilege check, and can then wait for another lock. |
-| Follow views | A function can create a view of any table that it can name. So `LOCK` on a granted view still suspends. |
+| Follow every view | A function can create a view of any table that it can name. So a view counts only if its owner may lock the table. |
 | 503 during a suspension | The offending request would be retried without end, and renew the suspension. |
 
-The model tester for the fix found that a trigger's routine needs no `USAGE` on its schema. A definer routine that only another one can call still does not count.
+The model tester for the fix found that a trigger's routine needs no `USAGE` on its schema. Nor does that of a default, a policy or a view. A definer routine that only another one can call counts too.
 
-**Tests.** The two tests in `catalog_locks` whose names end in `terminate_no_backend` and `terminates_no_backend`.
+**Tests.** Those in `catalog_locks` whose names end in `no_backend`, and `view_whose_owner_cannot_lock_a_table_does_not_open_it`.
 
 **Cost.** The catalog queries run only for a function's strong table locks. An administrator's definer routine opens all of its owner's tables to lock requests.

@@ -49,7 +49,8 @@ const REFRESH_SQL: &str = "SELECT pg_stat_clear_snapshot() FROM pg_am LIMIT 1";
 /// that is not committed yet.
 ///
 /// A lock on a table extends to its indexes, TOAST table, sequences and partitions, which have no
-/// privileges of their own. A `SECURITY DEFINER` routine takes locks with its owner's privileges.
+/// privileges of their own. A view and a `SECURITY DEFINER` routine take locks with their owner's
+/// privileges. A routine that an object such as a trigger or a default calls needs no `USAGE`.
 const CHECK_SQL: &str = "
     WITH locks AS MATERIALIZED (
         SELECT pid, relation, locktype FROM pg_lock_status()
@@ -78,17 +79,27 @@ const CHECK_SQL: &str = "
                         UNION ALL
                         SELECT refobjid FROM pg_depend WHERE objid = table_id
                             AND classid = 'pg_class'::regclass AND refclassid = classid
+                        UNION ALL
+                        SELECT ev_class FROM pg_depend JOIN pg_rewrite ON pg_rewrite.oid = objid
+                            JOIN pg_class AS view ON view.oid = ev_class
+                            JOIN pg_class AS source ON source.oid = refobjid
+                        WHERE refobjid = table_id AND refclassid = 'pg_class'::regclass
+                            AND classid = 'pg_rewrite'::regclass AND ev_type = '1' AND view.relkind = 'v'
+                            AND source.relnamespace <> 'clonesafe'::regnamespace
+                            AND has_table_privilege(view.relowner, table_id, 'UPDATE, DELETE, TRUNCATE')
                     ) AS parents (parent_id)
                 ), roles (role_id) AS (
                     SELECT usesysid
                     UNION
-                    SELECT proowner FROM pg_proc
+                    SELECT proowner FROM roles, pg_proc
                     WHERE oid >= 16384 AND prosecdef
                         AND pronamespace NOT IN (
                             'clonesafe'::regnamespace, 'clonesafe_api'::regnamespace)
                         AND (prorettype = 'trigger'::regtype
-                            OR has_schema_privilege(usesysid, pronamespace, 'USAGE')
-                                AND has_function_privilege(usesysid, oid, 'EXECUTE'))
+                            OR has_function_privilege(role_id, oid, 'EXECUTE')
+                                AND (has_schema_privilege(role_id, pronamespace, 'USAGE') OR EXISTS (
+                                    SELECT FROM pg_depend WHERE refobjid = pg_proc.oid
+                                        AND refclassid = 'pg_proc'::regclass)))
                         AND NOT EXISTS (SELECT FROM tables JOIN pg_class ON pg_class.oid = table_id
                             WHERE relnamespace = 'clonesafe'::regnamespace)
                 )

@@ -232,9 +232,18 @@ async fn locks_that_an_administrator_has_permitted_terminate_no_backend() {
     assert_success(&mut transaction, "SELECT 2").await;
 }
 
+/// Runs `statement` as a function, after an administrator's `script`.
+async fn check_permitted_lock(script: &str, statement: &str) {
+    let runner = Runner::start("SUPERUSER").await;
+    runner.administrator.batch_execute(script).await.unwrap();
+    let mut transaction = runner.create_function_transaction("orders").await;
+    assert_success(&mut transaction, statement).await;
+    runner.check_suspension("pg_roles", "pg_authid").await;
+    assert_success(&mut transaction, "SELECT 1").await;
+}
+
 #[tokio::test]
 async fn lock_of_a_trigger_in_a_private_schema_terminates_no_backend() {
-    let runner = Runner::start("SUPERUSER").await;
     let script = "
         CREATE SCHEMA numbering;
         CREATE TABLE numbering.counter (number integer);
@@ -243,9 +252,52 @@ async fn lock_of_a_trigger_in_a_private_schema_terminates_no_backend() {
         CREATE TABLE public.invoices (id integer);
         CREATE TRIGGER number AFTER INSERT ON public.invoices EXECUTE FUNCTION numbering.lock_counter();
         GRANT INSERT ON public.invoices TO PUBLIC";
+    check_permitted_lock(script, "INSERT INTO public.invoices VALUES (1)").await;
+}
+
+/// Only the role `numbering` may name or lock the table.
+const NUMBERING_SQL: &str = "
+    CREATE ROLE numbering; CREATE SCHEMA AUTHORIZATION numbering; SET ROLE numbering;
+    CREATE TABLE numbering.counter (number integer);
+    CREATE FUNCTION numbering.lock_counter() RETURNS integer LANGUAGE sql SECURITY DEFINER
+        AS 'LOCK numbering.counter IN EXCLUSIVE MODE; SELECT 1';
+    RESET ROLE; SET search_path = public";
+
+#[tokio::test]
+async fn lock_of_a_routine_behind_another_one_terminates_no_backend() {
+    let script = format!(
+        "{NUMBERING_SQL}; CREATE ROLE billing; GRANT USAGE ON SCHEMA numbering TO billing;
+        CREATE FUNCTION bill() RETURNS integer LANGUAGE sql SECURITY DEFINER AS 'SELECT numbering.lock_counter()';
+        ALTER FUNCTION bill OWNER TO billing"
+    );
+    check_permitted_lock(&script, "SELECT public.bill()").await;
+}
+
+#[tokio::test]
+async fn lock_of_a_routine_in_a_default_terminates_no_backend() {
+    let script = format!(
+        "{NUMBERING_SQL}; CREATE TABLE invoices (id integer DEFAULT numbering.lock_counter());
+        GRANT INSERT ON invoices TO PUBLIC"
+    );
+    check_permitted_lock(&script, "INSERT INTO public.invoices DEFAULT VALUES").await;
+}
+
+#[tokio::test]
+async fn lock_on_a_granted_view_terminates_no_backend() {
+    let script = format!(
+        "{NUMBERING_SQL}; CREATE VIEW numbering.inner_view AS TABLE numbering.counter;
+        CREATE VIEW outer_view AS TABLE numbering.inner_view; GRANT UPDATE ON outer_view TO PUBLIC"
+    );
+    check_permitted_lock(&script, "LOCK public.outer_view").await;
+}
+
+#[tokio::test]
+async fn view_whose_owner_cannot_lock_a_table_does_not_open_it() {
+    let runner = Runner::start("SUPERUSER").await;
+    let script =
+        "SET search_path = public; CREATE TABLE counter (); GRANT SELECT ON counter TO PUBLIC;
+        CREATE VIEW counter_view AS TABLE counter; GRANT ALL ON counter_view TO PUBLIC;
+        CREATE ROLE reader; ALTER VIEW counter_view OWNER TO reader";
     runner.administrator.batch_execute(script).await.unwrap();
-    let mut transaction = runner.create_function_transaction("orders").await;
-    assert_success(&mut transaction, "INSERT INTO public.invoices VALUES (1)").await;
-    runner.check_suspension("pg_roles", "pg_authid").await;
-    assert_success(&mut transaction, "SELECT 1").await;
+    runner.check_suspension("public.counter", "counter").await;
 }
