@@ -9,6 +9,6 @@
 | 10 declined transfers left 10 credits, each committed in the next request | The SDK listed the tasks of `BaseEventLoop`, from which uvloop does not derive | It also records uvloop's loops | `sql/background_work.rs` |
 | The same on any loop, with `PGUSER` in `[env]` | The SDK took `PGUSER=function` as the sign of `[sql]` | The host also sets `_CLONESAFE_SQL` | `sql/background_work.rs` |
 
-**Still open.** A `call_later` callback that a successful handler leaves behind is not listed, because HTTP clients leave their keep-alive timers. Nor is a greenlet. gevent has a callback for new greenlets, but a patched thread pool's idle threads are greenlets too, so each request that starts one would end its worker.
+**Still open.** A `call_later` callback of a library or on a uvloop loop that a successful handler leaves behind is not listed: HTTP clients leave their keep-alive timers, and uvloop shows none. Nor is a greenlet. gevent has a callback for new greenlets, but a patched thread pool's idle threads are greenlets too, so each request that starts one would end its worker.
 
 **Cost.** A worker whose handler leaves a uvloop task behind now terminates, as with asyncio's own loop.

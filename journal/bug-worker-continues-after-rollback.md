@@ -19,15 +19,23 @@ hook had replaced the connection and the allowance went to another error. And a 
 Both decisions now rest on evidence. The host polls the image's sockets in the worker, and excuses only an error of the invocation that has read or closed a reset one. Python's runtime compares the
 threads, asyncio tasks and thread pool jobs before and after each handler, and reports the result with `invocation/next`. New ones terminate the worker after any outcome. If there are none at all, it survives an error.
 
+The model tester for the clients showed that a `call_later` callback was not seen. The runtime now lists those of the function's own package and those with a coroutine, since libraries leave keep-alive timers.
+It also notes which threads and tasks wait in a queue's `get` when a handler begins. One that has a job when the handler ends counts as new work.
+
 | Option | Result |
 |---|---|
 | Tag each statement with its invocation | libpq writes to its socket from C, and a pooled connection serves both the leftover task and the next handler. |
 | Count Tokio's tasks | tokio-postgres spawns one for each connection, and sqlx one for each return to the pool, so every request would end its worker. |
+| Close a connection whose block is open at the request's end | One that has written is failed already, and bytes in flight stay with their request. One that has only read is the normal state of psycopg without autocommit. A job between two blocks has neither. |
 | Terminate whenever any other thread exists | Every function with a metrics thread would resume for each request. |
 
 **Test.** `sql::background_work` and `sql::session_state::worker_terminates_if_its_writes_are_rolled_back`.
 
 **Cost.** A resume after each function error of a function with `[sql]` unless its runtime reports no work, after each lost hedge, and after each handler that starts a lasting thread. Python images with `[sql]` import asyncio. A call of any function beyond a short list of built-in ones counts as a write.
 
-**Still open.** A job that a handler hands to a thread or task that existed before, and any task of another runtime, is not seen if the handler succeeds or
-meets a reset connection. `sql::background_work` has the test. A Rust handler that fails once in each new worker, without a reset connection, fails every request.
+**Still open.** An older thread that is woken in another way, such as by an event or a `SimpleQueue`, and any task of another runtime, is not seen if the handler succeeds or meets a reset connection.
+The host cannot detect it. Take one program whose first request leaves a job that writes during the second, and one whose second request hands the same job to the same thread and waits for it. Both send the same bytes on the
+same connections at the same times, and their threads are in the same system calls. Only the program knows which request caused the job. Tokio has no stable way to list tasks or to tell a driver's from a handler's.
+
+For the same reason, a worker without a report cannot survive an error, so a handler that fails once in each new worker fails every request. The Rust SDK cannot send one: a driver's connection is a task, and a synchronous driver has a
+runtime of its own. `sql::background_work` has a test for each.

@@ -4,12 +4,13 @@ use super::*;
 
 /// A request with `starts` leaves work behind, which writes once a later request wakes it.
 const SOURCE: &str = r#"
-import asyncio, concurrent.futures, queue, threading
+import asyncio, concurrent.futures, queue, threading, time
 
 import clonesafe
 
 loop, executor = asyncio.new_event_loop(), concurrent.futures.ThreadPoolExecutor(1)
 is_awake, is_done, jobs = threading.Event(), threading.Event(), queue.Queue()
+task_jobs, has_order = asyncio.Queue(), threading.Event()
 started_kinds = []
 # Their handshakes are incomplete, so each worker finds them reset.
 replaced, reset = (socket.create_connection(("127.0.0.1", 5432)) for _ in range(2))
@@ -19,7 +20,21 @@ replaced, reset = (socket.create_connection(("127.0.0.1", 5432)) for _ in range(
 def prepare_worker():
     replaced.close()
     if HAS_CONSUMER:
-        threading.Thread(target=lambda: jobs.get()(), daemon=True).start()
+        threading.Thread(target=run_jobs, daemon=True).start()
+        threading.Thread(target=lambda: has_order.wait() and write_table(), daemon=True).start()
+        loop.create_task(run_task_job())
+        loop.run_until_complete(asyncio.sleep(0))
+        while not jobs.not_empty._waiters:
+            time.sleep(0.001)
+
+
+def run_jobs():
+    while True:
+        jobs.get()()
+
+
+async def run_task_job():
+    (await task_jobs.get())()
 
 
 def write_table():
@@ -37,7 +52,11 @@ STARTERS = {
     "future": lambda: executor.submit(write_table),
     "task": lambda: loop.create_task(write_in_task()),
     "callback": lambda: loop.call_soon(write_table),
+    "timer": lambda: loop.call_later(0, write_table),
     "job": lambda: jobs.put(write_table),
+    "short_job": lambda: jobs.put(is_done.set),
+    "task_job": lambda: task_jobs.put_nowait(write_table),
+    "order": has_order.set,
 }
 
 
@@ -100,7 +119,7 @@ async fn check_next_request(cluster: &Cluster, payload: Value) -> bool {
 #[tokio::test]
 async fn work_that_a_handler_leaves_behind_does_not_write_in_the_next_request() {
     let cluster = start_leftover_cluster(false).await;
-    for kind in ["thread", "future", "task"] {
+    for kind in ["thread", "future", "task", "timer"] {
         for ending in ["raises", "uses_reset", "returns"] {
             check_next_request(&cluster, json!({"starts": kind, ending: true})).await;
         }
@@ -135,8 +154,30 @@ async fn worker_with_an_earlier_thread_survives_only_the_error_of_a_reset() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_earlier_thread_runs_a_successful_handlers_job_in_the_next_request() {
+async fn job_for_an_earlier_consumer_does_not_write_in_the_next_request() {
     let cluster = start_leftover_cluster(true).await;
-    check_next_request(&cluster, json!({"starts": "job"})).await;
+    for kind in ["job", "task_job"] {
+        check_next_request(&cluster, json!({"starts": kind})).await;
+        check_next_request(&cluster, json!({"starts": kind, "uses_reset": true})).await;
+    }
+    wait_until("a worker survives a short job", async || {
+        check_next_request(&cluster, json!({"starts": "short_job"})).await
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an earlier request's work has written in a later request")]
+async fn known_issue_earlier_thread_that_an_event_wakes_writes_in_the_next_request() {
+    let cluster = start_leftover_cluster(true).await;
+    check_next_request(&cluster, json!({"starts": "order"})).await;
+}
+
+/// The host has the same evidence from every runtime that sends no report.
+#[tokio::test]
+#[should_panic(expected = "the worker was terminated")]
+async fn known_issue_worker_without_a_report_survives_no_error() {
+    let cluster = start_leftover_cluster(true).await;
+    let is_kept = check_next_request(&cluster, json!({"raises": true})).await;
+    assert!(is_kept, "the worker was terminated");
 }

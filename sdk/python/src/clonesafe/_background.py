@@ -12,7 +12,10 @@ import time
 import weakref
 from typing import Any
 
+from ._consumers import list_busy_consumers
+
 _COMPLETION_TIMEOUT_S = 1.0
+_POLL_INTERVAL_S = 0.001
 # Their threads and tasks run no statement of their own. A pool's jobs count as futures or tasks.
 _POOL_MODULES = ("anyio.", "concurrent.futures.thread", "psycopg_pool.", "sentry_sdk.", "tqdm.")
 _WAITER_MODULES = ("asyncio.locks", "asyncio.queues", "psycopg_pool.")
@@ -57,8 +60,12 @@ def _track_loops(loop_type: Any) -> None:
     loop_type.__init__ = initialize_tracked_loop
 
 
-def list_work() -> set[object]:
-    """Return the unfinished threads, futures and tasks, except those of pools."""
+def list_work(package_name: str) -> set[object]:
+    """Return the unfinished threads, futures, tasks and callbacks, except those of pools.
+
+    A callback counts if it is defined in `package_name` or will start a coroutine. Libraries
+    schedule others all the time.
+    """
     work: set[object] = {future for future in list(_futures) if not future.done()}
     for thread in threading.enumerate():
         target = getattr(thread, "_target", None) or type(thread)
@@ -70,30 +77,49 @@ def list_work() -> set[object]:
             frame = getattr(task.get_coro(), "cr_frame", None)
             if not (frame and frame.f_globals.get("__name__", "").startswith(_WAITER_MODULES)):
                 work.add(task)
+        for handle in [*getattr(loop, "_ready", ()), *getattr(loop, "_scheduled", ())]:
+            if not handle.cancelled() and _is_own_callback(handle, package_name):
+                work.add(handle)
     return work
 
 
-def create_report(earlier_work: set[object], has_failed: bool) -> str:
-    """Return the header for `invocation/next`. `earlier_work` existed before the handler began."""
-    work = list_work()
-    if work - earlier_work and not has_failed:
-        _wait_for_threads(work - earlier_work)
-        work = list_work()
-    if work - earlier_work:
+def _is_own_callback(handle: Any, package_name: str) -> bool:
+    module_name = str(getattr(handle._callback, "__module__", ""))
+    return module_name.partition(".")[0] == package_name or any(
+        map(asyncio.iscoroutine, handle._args or ())
+    )
+
+
+def create_report(
+    package_name: str, earlier_work: set[object], consumers: dict[object, Any], has_failed: bool
+) -> str:
+    """Return the header for `invocation/next`.
+
+    When the handler began, `earlier_work` existed and `consumers` were idle.
+    """
+    work = list_work(package_name)
+    if (work - earlier_work or consumers) and not has_failed:
+        _wait_for_threads(work - earlier_work, consumers)
+        work = list_work(package_name)
+    if work - earlier_work or list_busy_consumers(consumers):
         return "Clonesafe-Background-Work: running\r\n"
     if has_failed and not work and not _may_have_unlisted_work():
         return "Clonesafe-Background-Work: none\r\n"
     return ""
 
 
-def _wait_for_threads(work: set[object]) -> None:
-    """Wait for what the interpreter would wait for at its exit. Its SQL is read-only meanwhile."""
+def _wait_for_threads(work: set[object], consumers: dict[object, Any]) -> None:
+    """Wait for jobs and for the threads that are no daemons. Their SQL is read-only meanwhile."""
     deadline = time.monotonic() + _COMPLETION_TIMEOUT_S
     futures = [item for item in work if isinstance(item, concurrent.futures.Future)]
     concurrent.futures.wait(futures, _COMPLETION_TIMEOUT_S)
     for item in work:
         if isinstance(item, threading.Thread) and not item.daemon and item.is_alive():
             item.join(deadline - time.monotonic())
+    while time.monotonic() < deadline and any(
+        isinstance(item, threading.Thread) for item in list_busy_consumers(consumers)
+    ):
+        time.sleep(_POLL_INTERVAL_S)
 
 
 def _list_open_loops() -> list[Any]:

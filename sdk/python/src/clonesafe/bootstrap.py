@@ -38,7 +38,7 @@ def run_function(handler_name: str) -> NoReturn:
         _hooks.declare_sdk_runtime()
         # A host of an earlier release sets only the second.
         has_sql = "_CLONESAFE_SQL" in os.environ or os.environ.get("PGUSER") == "function"
-        serve = _create_sql_loop() if has_sql else _serve_invocations
+        serve = _create_sql_loop(handler_name) if has_sql else _serve_invocations
         handler = _import_handler(handler_name)
     with _exit_on_failure("init", "Runtime.BeforeSnapshotError"):
         _hooks.run_before_checkpoint_hooks()
@@ -57,18 +57,22 @@ def _serve_invocations(handler: Handler) -> NoReturn:
         _serve_invocation(handler, call_host(_NEXT_INVOCATION_PATH))
 
 
-def _create_sql_loop() -> Callable[[Handler], NoReturn]:
+def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
     """Return the loop of a function with `[sql]`. It reports what each handler leaves running."""
     # It imports asyncio, which other functions need not have in their images.
-    from . import _background
+    from . import _background, _consumers
+
+    package_name = handler_name.replace("/", ".").partition(".")[0]
 
     def serve_invocations(handler: Handler) -> NoReturn:
         report = ""
         while True:
             request = call_host(_NEXT_INVOCATION_PATH, None, report)
-            earlier_work = _background.list_work()
+            earlier_work = _background.list_work(package_name)
+            consumers = _consumers.list_idle_consumers(earlier_work)
             outcome = _serve_invocation(handler, request)
-            report = _background.create_report(earlier_work, has_failed=outcome == "error")
+            has_failed = outcome == "error"
+            report = _background.create_report(package_name, earlier_work, consumers, has_failed)
 
     _background.track_work()
     return serve_invocations
