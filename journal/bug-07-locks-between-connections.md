@@ -35,24 +35,25 @@ a statement whose text showed a lock was measured. Now every statement that can 
 - A `COMMIT` runs its triggers at once, in a savepoint between two snapshots, and waits on a conflict.
 - A fetch has the effects of its cursor's query (`cursors.rs`).
 - `pg_locks` shows whether the backend has opened a view or a policy that locks. From then on, every query counts as a function that writes.
-- A query of one table skips the rows with the other block's `xmin` if that has only inserted, and otherwise waits for them (`reads.rs`). No query shows a row that was deleted, or that a join or a function has read. Such a statement waits for 1.5 s, and its
-  result is then compared before and after each later write and the rollback of that block.
+- A query of one table skips the rows with the other block's `xmin` if that has only inserted, and otherwise waits for them (`reads.rs`). No query shows a row that was deleted, or that a join or a function has read. Such a statement waits.
 
 | Option for queries | Result |
 |---|---|
 | Always wait | A thread that reads other rows through its pool inside a block would hang. |
 | Fail whenever the block writes a scanned table again | The seeded programs on separate rows do that. |
 | Hide inserts from joins too, with a CTE that shadows the table | It loses the primary key for `GROUP BY`, and reaches no function, view or qualified name. |
-| Read on a second backend | It lacks the invocation's committed blocks. |
+| Run after 1.5 s, and compare the result around each later write and the rollback of that block | The second version did. If the block committed unchanged, the statement had seen its writes early, which no order of a server allows: its answer preceded the `COMMIT`. |
+| Evaluate the query in a cursor that is older than the block | A volatile function takes a new snapshot, and the cursor lacks later commits. |
+| Read on a second backend | It lacks the invocation's committed blocks. So it is used after 1.5 s, and only if its locks and statistics show no table with such writes (`standalone.rs`). |
 
 The rollback of a block that had only read failed the invocation once another connection had written, as with every SQLAlchemy session that is closed late. Its savepoints are now released.
 The first version took that from the functions' sources, and a model tester got a rolled-back debit committed through a `SECURITY DEFINER` call into a private schema. The server must now show that the savepoint has no transaction ID.
 Another one showed that a committed row was skipped if an `EXCEPTION` clause had given it an ID of its own, or if a default of the open block had updated it. Such a query now waits, and the table's statistics must show no update. The first tester also found that triggers, generated columns and policies move rows out of a condition, and that asyncpg's `pg_advisory_unlock_all()` counted as a lock and ended the other tasks' waits.
 
-**Limits.** If a block stays open for 1.5 s and then commits unchanged, a join, a function or a write's subquery has seen its rows early. One transaction has no snapshot without them. `sql::known_issues` shows it. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
+**Limits.** One transaction has no snapshot with a committed block's rows and without an open one's. So one thread gets an error for a join or a function that needs both, or for a write that reads the open block's table, even on other rows. `sql::known_issues` shows it. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
 waits for every block on its tables, so a single thread that overlaps those now gets an error.
 
-**Tests.** `sql::overlap`, with the fault `skip_overlap_check`, and `sql::comparison`, which runs fixed and seeded programs on a plain server too.
+**Tests.** `sql::overlap`, with the fault `skip_overlap_check`, `sql::open_blocks`, and `sql::comparison`, which runs fixed and seeded programs on a plain server too.
 
 **Cost.** A handler that overlaps blocks in one thread waits up to three times 100 ms. Each overlapping write takes two to five round trips. An explicit block that follows
-a committed one reads `pg_locks` once. A query beside a block that has written takes two to four, and a dependent adds 1.5 s once for each invocation. One thread that reads its own open block's updates through another connection now gets an error.
+a committed one reads `pg_locks` once. A query beside a block that has written takes two to four, and one on a second backend adds 1.5 s once for each invocation.

@@ -22,11 +22,28 @@ Refusing every such function was rejected, since `set_tenant(id, is_local)` on o
 The first version observed every write once any trigger had a computed name. A model tester showed that a schema's own `round()` then replaced the built-in one, and that 150 triggers made an insert ten times slower. Only the statement's
 own triggers count now, and a path with such a homonym is not changed.
 
-**Limit.** A setting that a view, a policy or a default changes is not followed, nor one from an indirect trigger that leaves no row count. A connection that reads a value of unknown scope after its block is refused, although a server would answer.
+A model tester then showed that a view, a policy, a default or an indirectly fired trigger still passed its value to other connections, and that a deferred trigger's session value was lost. Both came from starting at the
+statement's text. `describe_setters` now starts at the other end: it lists every routine and stored expression in the database that can change a setting, and the relations that use them. Two checks follow each statement:
+
+- The transaction holds a lock on each relation that it has used in any way, so `pg_locks` selects the code that can have run.
+- Each constant name in the database is compared before and after the statement, which needs no path to the routine at all.
+
+The host keeps that description, and each transaction verifies it by a fingerprint of the catalogs: 0.6 ms instead of 23 ms on the tests' schema. A deferred trigger that can set a session value runs at its `COMMIT`, between the same checks.
+
+The model tester for the clients added three more: a `set_config` that matched no row made a local value the session's, a cast hid the rest of a computed name, and a routine's `RESET` cleared a value of the handshake. The first two are
+now observed, and the third is refused.
+
+**Still open.** Each has a `known_issue_*` test.
+
+| Case | Attempt or proof |
+|---|---|
+| A computed name in a routine that only dynamic SQL, field notation or a view's write reaches | It has no name to compare and leaves no lock, and only a superuser can have calls counted. Observing every statement changes the `search_path` that it sees, and misses routines with their own. Counting every `EXECUTE` as such a change refuses programs that set nothing. |
+| A value of unknown scope, or computed names in both scopes, is refused after its block | Only the transaction's end reveals a scope, and `RESET ALL` cannot keep a value whose name is unknown. A routine without branches is now decided by its last command. |
+| A cached PL/pgSQL plan keeps an earlier connection's time zone or `IMMUTABLE` result | `DISCARD PLANS` after each invocation with a setting would plan the fence and the endpoint's routines again for every request under row-level security. Not tried: discarding only when a backend's handshake or time zone changes, which needs that state on the ledger node. |
 
 **Mistake.** The first version stored every name in a called function's source. A model tester showed that a `set_config(..., false)` that had not run then made a `SET LOCAL` tenant the session's.
 Such a name is now stored only if its value has changed. The sources also included functions of the same name in other functions' schemas.
 
-**Tests.** `sql::session_state::settings_last_as_on_a_server_and_are_reported`, and `sql::comparison`.
+**Tests.** `sql::session_state::settings_last_as_on_a_server_and_are_reported`, `sql::comparison` and `sql::indirect_settings`.
 
-**Cost.** Two catalog queries in an invocation's first write or call, and in each later one if the database has any function. A value from `set_config()` no longer reaches other connections, and now outlives its invocation, as on a server.
+**Cost.** Two catalog queries around an invocation's first query or write, and around each later one if any code in the database can change a setting. A value from `set_config()` no longer reaches other connections, and now outlives its invocation, as on a server.

@@ -10,7 +10,7 @@
 | A cancelled insert committed under the answer "declined". | Cancel requests were dropped. | The statement is rolled back when it ends, and fails with 57014. |
 | Another connection's rollback discarded a `NOTIFY`. | It takes no lock, so it did not count as a write. | It counts, by its text or by the source of a called function. |
 | XX000 became a function error. | Some invalid input causes it too, so it did not abort the invocation. | As after a deadlock, the handler sees it, and its error is retried. |
-| `BEGIN; INSERT; COMMIT; SELEC` kept the insert. | Statements were parsed one by one. | The server parses such a script first. |
+| `BEGIN; INSERT; COMMIT; SELEC` kept the insert, and `SAVEPOINT s; SELEC` the savepoint. | Statements were parsed one by one. | The server parses such a script first. |
 | `BEGIN READ ONLY` in a block was ignored, and `SET TRANSACTION` survived `ROLLBACK TO`. | Savepoints did not keep the mode. | They do. |
 
 The first version had no owners, and applied the source of every function to every temporary table. A model tester showed that any other connection's `COMMIT` or close then
@@ -18,8 +18,14 @@ dropped a staged payout. New tables are now found by OID after each statement th
 
 Another connection's rollback can still close a declared cursor, which then fails with 34000. A block's end closes its declared cursors, which a released savepoint had left open.
 
-`txid_current()` and `now()` are the same in all blocks, and no fix is possible: the server computes them for its one transaction, also in defaults and triggers, where no call can be replaced or observed.
-Replacing only the calls in a statement's text would make them differ from a default within one block. Refusing them would refuse nearly every handler with two blocks.
+`txid_current()` and `now()` are the same in all blocks, and no fix is possible:
+
+1. The SQL of an invocation must commit atomically with its response, and a later block must see an earlier one. PostgreSQL shows uncommitted rows only to their own transaction, even if it is prepared. So the blocks are one transaction.
+2. The server sets both values once for each transaction. No command or setting changes them, and a savepoint has neither.
+3. They cannot be replaced. A default, a view and a standard function body call them by OID, and `CURRENT_TIMESTAMP` and `'now'` are no calls. Replacing only those in a statement's text would make them differ from a default within one block.
+4. Their use cannot be observed, and refusing by the sources would refuse every handler that writes two rows with `DEFAULT now()`.
+
+For the same reason, a row's `xmin` is not `pg_current_xact_id()`, as after a `SAVEPOINT` on a server. `sql::known_issues` has the test.
 
 A cancel request that arrived as its statement ended failed the next one. It now applies only to the input that had arrived before it.
 

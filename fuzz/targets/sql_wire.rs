@@ -52,7 +52,10 @@ mod client {
     use clonesafe_protocol::postgres::{write_message, write_report};
     use clonesafe_protocol::rpc::{SqlRequest, SqlResponse};
 
-    pub struct SqlClient;
+    #[derive(Default)]
+    pub struct SqlClient {
+        pub setter_descriptions: parking_lot::Mutex<std::collections::HashMap<String, String>>,
+    }
 
     #[derive(Clone)]
     pub struct Route;
@@ -113,7 +116,7 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
         listener,
         Vec::new(),
         Default::default(),
-        Arc::new(SqlClient),
+        Arc::new(SqlClient::default()),
         "function",
     );
     if input.len().is_multiple_of(2) {

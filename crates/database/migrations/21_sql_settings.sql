@@ -59,7 +59,7 @@ EXCEPTION WHEN insufficient_privilege THEN
     RETURN false;
 END $$;
 
--- Returns whether a source or a parse tree calls pg_advisory_lock or another function that takes a session lock.
+-- Returns whether a source or a parse tree calls a function that takes a session-level advisory lock.
 CREATE FUNCTION clonesafe_api.has_session_lock_call(code text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN code ~* 'pg_(try_)?advisory_lock|:funcid 288[0-36-9] ';
 
@@ -78,7 +78,7 @@ BEGIN
     ) THEN
         PERFORM pg_advisory_unlock_all();
         RAISE feature_not_supported USING MESSAGE = 'a routine has taken a session-level advisory lock, which is not '
-            'supported; use pg_advisory_xact_lock, which lasts until the invocation ends';
+            'supported; use a transaction-level one, which lasts until the invocation ends';
     END IF;
 END $$;
 

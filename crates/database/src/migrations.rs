@@ -70,7 +70,8 @@ mod tests {
     #[test]
     fn every_advisory_lock_has_a_listed_class() {
         let source = SCRIPTS.concat() + PREAMBLE;
-        let lock_count = source.matches("_advisory_").count();
+        let lock_count =
+            source.matches("_advisory_").count() - source.matches("_advisory_unlock").count();
         assert_eq!(list_advisory_lock_classes().len(), lock_count);
     }
 }

@@ -1,5 +1,6 @@
 //! One stream to each ledger node, shared by all workers of a host and opened on first use.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use clonesafe_protocol::rpc::{SqlCall, SqlReply, SqlRequest, SqlResponse};
 use clonesafe_transport::{CallStream, ReplicaSet};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -53,6 +55,8 @@ pub struct SqlClient {
     service: ReplicaSet,
     started: OnceLock<(Arc<Links>, JoinSet<()>)>,
     last_transaction_id: AtomicU64,
+    /// The last result of `describe_setters` for each function's name. Each transaction verifies it.
+    pub(crate) setter_descriptions: Mutex<HashMap<String, String>>,
 }
 
 /// A transaction lives on one ledger node.
@@ -68,6 +72,7 @@ impl SqlClient {
             service: ledger_service,
             started: OnceLock::new(),
             last_transaction_id: AtomicU64::new(0),
+            setter_descriptions: Mutex::default(),
         })
     }
 

@@ -20,6 +20,11 @@ const PLAIN_NAMES: &str = "all and any array as by cast coalesce conflict count 
     exists filter from in join lateral max min not now on or over row select set set_config sum \
     using values when where";
 
+/// Each can keep a call in its statement from running.
+const CONDITION_KEYWORDS: [&str; 8] = [
+    "and", "case", "coalesce", "from", "having", "limit", "or", "where",
+];
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub(crate) enum Kind {
     #[default]
@@ -106,9 +111,9 @@ impl Effects {
         self.may_take_locks() || self.has_from_clause || self.has_subquery
     }
 
-    /// Returns whether a function, a trigger or a `DO` block may run.
+    /// Returns whether a function, a trigger, a stored expression or a `DO` block may run.
     pub(crate) fn may_run_code(&self) -> bool {
-        self.kind >= Kind::Write || !self.called_names.is_empty() || self.has_setting_code
+        self.kind >= Kind::Write || self.is_query || !self.called_names.is_empty()
     }
 
     /// Visits each token with the two before it. A `DO` block's body is scanned too.
@@ -187,6 +192,14 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
         return effects;
     }
     let write_count = effects.scan_tokens(text, false);
+    // A call that does not run leaves a local value, which must not become the session's.
+    let is_local = |[_, is_local]: &[Argument; 2]| matches!(is_local, Argument::Constant(text) if text.eq_ignore_ascii_case("true"));
+    if !effects.setting_calls.iter().all(is_local)
+        && Lexer::new(text).any(|token| is_any_keyword(token, &CONDITION_KEYWORDS))
+    {
+        effects.setting_calls.clear();
+        effects.has_setting_code = true;
+    }
     let first_word = Lexer::new(text).find(|token| *token != Token::Symbol(b'('));
     let first_word = first_word.map(convert_token).unwrap_or_default();
     let is_query = matches!(
@@ -334,20 +347,32 @@ fn parse_setting_call(lexer: Lexer) -> Option<[Argument; 2]> {
         .map(|(token, _)| token);
     let tokens = Vec::from_iter(tokens);
     let arguments = Vec::from_iter(tokens.split(|token| *token == Token::Symbol(b',')));
-    let parse_argument =
-        |tokens: &[Token]| match *tokens.split(|token| *token == Token::Symbol(b':')).next()? {
-            [Token::Literal(text) | Token::Word(text)] if text.len() <= MAX_NAME_BYTES => {
-                Some(Argument::Constant(String::from_utf8_lossy(text).into()))
-            }
-            [Token::Symbol(b'$'), Token::Word(number)] => {
-                let number: usize = str::from_utf8(number).ok()?.parse().ok()?;
-                Some(Argument::Parameter(number.checked_sub(1)?))
-            }
-            _ => None,
-        };
+    let parse_argument = |tokens: &[Token]| match *strip_cast(tokens) {
+        [Token::Literal(text) | Token::Word(text)] if text.len() <= MAX_NAME_BYTES => {
+            Some(Argument::Constant(String::from_utf8_lossy(text).into()))
+        }
+        [Token::Symbol(b'$'), Token::Word(number)] => {
+            let number: usize = str::from_utf8(number).ok()?.parse().ok()?;
+            Some(Argument::Parameter(number.checked_sub(1)?))
+        }
+        _ => None,
+    };
     match arguments[..] {
         [name, _, is_local] => Some([parse_argument(name)?, parse_argument(is_local)?]),
         _ => None,
+    }
+}
+
+/// Returns the tokens before a final cast to a type of one word.
+fn strip_cast<'a, 'b>(tokens: &'a [Token<'b>]) -> &'a [Token<'b>] {
+    match tokens {
+        [
+            operand @ ..,
+            Token::Symbol(b':'),
+            Token::Symbol(b':'),
+            Token::Word(_),
+        ] => operand,
+        _ => tokens,
     }
 }
 

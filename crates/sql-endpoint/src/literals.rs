@@ -4,7 +4,11 @@ use clonesafe_protocol::postgres::{HEADER_BYTES, split_messages};
 
 /// Returns an expression in ASCII, which `client_encoding` and `standard_conforming_strings` leave alone.
 pub(crate) fn quote_text(text: &str) -> String {
-    let digits = hex::encode(text);
+    quote_hex(&hex::encode(text))
+}
+
+/// Like [`quote_text`], for the hexadecimal `digits` of a text.
+pub(crate) fn quote_hex(digits: &str) -> String {
     format!("pg_catalog.convert_from(pg_catalog.decode('{digits}', 'hex'), 'UTF8')")
 }
 

@@ -57,13 +57,17 @@ pub(crate) async fn take_statement(script: &mut Bytes) -> Option<ParsedStatement
     Some(statement)
 }
 
-/// Returns whether a statement of `script` may commit before a later one.
+/// Returns whether a statement of `script` may commit or create a savepoint before a later one.
 pub(crate) async fn has_early_commit(script: Bytes) -> bool {
     let find_commit = |script: Bytes| {
         let mut statements = split_statements(&script);
         let has_commit = statements.any(|range| {
             let first_token = Lexer::new(&script[range]).next();
-            first_token.is_some_and(|token| token.is_keyword("commit") || token.is_keyword("end"))
+            first_token.is_some_and(|token| {
+                ["commit", "end", "savepoint"]
+                    .iter()
+                    .any(|keyword| token.is_keyword(keyword))
+            })
         });
         has_commit && statements.next().is_some()
     };

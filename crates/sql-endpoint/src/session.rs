@@ -287,7 +287,7 @@ impl Session {
             Command::RollbackTo(name) => {
                 let index = self.find_savepoint(name)?;
                 if let Some(mut transaction) = self.lock_transaction().await? {
-                    transaction.roll_back_block(self.id, index).await?;
+                    transaction.roll_back_block(self.id, index)?;
                 }
                 self.levels.truncate(index + 1);
                 let level = &self.levels[index];
@@ -371,7 +371,7 @@ impl Session {
     pub(crate) async fn end_block(&mut self, is_commit: bool) -> Result<(), GuestError> {
         let result = match (self.lock_transaction().await, is_commit) {
             (Ok(Some(transaction)), true) => self.commit_block(transaction).await,
-            (Ok(Some(mut transaction)), false) => transaction.roll_back_block(self.id, 0).await,
+            (Ok(Some(mut transaction)), false) => transaction.roll_back_block(self.id, 0),
             (Err(error), true) => Err(error),
             _ => Ok(()),
         };
@@ -401,12 +401,14 @@ impl Session {
             let caller = self.create_caller(&effects, &[], started_at);
             let retry_time = match transaction.prepare_commit(&caller).await {
                 Ok(Some(time)) => time,
-                Ok(None) => return transaction.commit_block(self.id, &self.settings),
+                Ok(None) => {
+                    if let Some(settings) = transaction.take_final_settings(self.id) {
+                        self.settings = settings;
+                    }
+                    return transaction.commit_block(self.id, &self.settings);
+                }
                 Err(error) => {
-                    return transaction
-                        .roll_back_block(self.id, 0)
-                        .await
-                        .and(Err(error));
+                    return transaction.roll_back_block(self.id, 0).and(Err(error));
                 }
             };
             self.set_in_statement(true);

@@ -1,22 +1,25 @@
 //! Finds the settings that a statement has changed, so that they stay with its connection.
 //!
 //! No catalog lists custom settings. So their names come from the statement's text or from the
-//! source of the functions and triggers that it runs, and the backend is asked for their values. Where
-//! those leave a name or a scope open, the backend records the calls of `set_config`.
+//! source of the code that it can run, and the backend is asked for their values. Where those leave a
+//! name or a scope open, the backend records the calls of `set_config`.
 
 use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
 use clonesafe_protocol::rpc::SqlStatement;
 
 use crate::binding::Binding;
 use crate::budget::Budget;
-use crate::effects::{Argument, Effects};
+use crate::effects::{Argument, Effects, Kind};
+use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
 use crate::frames::ConnectionId;
-use crate::literals::{list_values, quote_text, quote_texts};
+use crate::literals::{list_values, quote_hex, quote_text, quote_texts};
 use crate::settings::{REPORTED_SETTINGS, Scope, Settings, UNLISTED_NAME};
 use crate::transaction::Caller;
 
 const MAX_SOURCE_BYTES: usize = 1 << 20;
+/// The `SqlClient` keeps no longer description for a function's next invocation.
+const MAX_CACHED_DESCRIPTION_BYTES: usize = 256 * 1024;
 
 /// Returns the settings that the `set_config` calls of `statement` name.
 pub(crate) fn list_set_config_names(
@@ -49,43 +52,107 @@ pub(crate) fn list_set_config_names(
     Ok(names)
 }
 
+/// What a transaction knows of the code in the database that can change a setting.
+#[derive(Default)]
+pub(crate) struct Setters {
+    /// The result of `describe_setters` in hexadecimal, once this transaction has verified it.
+    description: Option<String>,
+    /// The database has no such code.
+    pub(crate) is_empty: bool,
+}
+
+impl Setters {
+    pub(crate) fn is_verified(&self) -> bool {
+        self.description.is_some()
+    }
+
+    /// Takes a row of `list_statement_changes`.
+    pub(crate) fn record_row(&mut self, row: &str, worker: &WorkerState) {
+        self.is_empty |= row == "none";
+        if let Some(digits) = row.strip_prefix("setters ")
+            && digits.bytes().all(|byte| byte.is_ascii_hexdigit())
+        {
+            self.description = Some(digits.to_owned());
+            if digits.len() <= MAX_CACHED_DESCRIPTION_BYTES {
+                let mut descriptions = worker.client.setter_descriptions.lock();
+                descriptions.insert(worker.function_name.clone(), digits.to_owned());
+            }
+        }
+    }
+
+    /// Returns the last two arguments of `watch_statement`.
+    fn format_arguments(&self, worker: &WorkerState) -> String {
+        let get_cached = || {
+            let descriptions = worker.client.setter_descriptions.lock();
+            descriptions.get(&worker.function_name).cloned()
+        };
+        let text = self.description.clone().or_else(get_cached);
+        let text = text.map_or("NULL".to_owned(), |digits| quote_hex(&digits));
+        format!("{text}::pg_catalog.jsonb, {}", self.is_verified())
+    }
+}
+
 /// The statements around a guest's statement that find its changes of settings.
+#[derive(Default)]
 pub(crate) struct SettingQueries {
     pub(crate) watch: Option<SqlStatement>,
     pub(crate) reads: Vec<SqlStatement>,
 }
 
 impl SettingQueries {
-    /// `has_setting_code` is false if the database has no function.
-    pub(crate) fn new(caller: &Caller, statement: &SqlStatement, has_setting_code: bool) -> Self {
-        let (effects, names) = (caller.effects, caller.setting_names);
-        let (mut watch, mut reads) = (None, Vec::new());
-        if effects.has_setting_code || has_setting_code && effects.may_run_code() {
+    pub(crate) fn new(caller: &Caller, statement: &SqlStatement, setters: &Setters) -> Self {
+        let (effects, mut queries) = (caller.effects, Self::default());
+        if effects.has_setting_code || !setters.is_empty && effects.may_run_code() {
+            let kind = match effects.kind {
+                Kind::Write | Kind::Other => "write",
+                _ if effects.may_use_tables() => "read",
+                _ => "value",
+            };
             let length =
                 usize::from(effects.has_setting_code) * statement.text.len().min(MAX_SOURCE_BYTES);
-            let arguments = format!(
-                "{}, {}, {}",
-                quote_text(&String::from_utf8_lossy(&statement.text[..length])),
-                quote_texts(&effects.called_names),
-                quote_texts(&effects.table_names),
-            );
-            let local_names = quote_texts(caller.settings.list_local_names());
-            watch = Some(create_command(format!(
-                "SELECT clonesafe_api.watch_settings({arguments}, {local_names})"
-            )));
-            reads.push(create_command(format!(
-                "SELECT clonesafe_api.list_setting_changes({arguments})"
+            queries = Self::watch_code(caller, kind, &statement.text[..length], setters);
+        }
+        if !caller.setting_names.is_empty() {
+            let names = format_names(caller.setting_names);
+            queries.reads.push(create_command(format!(
+                "SELECT clonesafe_api.read_settings({names}, '{{}}')"
             )));
         }
-        if !names.is_empty() {
-            let scopes = quote_texts(names.iter().map(|(scope, _)| format_scope(*scope)));
-            let names = quote_texts(names.iter().map(|(_, name)| name));
-            reads.push(create_command(format!(
-                "SELECT clonesafe_api.read_settings({scopes}, {names}, '{{}}')"
-            )));
-        }
-        Self { watch, reads }
+        queries
     }
+
+    /// `kind` is the argument of `watch_statement`, and `source` a text that can change settings itself.
+    pub(crate) fn watch_code(
+        caller: &Caller,
+        kind: &str,
+        source: &[u8],
+        setters: &Setters,
+    ) -> Self {
+        let arguments = format!(
+            "'{kind}', {}, {}, {}",
+            quote_text(&String::from_utf8_lossy(source)),
+            quote_texts(&caller.effects.called_names),
+            quote_texts(&caller.effects.table_names),
+        );
+        let local_names = quote_texts(caller.settings.list_local_names());
+        let setters = setters.format_arguments(caller.worker);
+        let own_names = format_names(caller.setting_names);
+        Self {
+            watch: Some(create_command(format!(
+                "SELECT clonesafe_api.watch_statement({arguments}, {local_names}, {setters})"
+            ))),
+            reads: vec![create_command(format!(
+                "SELECT clonesafe_api.list_statement_changes({arguments}, {own_names})"
+            ))],
+        }
+    }
+}
+
+/// Returns two arguments: the array of the scopes and that of the names.
+fn format_names(names: &[(Scope, String)]) -> String {
+    let scopes = quote_texts(names.iter().map(|(scope, _)| format_scope(*scope)));
+    let names = quote_texts(names.iter().map(|(_, name)| name));
+    format!("{scopes}, {names}")
 }
 
 fn format_scope(scope: Scope) -> &'static str {
@@ -126,8 +193,14 @@ pub(crate) fn add_queried_settings(
         let is_hidden = scope != Some(Scope::Block)
             && settings.list_local_names().any(|local| local == name)
             && !is_session_value;
+        let has_startup_value = settings.get_startup_value(&name).is_some();
         match scope {
             _ if is_unchanged && !is_hidden => {}
+            // To the backend, the value of the handshake is a session value, which `RESET` clears.
+            _ if has_startup_value && !origin.is_empty() && value.is_empty() => {
+                let message = "a routine cannot reset or clear a setting of the connection's handshake; send RESET as a statement";
+                return Err(GuestError::new(FEATURE_NOT_SUPPORTED, message));
+            }
             Some(scope) if !is_unchanged => settings.add_setting(scope, &name, &value, budget)?,
             _ if is_session_value => settings.add_setting(Scope::Block, &name, &value, budget)?,
             _ => settings.add_unscoped_setting(&name, &value, budget)?,

@@ -129,6 +129,10 @@ impl Settings {
         (self.0.iter()).any(|setting| setting.scope == scope && setting.is_unknown())
     }
 
+    pub(crate) fn has_any_unknown_value(&self) -> bool {
+        self.0.iter().any(|setting| setting.is_unknown())
+    }
+
     pub(crate) fn remove_unknown_values(&mut self) {
         self.0.retain(|setting| !setting.is_unknown());
     }

@@ -39,7 +39,7 @@ async fn run_query(client: &tokio_postgres::Client, text: &str) -> String {
     }
 }
 
-async fn start_comparison_cluster() -> Cluster {
+pub(super) async fn start_comparison_cluster() -> Cluster {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let script =
         format!("CREATE SCHEMA plain; SET search_path = plain; {SCHEMA_SQL}; {HOMONYM_SQL}");
@@ -47,8 +47,39 @@ async fn start_comparison_cluster() -> Cluster {
     cluster
 }
 
+/// Has no object through which a plain query can write, so a query can run on another backend.
+pub(super) async fn start_plain_cluster() -> Cluster {
+    let cluster = start_comparison_cluster().await;
+    let script = "DROP VIEW locked_accounts; DROP OPERATOR ### (integer, integer)";
+    extend_schemas(&cluster, script).await;
+    cluster
+}
+
+/// Runs `script` in the function's schema, as its role, and in that of the plain sessions.
+pub(super) async fn extend_schemas(cluster: &Cluster, script: &str) {
+    for prefix in [
+        "SET search_path = plain",
+        "SET ROLE fn_sql_programs; SET search_path = fn_sql_programs",
+    ] {
+        execute_script(cluster, &format!("{prefix}; {script}")).await;
+    }
+}
+
+pub(super) async fn assert_programs_match(
+    cluster: &Cluster,
+    programs: impl IntoIterator<Item = impl AsRef<str>>,
+) {
+    for program in programs {
+        let program = program.as_ref();
+        assert!(
+            compare_program(cluster, program).await,
+            "the program was refused:\n{program}"
+        );
+    }
+}
+
 /// Returns false if the endpoint has refused the program and stored nothing.
-async fn compare_program(cluster: &Cluster, program: &str) -> bool {
+pub(super) async fn compare_program(cluster: &Cluster, program: &str) -> bool {
     let lines = Vec::from_iter(
         program
             .lines()
@@ -219,9 +250,6 @@ const PROGRAMS: &[&str] = &[
      b COMMIT
      c SELECT name FROM items ORDER BY 1
      a COMMIT",
-    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
-     b INSERT INTO audits (note) SELECT balance FROM accounts WHERE id = 2
-     a UPDATE accounts SET balance = 1 WHERE id = 1; COMMIT",
     "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 2
      b INSERT INTO deposits VALUES (5)
      a COMMIT",
@@ -235,6 +263,16 @@ const PROGRAMS: &[&str] = &[
      a BEGIN; SET LOCAL app.tenant = 'y'; COMMIT; SHOW app.tenant
      a SELECT set_session_context('region', 'x'); RESET app.region; SHOW app.region",
     "a BEGIN; SELECT set_scoped_tenant('x', true); COMMIT; SELECT count(*) FROM items",
+    // A call that does not run, and a name that only starts with a constant.
+    "a SET app.tenant = 'x'
+     a BEGIN; SET LOCAL app.tenant = 'y'; SELECT set_config('app.tenant', name, false) FROM items; COMMIT
+     a SHOW app.tenant; SELECT set_config('app.tenant', 'z', false) FROM cards
+     a BEGIN; SELECT set_config('app.'::text || 'tenant', 'y', true); COMMIT
+     a SHOW app.tenant",
+    "a BEGIN; INSERT INTO items VALUES ('a')
+     a SAVEPOINT s; SELEC
+     a ROLLBACK TO s
+     a COMMIT",
     // A reader's rollback keeps what others have written meanwhile.
     "a SET app.tenant = 'x'
      a BEGIN; SET app.tenant = 'y'; SELECT get_balance(1); SAVEPOINT s; SELECT 1
@@ -256,6 +294,9 @@ const PROGRAMS: &[&str] = &[
 
 /// A server runs each without a wait, and the endpoint cannot give its results.
 const REFUSED_PROGRAMS: &[&str] = &[
+    "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
+     b INSERT INTO audits (note) SELECT balance FROM accounts WHERE id = 2
+     a UPDATE accounts SET balance = 1 WHERE id = 1; COMMIT",
     "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1
      b SELECT balance FROM accounts WHERE id = 1
      a COMMIT",
@@ -301,13 +342,8 @@ async fn programs_whose_results_would_differ_are_refused() {
 
 #[tokio::test]
 async fn programs_have_the_results_of_a_server() {
-    let cluster = start_comparison_cluster().await;
-    for program in PROGRAMS {
-        assert!(
-            compare_program(&cluster, program).await,
-            "the program was refused:\n{program}"
-        );
-    }
+    let cluster = start_plain_cluster().await;
+    assert_programs_match(&cluster, PROGRAMS).await;
 }
 
 /// Each connection has rows of its own, so none waits on a server or reads another's open block.
@@ -329,7 +365,8 @@ fn generate_program(seed: u64, has_rollbacks: bool) -> Program {
                 generator.bool()
             ),
             8 => format!("SET app.tenant = '{number}'"),
-            9 => format!("SELECT get_balance({id})"),
+            9 if has_rollbacks => format!("SELECT get_balance({id})"),
+            9 => format!("SELECT balance FROM accounts WHERE id = {id}"),
             10 => "ROLLBACK".to_owned(),
             _ => format!("INSERT INTO accounts VALUES ({id}, 0)"),
         };
@@ -382,12 +419,7 @@ fn generate_setting_program(seed: u64) -> Program {
 #[tokio::test]
 async fn random_settings_have_the_values_of_a_server() {
     let cluster = start_comparison_cluster().await;
-    for program in (0..12).map(generate_setting_program) {
-        assert!(
-            compare_program(&cluster, &program).await,
-            "the program was refused:\n{program}"
-        );
-    }
+    assert_programs_match(&cluster, (0..12).map(generate_setting_program)).await;
 }
 
 /// Another connection reads in some way while a block is open, which then rolls back.
@@ -415,7 +447,7 @@ fn generate_reading_program(seed: u64) -> Program {
 
 #[tokio::test]
 async fn random_queries_beside_an_open_block_have_the_results_of_a_server_or_are_refused() {
-    let cluster = start_comparison_cluster().await;
+    let cluster = start_plain_cluster().await;
     let mut accepted_count = 0;
     for program in (0..16).map(generate_reading_program) {
         accepted_count += usize::from(compare_program(&cluster, &program).await);
@@ -442,10 +474,5 @@ fn generate_inserting_program(seed: u64) -> Program {
 #[tokio::test]
 async fn random_queries_skip_the_inserts_of_open_blocks() {
     let cluster = start_comparison_cluster().await;
-    for program in (0..30).map(generate_inserting_program) {
-        assert!(
-            compare_program(&cluster, &program).await,
-            "the program was refused:\n{program}"
-        );
-    }
+    assert_programs_match(&cluster, (0..30).map(generate_inserting_program)).await;
 }

@@ -12,23 +12,18 @@ async fn assert_last_result(steps: Value, expected: &str, message: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a function has read the write of a block that commits later")]
-async fn known_issue_function_reads_an_open_block_that_then_commits() {
+#[should_panic(expected = "the program was not acknowledged")]
+async fn known_issue_function_beside_an_open_block_on_other_rows_is_refused() {
     let steps = json!([
-        ["a", "query", "BEGIN; UPDATE accounts SET balance = 0"],
+        ["b", "query", "UPDATE accounts SET balance = 7 WHERE id = 2"],
         [
-            "b",
+            "a",
             "query",
-            "INSERT INTO audits (note) VALUES (get_balance(1))"
+            "BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1"
         ],
-        ["a", "query", "COMMIT; SELECT note FROM audits"],
+        ["b", "query", "SELECT get_balance(2)"],
     ]);
-    assert_last_result(
-        steps,
-        "100",
-        "a function has read the write of a block that commits later",
-    )
-    .await;
+    assert_last_result(steps, "7", "the committed write was not read").await;
 }
 
 #[tokio::test]
@@ -54,24 +49,12 @@ async fn known_issue_session_value_of_an_unknown_scope_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a nested statement trigger's local value has outlived its block")]
-async fn known_issue_setting_of_a_nested_statement_trigger_outlives_its_block() {
-    let trigger = "SET ROLE fn_sql_programs; CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-        PERFORM set_config('app.tenant', 'x', true); RETURN NULL; END$$;
-        CREATE TRIGGER mark BEFORE UPDATE ON items EXECUTE FUNCTION mark()";
+#[should_panic(expected = "the program was not acknowledged")]
+async fn known_issue_unlisted_names_in_both_scopes_are_refused() {
     let steps = json!([
-        [
-            "a",
-            "query",
-            "DO $$BEGIN UPDATE items SET name = name; END$$"
-        ],
+        ["a", "query", "SELECT set_session_context('tenant', 'x')"],
+        ["a", "query", "SELECT set_local_context('actor', 'y')"],
         ["a", "query", "SHOW app.tenant"],
     ]);
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
-    execute_script(&cluster, trigger).await;
-    let results = run_program(&cluster, steps).await;
-    assert_eq!(
-        results[1], "",
-        "a nested statement trigger's local value has outlived its block"
-    );
+    assert_last_result(steps, "x", "the session value is lost").await;
 }

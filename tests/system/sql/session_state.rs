@@ -267,3 +267,32 @@ async fn deferred_trigger_refuses_a_commit_by_the_settings_of_its_block() {
     ]);
     assert_program_fails(&cluster, steps, "have left deferred triggers").await;
 }
+
+#[tokio::test]
+async fn session_lock_that_a_routine_keeps_is_refused() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script = "SET ROLE fn_sql_programs;
+        CREATE FUNCTION take_lock() RETURNS boolean LANGUAGE sql AS 'SELECT pg_try_advisory_lock(-5)';
+        CREATE FUNCTION test_lock() RETURNS boolean LANGUAGE sql AS 'SELECT take_lock(); SELECT pg_advisory_unlock(-5)'";
+    execute_script(&cluster, script).await;
+    let pairs = json!([
+        [["a", "query", "SELECT take_lock()"], "error 0A000"],
+        [
+            [
+                "a",
+                "query",
+                "DO $$BEGIN PERFORM pg_advisory_lock_shared(1); END$$"
+            ],
+            "error 0A000"
+        ],
+        [
+            [
+                "a",
+                "query",
+                "SELECT pg_try_advisory_xact_lock(-5); SELECT test_lock()"
+            ],
+            "t t"
+        ],
+    ]);
+    assert_invocations(&cluster, &[pairs]).await;
+}

@@ -2,10 +2,14 @@
 //! deferred triggers and checks, restores the modes of constraints, and empties or drops temporary tables.
 //!
 //! That waits until the next statement, so the last block's end shares the request of the commit. Only
-//! beside another open block do the triggers run at once, since they may have to wait for its locks.
+//! beside another open block do the triggers run at once, since they may have to wait for its locks. So do
+//! triggers that can change a session value, which the connection must keep.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use clonesafe_protocol::postgres::create_command;
-use clonesafe_protocol::rpc::SqlStatement;
+use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 
 use tokio::time::Instant;
 
@@ -15,6 +19,7 @@ use crate::effects::{Effects, Kind};
 use crate::error::GuestError;
 use crate::frames::ConnectionId;
 use crate::literals::{format_ids, list_values};
+use crate::setting_changes::SettingQueries;
 use crate::settings::Settings;
 
 #[derive(Clone, Default)]
@@ -24,7 +29,7 @@ pub(super) struct BlockEnds {
     /// Those blocks ended with different settings, and their triggers can only run together.
     has_mixed_settings: bool,
     /// One of those triggers can write, so no statement must run before it.
-    has_writing_trigger: bool,
+    pub(super) has_writing_trigger: bool,
     has_set_constraints: bool,
     /// The database has no deferrable constraint.
     is_schema_plain: bool,
@@ -57,7 +62,7 @@ impl Transaction {
         // The triggers of an open block would run too, before that block is complete.
         if self.block_ends.trigger_settings.is_some() && self.locks.blocks.is_empty() {
             self.release_readers();
-            self.run_triggers(ISOLATED_ID).await?;
+            self.run_triggers(ISOLATED_ID, None).await?;
         }
         if let Some(statement) = statement {
             self.release_readers();
@@ -109,9 +114,11 @@ impl Transaction {
                 .get(&id)
                 .is_some_and(|block| block.may_have_written)
         };
+        let has_setter =
+            (self.locks.blocks.get(&id)).is_some_and(|block| block.has_deferred_setter);
         if self.block_ends.is_schema_plain
             || !has_written(self)
-            || !self.has_foreign_block(caller).await? && !self.locks.has_dependents(id)
+            || !self.has_foreign_block(caller).await? && !has_setter
             || !has_written(self)
         {
             return Ok(None);
@@ -130,15 +137,17 @@ impl Transaction {
         self.block_ends.is_schema_plain = !kind.contains("defined");
         if kind.contains("queued") || self.block_ends.has_set_constraints {
             let is_writing = kind.contains("writing");
-            if kind.contains("shared") {
-                self.block_ends.has_writing_trigger |= is_writing;
-                return Ok(None);
-            }
-            if !self.try_triggers(caller).await? {
+            let is_shared = kind.contains("shared");
+            if is_shared || !self.try_triggers(caller, has_setter).await? {
                 // The other block may belong to the same thread, so the triggers then wait for its end instead.
-                let end = self.limit_wait(caller, |remaining| remaining / 2);
-                if is_writing && Instant::now() < end {
+                let end = self.limit_wait(caller, compute_commit_wait);
+                if (is_writing && !is_shared || has_setter) && Instant::now() < end {
                     return self.block_statement(caller).map(|_| Some(end));
+                }
+                if has_setter {
+                    let message = "a deferred trigger that can change a session setting cannot run at its \
+                        COMMIT, because another connection's block is open; do not overlap such blocks";
+                    return Err(self.fail_invocation(message, true));
                 }
                 self.block_ends.has_writing_trigger |= is_writing;
                 return Ok(None);
@@ -149,9 +158,12 @@ impl Transaction {
     }
 
     /// Returns false, and leaves the triggers queued, if they may have needed a lock of another block.
-    async fn try_triggers(&mut self, caller: &Caller<'_>) -> Result<bool, GuestError> {
+    async fn try_triggers(
+        &mut self,
+        caller: &Caller<'_>,
+        has_setter: bool,
+    ) -> Result<bool, GuestError> {
         self.check_unlisted_settings(caller)?;
-        let digests = self.compute_digests(caller.id).await;
         self.measure_usage(caller, None).await?;
         let (saved_ends, frame_count) =
             (self.block_ends.clone(), self.frames.count_frames(caller.id));
@@ -159,39 +171,68 @@ impl Transaction {
         self.release_readers();
         self.frames
             .push_frame(caller.id, self.applied_settings.clone());
-        self.run_triggers(caller.id).await?;
+        let settings = self
+            .run_triggers(caller.id, has_setter.then_some(caller))
+            .await?;
         let response = self
             .send_commands(vec![create_command(USAGE_SQL)], usize::MAX)
             .await?;
         let usage = Usage::parse(&response.outputs.concat());
-        self.check_dependent_tables(caller.id, Some(&usage))?;
         if !self.locks.accept_overlap(caller, false, &[], &[], usage) {
             self.block_ends = saved_ends;
             return self.undo_frames(caller.id, frame_count).map(|()| false);
         }
-        self.check_digests(digests).await.map(|()| true)
+        if let Some(settings) = &settings {
+            self.record_settings(caller, settings);
+        }
+        self.locks
+            .blocks
+            .entry(caller.id)
+            .or_default()
+            .final_settings = settings;
+        Ok(true)
+    }
+
+    /// Returns the settings of the connection `id` if `prepare_commit` has changed them.
+    pub(crate) fn take_final_settings(&mut self, id: ConnectionId) -> Option<Settings> {
+        self.locks.blocks.get_mut(&id)?.final_settings.take()
     }
 
     /// A failure ends the invocation, because the driver has been told that its block is committed.
-    async fn run_triggers(&mut self, writer_id: ConnectionId) -> Result<(), GuestError> {
+    /// Returns the settings of `watcher` after the triggers.
+    async fn run_triggers(
+        &mut self,
+        writer_id: ConnectionId,
+        watcher: Option<&Caller<'_>>,
+    ) -> Result<Option<Settings>, GuestError> {
         self.check_trigger_settings().await?;
         let ends = std::mem::take(&mut self.block_ends);
         let restores_modes = ends.has_set_constraints;
         let call = format!("SELECT clonesafe_api.check_deferred_constraints({restores_modes})");
+        let watch_code = |caller| SettingQueries::watch_code(caller, "commit", b"", &self.setters);
+        let queries = watcher.map(watch_code).unwrap_or_default();
+        let mut statements = Vec::from_iter(queries.watch.clone());
+        statements.push(create_command(call));
+        statements.extend(queries.reads.iter().cloned());
         let settings = ends.trigger_settings.unwrap_or_default();
-        if self
-            .run_block_end(&settings, vec![create_command(call)])
-            .await?
-            == "f"
-        {
+        let response = self.send_block_end(&settings, statements).await?;
+        let index = response
+            .outputs
+            .len()
+            .saturating_sub(1 + queries.reads.len());
+        if get_text(response.outputs.get(index)) == "f" {
             self.block_ends.is_schema_plain = true;
-        } else {
-            self.frames.record_write(writer_id);
-            if self.has_setting_code {
-                self.applied_settings.record_unlisted_change();
-            }
+            return Ok(None);
         }
-        Ok(())
+        self.frames.record_write(writer_id);
+        let output = watcher.map(|caller| self.extract_output(caller, &queries, &response, index));
+        let settings = output.transpose()?.map(|output| output.settings);
+        match &settings {
+            Some(settings) => self.applied_settings.clone_from(settings),
+            None if self.setters.is_empty => {}
+            None => self.applied_settings.record_unlisted_change(),
+        }
+        Ok(settings)
     }
 
     /// Returns the statements that run the remaining deferred triggers with their block's settings.
@@ -235,6 +276,15 @@ impl Transaction {
         settings: &Settings,
         statements: Vec<SqlStatement>,
     ) -> Result<String, GuestError> {
+        let response = self.send_block_end(settings, statements).await?;
+        Ok(get_text(response.outputs.last()))
+    }
+
+    async fn send_block_end(
+        &mut self,
+        settings: &Settings,
+        statements: Vec<SqlStatement>,
+    ) -> Result<SqlResponse, GuestError> {
         let mut request = self.take_commands();
         request.extend(self.apply_settings(settings));
         request.extend(statements);
@@ -244,11 +294,33 @@ impl Transaction {
                 self.fail_with_response("the COMMIT of a transaction block failed", &response)
             );
         }
-        let values = response
-            .outputs
-            .last()
-            .into_iter()
-            .flat_map(|output| list_values(output));
-        Ok(values.collect())
+        Ok(response)
+    }
+}
+
+fn get_text(output: Option<&Bytes>) -> String {
+    let values = output.into_iter().flat_map(|output| list_values(output));
+    values.collect()
+}
+
+/// Returns how much of the handler's `remaining` time a `COMMIT` waits for another block.
+fn compute_commit_wait(remaining: Duration) -> Duration {
+    remaining / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transaction::overlap::compute_wait_end;
+
+    #[test]
+    fn commit_waits_for_half_of_the_remaining_time() {
+        let started_at = Instant::now();
+        let end = compute_wait_end(
+            started_at,
+            started_at + Duration::from_secs(6),
+            compute_commit_wait,
+        );
+        assert_eq!(end - started_at, Duration::from_secs(3), "the wait differs");
     }
 }

@@ -8,7 +8,6 @@ use clonesafe_protocol::rpc::SqlStatement;
 use tokio::time::Instant;
 
 use super::Caller;
-use super::reads::Dependents;
 use super::row_check::RowLock;
 use super::usage::{ADVISORY_ID, Overlap, TableId, Usage};
 use crate::budget::Charge;
@@ -48,9 +47,16 @@ pub(super) struct Block {
     pub(super) writes: HashMap<String, Writes>,
     /// It may have written in other ways than those.
     pub(super) has_unknown_writes: bool,
-    pub(super) dependents: Dependents,
+    /// How many rows it has written to each table.
+    write_counts: HashMap<TableId, u64>,
+    /// Those counts can include the rows of earlier blocks.
+    pub(super) has_foreign_counts: bool,
     /// Its `COMMIT` has no deferred trigger left to run.
     pub(super) has_run_triggers: bool,
+    /// One of its deferred triggers can change a session value, so they must run at its `COMMIT`.
+    pub(super) has_deferred_setter: bool,
+    /// Its connection's settings after those triggers.
+    pub(super) final_settings: Option<Settings>,
     /// The savepoints in which it has changed or locked rows beside another block.
     pub(super) transaction_ids: Vec<u32>,
     pub(super) row_locks: Vec<RowLock>,
@@ -138,11 +144,16 @@ impl Block {
     pub(super) fn record_hidden_locks(&mut self) {
         (self.has_locks, self.has_row_locks, self.may_have_written) = (true, true, true);
         (self.has_unknown_locks, self.has_unknown_writes) = (true, true);
+        self.has_foreign_counts = true;
     }
 
     pub(super) fn record_usage(&mut self, usage: &Usage, before: &Usage) {
         self.table_ids.extend(usage.list_used_ids(before));
         self.written_ids.extend(usage.list_written_ids(before));
+        for id in usage.list_written_ids(before) {
+            *self.write_counts.entry(id).or_default() +=
+                (usage.count_writes(id)).saturating_sub(before.count_writes(id));
+        }
         let ids = usage.list_written_ids(before);
         self.changed_ids
             .extend(ids.filter(|id| usage.has_changed_rows(before, *id)));
@@ -176,10 +187,19 @@ impl Locks {
         (names.iter()).any(|name| self.capabilities.get(name).is_none_or(has_letter))
     }
 
-    pub(super) fn has_dependents(&self, id: ConnectionId) -> bool {
-        self.blocks
-            .get(&id)
-            .is_some_and(|block| !block.dependents.is_empty())
+    /// Returns the tables with writes that the connection `id` must see, as of the last snapshot.
+    /// Returns `None` if a table lock could make another backend wait.
+    pub(super) fn list_visibly_written_ids(&self, id: ConnectionId) -> Option<Vec<TableId>> {
+        let is_visible = |table_id: &TableId| {
+            let blocks = self
+                .list_foreign_blocks(id)
+                .filter(|block| !block.has_foreign_counts);
+            let counts = blocks.filter_map(|block| block.write_counts.get(table_id));
+            counts.sum::<u64>() != self.usage.count_writes(*table_id)
+        };
+        let no_usage = Usage::default();
+        let table_ids = self.usage.list_written_ids(&no_usage).filter(is_visible);
+        (!self.usage.has_table_locks()).then(|| table_ids.collect())
     }
 
     pub(super) fn remove_block(&mut self, id: ConnectionId) -> Option<Block> {

@@ -165,7 +165,7 @@ impl Transaction {
         let has_implicit_block = blocks.iter().any(|(_, block)| block.is_implicit);
         self.discarded_ids = Some(blocks.into_iter().map(|(id, _)| *id).collect());
         while let Some(owner) = self.frames.get_top_owner()
-            && self.roll_back_block(owner, 0).await.is_ok()
+            && self.roll_back_block(owner, 0).is_ok()
         {}
         self.block_end_signal.send_replace(());
         has_implicit_block

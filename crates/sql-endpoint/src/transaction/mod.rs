@@ -8,16 +8,16 @@ mod overlap;
 mod reads;
 mod row_check;
 mod setting_values;
+mod standalone;
 mod temporary_tables;
 mod usage;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::sql_request::End;
-use clonesafe_protocol::rpc::{SqlFailure, SqlResponse, SqlRollback, SqlStatement};
+use clonesafe_protocol::rpc::{SqlFailure, SqlResponse, SqlStatement};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -25,7 +25,6 @@ use self::block_end::BlockEnds;
 use self::blocks::{Block, Capability, Locks};
 use self::cursors::Cursors;
 use self::overlap::Admission;
-use self::reads::Digests;
 use self::temporary_tables::TemporaryTables;
 use self::usage::{USAGE_SQL, Usage};
 use crate::binding::Binding;
@@ -34,11 +33,8 @@ use crate::endpoint::WorkerState;
 use crate::error::{GuestError, QUERY_CANCELED, find_error_code};
 use crate::frames::{ConnectionId, Frames};
 use crate::remote::{Begin, RemoteTransaction};
-use crate::setting_changes::SettingQueries;
+use crate::setting_changes::{Setters, SettingQueries};
 use crate::settings::{Scope, Settings};
-
-/// Bounds a statement outside an invocation.
-const STANDALONE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Changes if a statement has taken a lock that the rollback of its savepoint would release. A first
 /// write takes one on the savepoint's transaction ID. Reads take only locks in the listed modes.
@@ -77,6 +73,8 @@ pub(crate) struct StatementOutput {
     pub(crate) messages: Bytes,
     /// The connection's settings after the statement.
     pub(crate) settings: Settings,
+    /// It has queued a deferred trigger that can change a session value.
+    has_deferred_setter: bool,
 }
 
 /// Dropping it rolls it back.
@@ -88,10 +86,9 @@ pub(crate) struct Transaction {
     block_ends: BlockEnds,
     temporary_tables: TemporaryTables,
     cursors: Cursors,
-    /// False once the database is known to have none.
-    has_functions: bool,
-    /// A function or trigger that a statement has reached can change a setting.
-    has_setting_code: bool,
+    setters: Setters,
+    /// A statement may have changed the catalog.
+    has_changed_schema: bool,
     /// The open block whose local settings another connection's statement would discard.
     unlisted_owner_id: Option<ConnectionId>,
     /// Changes when a block that may hold locks ends.
@@ -120,8 +117,8 @@ impl Transaction {
             block_ends: BlockEnds::default(),
             temporary_tables: TemporaryTables::default(),
             cursors: Cursors::default(),
-            has_functions: true,
-            has_setting_code: false,
+            setters: Setters::default(),
+            has_changed_schema: false,
             unlisted_owner_id: None,
             block_end_signal: watch::Sender::default(),
             sequence_user_id: None,
@@ -134,38 +131,19 @@ impl Transaction {
         }
     }
 
-    /// Runs `statement` outside an invocation, in a transaction that the same request rolls back.
-    /// It is read-only so that a write fails instead of disappearing.
-    pub(crate) async fn run_standalone(
-        caller: &Caller<'_>,
-        statement: SqlStatement,
-    ) -> Result<StatementOutput, GuestError> {
-        let deadline = Instant::now() + STANDALONE_TIMEOUT;
-        let begin = Begin {
-            request_id: String::new(),
-            deadline,
-            handler_deadline: deadline,
-        };
-        let mut transaction = Self::new(caller.worker, begin);
-        let mut statements = match clonesafe_faults::is_injected("skip_sql_read_only") {
-            true => Vec::new(),
-            false => vec![create_command("SET TRANSACTION READ ONLY")],
-        };
-        statements.extend(transaction.apply_settings(caller.settings));
-        let mut queries = SettingQueries::new(caller, &statement, true);
-        statements.extend(queries.watch.take());
-        let index = statements.len();
-        statements.push(statement);
-        statements.extend(queries.reads.iter().cloned());
-        let end = End::Rollback(SqlRollback::default());
-        let response = transaction.send_statements(statements, Some(end)).await?;
-        let mut output = transaction.extract_output(caller, &queries, &response, index)?;
-        output.settings.remove_unknown_values();
-        Ok(output)
-    }
-
     /// After an error, the caller's innermost level may be rolled back already.
     pub(crate) async fn run_statement(
+        &mut self,
+        caller: &Caller<'_>,
+        statement: &SqlStatement,
+    ) -> Result<Attempt, GuestError> {
+        match self.try_statement(caller, statement).await? {
+            Attempt::Blocked(time) => self.bypass_blocks(caller, statement, time).await,
+            attempt => Ok(attempt),
+        }
+    }
+
+    async fn try_statement(
         &mut self,
         caller: &Caller<'_>,
         statement: &SqlStatement,
@@ -190,10 +168,6 @@ impl Transaction {
             self.has_foreign_block(caller).await?;
             self.resolve_calls(caller).await?;
         }
-        let digests = match caller.effects.may_take_locks() || caller.effects.is_query {
-            true => self.compute_digests(caller.id).await,
-            false => Digests::default(),
-        };
         let mut statement = statement.clone();
         let target_ids = match self.admit_statement(caller, &mut statement).await? {
             Admission::Blocked(time) => return Ok(Attempt::Blocked(time)),
@@ -217,7 +191,6 @@ impl Transaction {
         // cannot do that, the statement gets one, whose end also lifts a read-only mode.
         let has_own_frame = frames.is_shared(id)
             || is_overlapping
-            || self.locks.has_dependents(id)
             || caller.is_read_only
             // It is repeated if a migration has appended a column.
             || Binding::parse(&statement.binding).is_some_and(|binding| binding.result_formats.len() > 1)
@@ -245,7 +218,8 @@ impl Transaction {
             statements.push(create_command("DISCARD SEQUENCES"));
         }
         statements.extend(self.apply_settings(caller.settings));
-        let mut setting_queries = SettingQueries::new(caller, statement, self.has_functions);
+        let mut setting_queries = SettingQueries::new(caller, statement, &self.setters);
+        let watch_index = setting_queries.watch.is_some().then_some(statements.len());
         statements.extend(setting_queries.watch.take());
         let read_only = caller.is_read_only.then_some("SET TRANSACTION READ ONLY");
         statements.extend(read_only.map(create_command));
@@ -272,6 +246,20 @@ impl Transaction {
                 // The ledger node can shorten the timeouts only outside the failed state.
                 let commands = self.take_commands();
                 self.send_commands(commands, usize::MAX).await?;
+                if response.has_error
+                    && watch_index == response.outputs.len().checked_sub(1)
+                    && self.load_setters(caller).await?
+                {
+                    return Ok(Attempt::Blocked(Instant::now()));
+                }
+                if let Some(target_ids) = &target_ids
+                    && let Some(time) = self
+                        .check_failed_read(caller, statement, target_ids, &error)
+                        .await?
+                {
+                    self.undo_frames(id, frame_count)?;
+                    return Ok(Attempt::Blocked(time));
+                }
                 self.record_error(caller, statement, &error, is_overlapping)?;
                 return Err(error);
             }
@@ -291,15 +279,25 @@ impl Transaction {
         } else if may_take_locks {
             self.locks
                 .record_unmeasured(id, has_baseline.then(|| get_usage(command_count)));
+            if is_first_lock && self.has_committed_writes && !has_baseline {
+                self.locks.blocks.entry(id).or_default().has_foreign_counts = true;
+            }
         }
         if may_take_locks || self.may_take_locks(caller) {
             self.locks.record_statement(caller, statement);
             self.block_ends.record_statement(caller.effects);
         }
+        if let Some(block) = self.locks.blocks.get_mut(&id) {
+            block.has_deferred_setter |= output.has_deferred_setter;
+        }
         self.locks.reader_ids.insert(id);
         self.cursors.record_statement(caller);
         if caller.effects.kind == Kind::Other {
-            (self.has_functions, self.locks.has_locking_relations) = (true, None);
+            (self.has_changed_schema, self.locks.has_locking_relations) = (true, None);
+        }
+        // A rollback can change the catalog again.
+        if self.has_changed_schema {
+            self.setters = Setters::default();
         }
         if let Some(output) = table_index.and_then(|index| response.outputs.get(index))
             && self.temporary_tables.record_tables(id, output).is_err()
@@ -318,7 +316,6 @@ impl Transaction {
             self.frames.record_write(id);
         }
         self.frames.release_frames(id, caller.depth);
-        self.check_digests(digests).await?;
         self.check_lost_settings(caller, &output.settings).await?;
         Ok(Attempt::Finished(output))
     }
@@ -433,8 +430,8 @@ impl Transaction {
         self.check_failure()
     }
 
-    /// Undoes the owner's levels after the first `kept_count`, unless another connection depends on them.
-    pub(crate) async fn roll_back_block(
+    /// Undoes the owner's levels after the first `kept_count`, unless that would undo another connection's write.
+    pub(crate) fn roll_back_block(
         &mut self,
         owner: ConnectionId,
         kept_count: usize,
@@ -444,10 +441,7 @@ impl Transaction {
         {
             self.frames.release_frames(owner, kept_count);
         }
-        let digests = self.compute_digests(owner).await;
-        self.check_dependent_tables(owner, None)?;
-        self.roll_back_frames(owner, kept_count)?;
-        self.check_digests(digests).await
+        self.roll_back_frames(owner, kept_count)
     }
 
     fn roll_back_frames(

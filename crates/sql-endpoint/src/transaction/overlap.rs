@@ -22,7 +22,7 @@ use crate::error::{GuestError, find_error_code};
 use crate::frames::ConnectionId;
 use crate::literals::{list_values, quote_text, quote_texts};
 
-/// Bounds the wait of a statement that is likely to fail the invocation if it runs beside the other block.
+/// Bounds the wait of a statement that can run beside the other block only at a risk, or on another backend.
 const MAX_LONG_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 /// A wait for a lock ends this long before the handler's deadline, so that the handler can return.
 const LOCK_TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
@@ -48,7 +48,7 @@ impl Transaction {
         let deadline = self.remote.begin.handler_deadline;
         match is_injected("extend_sql_grace_period") {
             true => deadline,
-            false => caller.started_at + get_period(deadline.duration_since(caller.started_at)),
+            false => compute_wait_end(caller.started_at, deadline, get_period),
         }
     }
 
@@ -141,7 +141,7 @@ impl Transaction {
         if !self.may_take_locks(caller) {
             return self.admit_query(caller, statement).await;
         }
-        if !has_foreign_block && !self.locks.has_dependents(caller.id) {
+        if !has_foreign_block {
             return Ok(Admission::Alone);
         }
         let grace_end = match effects.cursor_use.is_some() || statement.is_continued {
@@ -177,19 +177,9 @@ impl Transaction {
         output: &[u8],
         usage: Usage,
     ) -> Result<Option<Instant>, GuestError> {
-        let dirty_ids = self.list_dirty_ids(
-            caller,
-            !is_repeatable(caller, statement),
-            target_ids,
-            &usage,
-        );
-        if !dirty_ids.is_empty()
-            && is_repeatable(caller, statement)
-            && let Some(end) = self.find_long_grace_end(caller)
-        {
-            return Ok(Some(end));
+        if self.has_dirty_read(caller, statement, target_ids, &usage) {
+            return self.repeat_later(caller, statement).map(Some);
         }
-        self.check_dependent_tables(caller.id, Some(&usage))?;
         if !self.may_take_locks(caller)
             && !usage.has_locking_view
             && usage.find_new_id(&self.locks.usage).is_none()
@@ -202,15 +192,23 @@ impl Transaction {
             output,
             usage,
         ) {
-            if is_repeatable(caller, statement) {
-                return self.block_statement(caller).map(Some);
-            }
-            let message = "a cursor that locks or writes has read a table that the open transaction \
-                block of another of the handler's connections holds; end that block first";
-            return Err(self.fail_invocation(message, true));
+            return self.repeat_later(caller, statement).map(Some);
         }
-        self.record_dependent(caller, statement, &dirty_ids);
         Ok(None)
+    }
+
+    /// Returns until when a statement waits that has run too early. A fetch fails the invocation.
+    pub(super) fn repeat_later(
+        &mut self,
+        caller: &Caller,
+        statement: &SqlStatement,
+    ) -> Result<Instant, GuestError> {
+        if is_repeatable(caller, statement) {
+            return self.block_statement(caller);
+        }
+        let message = "a cursor that locks, writes or calls a function has read a table that the open transaction \
+            block of another of the handler's connections holds; end that block first";
+        Err(self.fail_invocation(message, true))
     }
 
     /// Takes a snapshot, and returns the table `target_name` with its partitions.
@@ -338,6 +336,14 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+pub(super) fn compute_wait_end(
+    started_at: Instant,
+    deadline: Instant,
+    get_period: fn(Duration) -> Duration,
+) -> Instant {
+    started_at + get_period(deadline.duration_since(started_at))
 }
 
 /// A rollback does not move a cursor back, so a second run of a fetch would skip rows.

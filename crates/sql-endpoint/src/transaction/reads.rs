@@ -1,8 +1,7 @@
 //! Keeps a statement from acting on the uncommitted writes of another connection's block.
 //!
 //! A query of one table skips the rows that such a block has inserted, and waits for those that it has
-//! updated. Any other statement that has scanned a table of the block waits for a while, and then
-//! becomes a *dependent* of it: the invocation fails if the block's later writes or its rollback change its result.
+//! updated. Any other statement that has scanned a table of the block is undone, and waits for the block's end.
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
@@ -10,47 +9,20 @@ use std::ops::Range;
 use bytes::Bytes;
 use clonesafe_protocol::postgres::create_command;
 use clonesafe_protocol::rpc::SqlStatement;
+use tokio::time::Instant;
 
 use super::blocks::{Block, Capability, Writes};
-use super::overlap::Admission;
+use super::overlap::{Admission, is_repeatable};
 use super::row_check::Selection;
-use super::usage::{TableId, Usage};
+use super::usage::{TableId, USAGE_SQL, Usage};
 use super::{Caller, Transaction};
-use crate::budget::Charge;
 use crate::effects::{CursorUse, Kind, Target, TargetRows, list_column_names, list_names};
-use crate::error::GuestError;
-use crate::frames::ConnectionId;
+use crate::error::{GuestError, QUERY_CANCELED, find_error_code};
 use crate::lexer::Lexer;
 use crate::literals::{list_values, quote_texts};
 
-const MAX_QUERY_COUNT: usize = 32;
-/// Does not depend on the order of the rows.
-const DIGEST_SQL: &str =
-    "pg_catalog.sum(pg_catalog.hashtextextended(clonesafe_result::pg_catalog.text, 0))";
-
-/// Other connections' statements that may have seen a block's writes.
-#[derive(Default)]
-pub(super) struct Dependents {
-    queries: Vec<Query>,
-    /// The tables that were scanned by statements whose results cannot be compared.
-    table_ids: HashSet<TableId>,
-}
-
-struct Query {
-    selection: Selection,
-    table_ids: HashSet<TableId>,
-    _charge: Charge,
-}
-
-/// A block's dependent queries, each with the digest of its result.
-#[derive(Default)]
-pub(super) struct Digests(Vec<(Selection, Option<HashSet<String>>)>);
-
-impl Dependents {
-    pub(super) fn is_empty(&self) -> bool {
-        self.queries.is_empty() && self.table_ids.is_empty()
-    }
-}
+/// Evaluates each column of a query.
+const ROW_TEST_SQL: &str = "clonesafe_result::pg_catalog.text IS NULL";
 
 impl Transaction {
     /// Admits a statement that takes no lock.
@@ -63,8 +35,7 @@ impl Transaction {
         let has_hidden_reads =
             effects.has_subquery || locks.has_capability(&effects.called_names, Capability::Read);
         // It is measured all the same, since only the database can tell that it writes nothing.
-        if locks.list_foreign_blocks(caller.id).next().is_none() && !locks.has_dependents(caller.id)
-        {
+        if locks.list_foreign_blocks(caller.id).next().is_none() {
             return Ok(Admission::Alone);
         }
         let source = effects
@@ -73,6 +44,19 @@ impl Transaction {
             .filter(|_| !has_hidden_reads && !statement.is_continued);
         let source_name = source.map(|source| &statement.text[source.name.clone()]);
         let mut target_ids = self.measure_usage(caller, source_name).await?;
+        // A cursor takes its snapshot now and scans later, so its query runs here to show its tables.
+        if effects.cursor_use == Some(CursorUse::Declare)
+            && (self.locks.list_foreign_blocks(caller.id))
+                .any(|block| !block.written_ids.is_empty())
+        {
+            let values = match Selection::from_query(statement, caller.settings) {
+                Some(selection) => self.select_values(&selection, ROW_TEST_SQL).await?,
+                None => None,
+            };
+            if values.is_none() {
+                return self.block_statement(caller).map(Admission::Blocked);
+            }
+        }
         let is_written = |block: &Block| target_ids.iter().any(|id| block.written_ids.contains(id));
         let has_writer = self.locks.list_foreign_blocks(caller.id).any(is_written);
         let hidden_code = match has_writer {
@@ -197,138 +181,63 @@ impl Transaction {
         Ok((!response.has_error).then(|| list_values(&output).map(str::to_owned).collect()))
     }
 
-    /// Returns the tables with other blocks' writes that the statement before `usage` may have read.
-    pub(super) fn list_dirty_ids(
+    /// Returns whether the statement before `usage` may have read the writes of another block.
+    pub(super) fn has_dirty_read(
         &self,
         caller: &Caller,
-        is_fetch: bool,
+        statement: &SqlStatement,
         target_ids: &[TableId],
         usage: &Usage,
-    ) -> HashSet<TableId> {
+    ) -> bool {
         let (effects, locks) = (caller.effects, &self.locks);
+        let has_reading_call = locks.has_capability(&effects.called_names, Capability::Read);
         let is_dirty = |id: &TableId| {
             let (scan_count, is_target) = (
                 usage.count_scans(&locks.usage, *id),
                 target_ids.contains(id),
             );
             match effects.target.as_ref().map(|target| &target.rows) {
-                // A cursor has its snapshot from the statement that has opened it, and scans later.
-                _ if is_fetch && effects.kind == Kind::Read => false,
-                _ if effects.cursor_use == Some(CursorUse::Declare) => effects.kind == Kind::Read,
+                // A cursor has its snapshot from the statement that has opened it, but a function takes a new one.
+                _ if !is_repeatable(caller, statement) && effects.kind == Kind::Read => {
+                    has_reading_call && scan_count > 0
+                }
+                _ if effects.cursor_use == Some(CursorUse::Declare)
+                    && self.may_take_locks(caller) =>
+                {
+                    effects.kind == Kind::Read
+                }
                 _ if effects.kind == Kind::Read => scan_count > 0 && !is_target,
                 // Any other scan is that of a constraint.
-                _ if !effects.has_subquery
-                    && !locks.has_capability(&effects.called_names, Capability::Read) =>
-                {
-                    false
-                }
+                _ if !effects.has_subquery && !has_reading_call => false,
                 Some(TargetRows::Selected(_)) if is_target => scan_count > 1,
                 _ => scan_count > 0,
             }
         };
-        let ids = locks
-            .list_foreign_blocks(caller.id)
-            .flat_map(|block| &block.written_ids);
-        ids.copied().filter(is_dirty).collect()
+        let blocks = locks.list_foreign_blocks(caller.id);
+        blocks.flat_map(|block| &block.written_ids).any(is_dirty)
     }
 
-    pub(super) fn record_dependent(
+    /// Returns until when a statement waits whose `error` may come from the writes of another block.
+    pub(super) async fn check_failed_read(
         &mut self,
-        caller: &Caller,
+        caller: &Caller<'_>,
         statement: &SqlStatement,
-        dirty_ids: &HashSet<TableId>,
-    ) {
-        let effects = caller.effects;
-        let is_insert = effects
-            .target
-            .as_ref()
-            .is_some_and(|target| target.rows == TargetRows::Inserted);
-        let is_comparable = !self.may_take_locks(caller)
-            || is_insert && !self.locks.has_volatile_call(&effects.called_names);
-        let byte_count = 2 * statement.text.len() + statement.binding.len();
-        for (id, block) in &mut self.locks.blocks {
-            if *id == caller.id || block.written_ids.is_disjoint(dirty_ids) {
-                continue;
-            }
-            let Dependents { queries, table_ids } = &mut block.dependents;
-            let selection = Selection::from_query(statement, caller.settings);
-            match (selection, caller.worker.budget.charge_bytes(byte_count)) {
-                (Some(selection), Ok(_charge))
-                    if is_comparable && queries.len() < MAX_QUERY_COUNT =>
-                {
-                    queries.push(Query {
-                        selection,
-                        table_ids: dirty_ids.clone(),
-                        _charge,
-                    });
-                }
-                _ => table_ids.extend(dirty_ids),
-            }
+        target_ids: &[TableId],
+        error: &GuestError,
+    ) -> Result<Option<Instant>, GuestError> {
+        if matches!(
+            find_error_code(&error.0),
+            Some(QUERY_CANCELED | "55P03" | "40P01") | None
+        ) {
+            return Ok(None);
         }
-    }
-
-    /// Call it before a write or a rollback of the block of `id`, and `check_digests` after that.
-    pub(super) async fn compute_digests(&mut self, id: ConnectionId) -> Digests {
-        let take_dependents = |block: &mut Block| std::mem::take(&mut block.dependents);
-        let mut dependents = self
-            .locks
-            .blocks
-            .get_mut(&id)
-            .map(take_dependents)
-            .unwrap_or_default();
-        let mut digests = Digests::default();
-        for query in std::mem::take(&mut dependents.queries) {
-            let digest = self.select_digest(&query.selection).await;
-            // A result with random values cannot be compared.
-            if digest.is_some() && self.select_digest(&query.selection).await == digest {
-                digests.0.push((query.selection.clone(), digest));
-                dependents.queries.push(query);
-            } else {
-                dependents.table_ids.extend(query.table_ids);
-            }
-        }
-        if let Some(block) = self.locks.blocks.get_mut(&id) {
-            block.dependents = dependents;
-        }
-        digests
-    }
-
-    pub(super) async fn check_digests(&mut self, digests: Digests) -> Result<(), GuestError> {
-        for (selection, digest) in digests.0 {
-            if self.select_digest(&selection).await != digest {
-                return Err(self.fail_dirty_read());
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails the invocation if the block of `id` has changed a table of its dependents before
-    /// `usage`. A rollback, which has no `usage`, changes them all.
-    pub(super) fn check_dependent_tables(
-        &mut self,
-        id: ConnectionId,
-        usage: Option<&Usage>,
-    ) -> Result<(), GuestError> {
-        let is_changed = |block: &Block| {
-            let table_ids = &block.dependents.table_ids;
-            usage.map_or(!table_ids.is_empty(), |usage| {
-                (usage.list_written_ids(&self.locks.usage)).any(|id| table_ids.contains(&id))
-            })
-        };
-        match self.locks.blocks.get(&id).is_some_and(is_changed) {
-            true => Err(self.fail_dirty_read()),
-            false => Ok(()),
-        }
-    }
-
-    async fn select_digest(&mut self, selection: &Selection) -> Option<HashSet<String>> {
-        self.select_values(selection, DIGEST_SQL).await.ok()?
-    }
-
-    fn fail_dirty_read(&mut self) -> GuestError {
-        let message = "a statement may have read the uncommitted writes of another of the handler's \
-            connections, whose transaction block then changed them or rolled back; end that block first, or use its connection";
-        self.fail_invocation(message, true)
+        let query = vec![create_command(USAGE_SQL)];
+        let response = self.run_isolated(caller.settings, true, query).await?;
+        let usage = Usage::parse(&response.outputs.concat());
+        let is_dirty = self.has_dirty_read(caller, statement, target_ids, &usage);
+        is_dirty
+            .then(|| self.repeat_later(caller, statement))
+            .transpose()
     }
 }
 

@@ -12,6 +12,10 @@ use crate::literals::{list_values, quote_texts};
 use crate::setting_changes::{SettingQueries, add_queried_settings, add_reported_settings};
 use crate::settings::{Scope, Settings};
 
+/// Returns the row `setters` of `list_statement_changes`.
+const SETTERS_SQL: &str = "SELECT pg_catalog.concat('setters ', pg_catalog.encode(\
+    pg_catalog.convert_to(clonesafe_api.describe_setters(NULL)::pg_catalog.text, 'UTF8'), 'hex'))";
+
 impl Transaction {
     /// The outputs after the one at `index` are those of `queries`.
     pub(super) fn extract_output(
@@ -24,14 +28,15 @@ impl Transaction {
         let messages = response.outputs.get(index).filter(|_| !response.has_error);
         let messages = messages.ok_or_else(|| get_error(response))?.clone();
         let (mut settings, budget) = (caller.settings.clone(), &caller.worker.budget);
+        let mut has_deferred_setter = false;
         for output in response.outputs[index + 1..]
             .iter()
             .take(queries.reads.len())
         {
-            let first_row = list_values(output).next();
-            self.has_functions &= first_row != Some("none");
-            self.has_setting_code |=
-                first_row.is_some_and(|row| row == "observed" || row.ends_with("source"));
+            for row in list_values(output) {
+                self.setters.record_row(row, caller.worker);
+                has_deferred_setter |= row == "deferred";
+            }
             add_queried_settings(&mut settings, output, caller.id, budget)?;
         }
         let scope = match caller.is_implicit {
@@ -39,7 +44,25 @@ impl Transaction {
             false => Scope::Block,
         };
         add_reported_settings(&mut settings, &response.parameter_statuses, scope, budget)?;
-        Ok(StatementOutput { messages, settings })
+        Ok(StatementOutput {
+            messages,
+            settings,
+            has_deferred_setter,
+        })
+    }
+
+    /// Describes the database's code without the caller's `statement_timeout`, which can be too short
+    /// for a large catalog. Returns false if the transaction had that description, or still lacks it.
+    pub(super) async fn load_setters(&mut self, caller: &Caller<'_>) -> Result<bool, GuestError> {
+        if self.setters.is_verified() {
+            return Ok(false);
+        }
+        let query = vec![create_command(SETTERS_SQL)];
+        let response = self.run_isolated(&Settings::default(), true, query).await?;
+        for row in list_values(&response.outputs.concat()) {
+            self.setters.record_row(row, caller.worker);
+        }
+        Ok(self.setters.is_verified())
     }
 
     /// Fails the invocation if the backend has discarded settings of the caller whose names are unknown.

@@ -120,6 +120,15 @@ impl Usage {
         (self.get_table(id).scan_count).saturating_sub(before.get_table(id).scan_count)
     }
 
+    pub(super) fn count_writes(&self, id: TableId) -> u64 {
+        let table = self.get_table(id);
+        table.inserted_count + table.changed_count
+    }
+
+    pub(super) fn has_table_locks(&self) -> bool {
+        (self.tables.iter()).any(|(id, table)| *id != ADVISORY_ID && table.strong_lock_count > 0)
+    }
+
     pub(super) fn has_changed_rows(&self, before: &Self, id: TableId) -> bool {
         self.get_table(id).changed_count > before.get_table(id).changed_count
     }
