@@ -66,7 +66,7 @@ The tests are in `failover::auxiliary_files`.
 ## Wrong findings of damage
 
 A damaged member first voted as an empty one, as the one lost disk that an election of all three tolerates. Model testers found three ways in which an intact primary
-counted as damaged after a power loss, and each lost 20 of 20 rows beside one old disk. A crash inside `DROP DATABASE` or a hash index split looked like two more.
+counted as damaged after a power loss, and each lost 20 of 20 rows beside one old disk. A hash index that had just grown was a fourth, because it writes an unused page before that WAL record; such a page no longer counts.
 
 A finding now costs a copy, and never WAL. If a peer has replayed all the member's WAL, the member votes for it and keeps its data. Otherwise it takes a base backup
 of a detached peer whose position is in its own history, appends its own segments, swaps the directories atomically, and starts as an ordinary member. The
@@ -80,7 +80,8 @@ backup's own bytes take precedence, because the member's WAL may be what is dama
 | A peer streams from it | Needs a server that starts on the damaged data, and an exception to the fence. |
 
 The model tester of this fix lost rows in two ways. The segment in which the member's timeline forks was skipped if the peer had part of a record beyond it. And the peer could have orphaned pages
-of an index build, onto which no later timeline may be replayed, so members now report those. A repaired member also gives no position unless its replay reaches the last valid record of its
+of an index build, onto which no later timeline may be replayed, so members now report those. That tester also blocked an election with damage in a new timeline's first segment, before the fork, so the backup's bytes take precedence there too.
+A repaired member also gives no position unless its replay reaches the last valid record of its
 old files, so any further mistake of this kind, like a damaged record before that one, stops the election instead of losing commits.
 
 If its WAL continues neither peer's data, the election waits for the operator. A member without a valid `pg_control` still votes as an empty one: PostgreSQL

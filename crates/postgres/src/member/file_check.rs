@@ -414,6 +414,7 @@ impl FileCheck {
             let Page::Readable {
                 version,
                 durable_version,
+                may_precede_wal,
                 ..
             } = *page
             else {
@@ -421,7 +422,11 @@ impl FileCheck {
                 continue;
             };
             has_recent_page |= version > durable_version;
-            if is_relation && version > durable_version && !self.is_server_started {
+            if is_relation
+                && version > durable_version
+                && !may_precede_wal
+                && !self.is_server_started
+            {
                 let highest_lsn = self.page_lsns.entry(path.to_owned()).or_default();
                 *highest_lsn = version.max(*highest_lsn);
             }

@@ -37,6 +37,7 @@ const CHECKSUM_SEEDS: [u32; 32] = [
 const CHECKSUM_RANGE: Range<usize> = 8..10;
 const FLAGS_OFFSET: usize = 10;
 const ALL_VISIBLE_FLAG: u16 = 4;
+const HASH_PAGE_ID: u16 = 0xFF80;
 /// The number of entries and of bytes in the smallest unit of a multixact page.
 const OFFSET_GROUP: (u64, usize) = (1, 4);
 const MEMBER_GROUP: (u64, usize) = (4, 20);
@@ -52,6 +53,8 @@ pub(super) enum Page {
         /// No crash or replay leaves the page with a lower version.
         durable_version: u64,
         is_all_visible: bool,
+        /// A hash index writes an unused page at its new end before it flushes that WAL record.
+        may_precede_wal: bool,
     },
 }
 
@@ -143,10 +146,17 @@ pub(super) fn parse_relation_page(
     let durable_version = version.filter(|lsn| *lsn <= control_data.redo_lsn);
     let flags = u16::from_ne_bytes([bytes[FLAGS_OFFSET], bytes[FLAGS_OFFSET + 1]]);
     Page::Readable {
+        may_precede_wal: is_unused_hash_page(bytes),
         is_all_visible: flags & ALL_VISIBLE_FLAG != 0,
         version: version.unwrap_or(0),
         durable_version: durable_version.unwrap_or(0),
     }
+}
+
+fn is_unused_hash_page(bytes: &[u8; 8192]) -> bool {
+    let read_word = |offset: usize| u16::from_ne_bytes([bytes[offset], bytes[offset + 1]]);
+    // `pd_special`, and the special space's `hasho_flag` and `hasho_page_id`.
+    [16, 8188, 8190].map(read_word) == [8176, 0, HASH_PAGE_ID]
 }
 
 /// Transactions before `oldest_active_xid` had ended when the last checkpoint began.
@@ -164,6 +174,7 @@ fn parse_commit_log_page(bytes: &[u8], page_number: u64, oldest_active_xid: Opti
         version,
         durable_version,
         is_all_visible: false,
+        may_precede_wal: false,
     }
 }
 
@@ -187,6 +198,7 @@ fn parse_multixact_page(
         version,
         durable_version,
         is_all_visible: false,
+        may_precede_wal: false,
     }
 }
 
@@ -226,6 +238,7 @@ mod tests {
                 version,
                 durable_version,
                 is_all_visible: false,
+                may_precede_wal: false,
             };
             let page = parse_multixact_page(&[1; 8192], page_number, group, durable_end);
             assert_eq!(page, expected, "{page_number}, {group:?}, {durable_end:?}");
@@ -249,6 +262,7 @@ mod tests {
                 version: 2,
                 durable_version,
                 is_all_visible: false,
+                may_precede_wal: false,
             };
             let page = parse_commit_log_page(&bytes, page_number, oldest_active_xid);
             assert_eq!(page, expected, "{page_number}, {oldest_active_xid:?}");

@@ -141,8 +141,11 @@ impl Probe {
             // Incomplete data can be discarded, so an error must not count as evidence.
             let control_data = read_control_data(context).await;
             let marker_path = context.get_path(DATA_DIRECTORY).join(REPAIR_MARKER);
-            self.is_incomplete = control_data.is_ok_and(|data| data.is_incomplete)
-                && matches!(marker_path.try_exists(), Ok(false));
+            let is_incomplete = control_data.is_ok_and(|data| data.is_incomplete);
+            self.is_incomplete = is_incomplete && matches!(marker_path.try_exists(), Ok(false));
+            self.is_repair_incomplete = is_incomplete
+                && marker_path.exists()
+                && self.stalled_probe_count >= STALLED_RECOVERY_PROBE_COUNT;
         }
         self.recovery_segment
             .map_or(ServerState::Unavailable, |segment| {
@@ -164,7 +167,7 @@ impl Probe {
             tokio::spawn(connection);
             let statement = client.prepare(PROBE_QUERY).await.ok()?;
             self.connection = Some((client, statement));
-            self.has_connected = true;
+            (self.has_connected, self.is_repair_incomplete) = (true, false);
         }
         let (client, statement) = self.connection.as_ref()?;
         let row = client.query_one(statement, &[]).await.ok()?;

@@ -1,12 +1,13 @@
 //! Carries the WAL of unusable data over to a copy of a peer that has less.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use super::context::{Context, DATA_DIRECTORY};
+use super::file_sizes::skip_missing;
 use super::flush_record::{NO_FOLLOW, read_lsn_record};
 use super::timeline::read_history;
 use super::wal_end::find_last_record;
@@ -64,23 +65,37 @@ pub(super) async fn append_retained_wal(context: &Context, wal_files: &WalFiles)
         });
     };
     let timelines = wal_files.list_written_segments(context).await?;
-    let segments = select_segments(&timelines, staged_timeline, staged_lsn);
-    let segments = segments.map(|(id, lsn)| wal_files.format_name(id, lsn));
+    let fork = wal.history.iter().find(|entry| entry.0 == staged_timeline);
+    let mut copies = Vec::new();
+    for (timeline, lsn) in select_segments(&timelines, staged_timeline, staged_lsn) {
+        // A later timeline's first segment repeats the staged one up to the fork.
+        let shared_bytes = match timeline == staged_timeline {
+            true => wal_files.segment_bytes,
+            false => fork.map_or(0, |(_, fork_lsn)| fork_lsn.saturating_sub(lsn)),
+        };
+        let staged_path = staged_files.get_path(&wal_files.format_name(staged_timeline, lsn));
+        let name = wal_files.format_name(timeline, lsn);
+        copies.push((name, Some((staged_path, shared_bytes))));
+    }
     let histories = (staged_timeline + 1..=wal.timeline).map(|id| format!("{id:08X}.history"));
     let histories = histories.filter(|name| wal_files.get_path(name).exists());
-    let paths: Vec<_> = (segments.chain(histories))
-        .map(|name| (wal_files.get_path(&name), staged_files.get_path(&name)))
-        .collect();
+    copies.extend(histories.map(|name| (name, None)));
     let marker_path = context.get_path(STAGING_DIRECTORY).join(REPAIR_MARKER);
     let marker = match find_last_record(context, wal_files).await {
         Some((WalEnd { timeline, lsn }, true)) => format!("{timeline} {lsn}"),
         _ => String::new(),
     };
-    let account = context.account.clone();
+    let (account, files) = (context.account.clone(), wal_files.clone());
     let copy_files = move || {
-        for (source, target) in paths {
-            let contents = merge_files(&source, &target).with_path("read", &source)?;
-            write_private_file(&target, contents, &account)?;
+        for (name, staged_segment) in copies {
+            let path = files.get_path(&name);
+            let mut contents = read_file(&path).with_path("read", &path)?;
+            if let Some((path, shared_bytes)) = staged_segment {
+                let staged = skip_missing(read_file(&path)).with_path("read", &path)?;
+                let staged = staged.unwrap_or_default();
+                merge_segments(&mut contents, &staged, shared_bytes, files.segment_bytes);
+            }
+            write_private_file(&staged_files.get_path(&name), contents, &account)?;
         }
         write_private_file(&marker_path, marker, &account)
     };
@@ -114,31 +129,39 @@ async fn find_last_segment(context: &Context, wal_files: &WalFiles) -> Result<Op
     Ok(segments.max())
 }
 
-/// Returns `target`, if it exists, with the bytes of `source` in place of its trailing zeros. The
-/// copy needs its own WAL to become consistent, and `source` may be damaged in that range.
-fn merge_files(source: &Path, target: &Path) -> io::Result<Vec<u8>> {
-    let read_file = |path: &Path| -> io::Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        let mut options = File::options();
-        (options.read(true).custom_flags(NO_FOLLOW).open(path)?).read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    let mut contents = read_file(source)?;
-    if fs::exists(target)? {
-        let staged = read_file(target)?;
-        let length = staged
-            .iter()
-            .rposition(|byte| *byte != 0)
-            .map_or(0, |index| index + 1);
-        contents.resize(staged.len(), 0);
-        contents[..length].copy_from_slice(&staged[..length]);
-    }
-    Ok(contents)
+fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut options) = (Vec::new(), File::options());
+    (options.read(true).custom_flags(NO_FOLLOW).open(path)?).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Overwrites the start of `contents` with the first `shared_bytes` of `staged`, without its trailing
+/// zeros. The copy needs that WAL to become consistent, and the member's own may be damaged there.
+fn merge_segments(contents: &mut Vec<u8>, staged: &[u8], shared_bytes: u64, segment_bytes: u64) {
+    let convert_size = |size| usize::try_from(size).expect("a 64-bit machine");
+    let last_index = staged.iter().rposition(|byte| *byte != 0);
+    let length = last_index.map_or(0, |index| index + 1);
+    let length = length.min(convert_size(shared_bytes.min(segment_bytes)));
+    contents.resize(convert_size(segment_bytes), 0);
+    contents[..length].copy_from_slice(&staged[..length]);
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn staged_bytes_replace_the_members_own_up_to_their_end_or_the_fork() {
+        for (shared_bytes, expected) in [
+            (0, [9, 9, 9, 9, 0]),
+            (2, [1, 0, 9, 9, 0]),
+            (7, [1, 0, 1, 9, 0]),
+        ] {
+            let mut contents = vec![9; 4];
+            merge_segments(&mut contents, &[1, 0, 1, 0, 0], shared_bytes, 5);
+            assert_eq!(contents, expected, "{shared_bytes} shared bytes");
+        }
+    }
 
     #[test]
     fn later_timeline_is_copied_from_its_fork_even_before_the_last_staged_segment() {

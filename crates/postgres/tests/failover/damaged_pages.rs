@@ -297,6 +297,22 @@ async fn pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage() {
 }
 
 #[tokio::test]
+async fn page_that_a_hash_index_has_allocated_before_a_crash_is_no_damage() {
+    let (mut scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let statement = "CREATE TABLE keys (id int); CREATE INDEX ON keys USING hash (id)";
+    client.batch_execute(statement).await.unwrap();
+    let statements = ["BEGIN", "INSERT INTO keys SELECT generate_series(1, 5000)"];
+    let former = lose_wal_of_statements(&mut scenario, &statements).await;
+    scenario.assert_amount_on_all_members("1").await;
+    let log = scenario.cluster.read_log(former);
+    assert!(
+        !log.contains("is damaged"),
+        "a page counted as damaged: {log}"
+    );
+}
+
+#[tokio::test]
 async fn primary_with_orphaned_pages_skips_their_numbers_and_copies_its_successor() {
     let (mut cluster, writer, [former, first, second]) = start_writing("").await;
     let client = cluster.connect_member(former).await;
