@@ -20,7 +20,7 @@ Data from a plain server is refused if its `restore_command` leads to a later ti
 
 The tester of this fix found that `up` checked only a member's backup, and paused for good at a recovery target. It now checks every archive, promotes at the target, and
 removes the target at its next start. A segment that was missing elsewhere still lost 97 of 552 payments. Finding it beforehand would fetch the archive twice, so the next 64 segments
-are probed after the recovery. A longer gap on the last timeline, or a damaged segment, still ends a recovery without an error.
+are probed after the recovery. [That check was later replaced](bug-recovery-ends-before-its-archive.md).
 
 `postgres --single` would need no polling, but makes no restartpoints, and so keeps the whole archive in `pg_wal`. The recovery runs with `archive_mode` off, or
 a recovery to an early target would archive a timeline that outranks the real one.

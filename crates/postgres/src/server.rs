@@ -69,7 +69,10 @@ impl PrivateServer {
             if !read_settings(&directory.path)?.contains("recovery_target_action") {
                 recovery_options.push("--recovery_target_action=promote".to_owned());
             }
-        } else if !is_base_backup(&directory.path) {
+        } else if is_base_backup(&directory.path) {
+            // It can name the archive of an earlier restore, which says nothing about this backup.
+            remove_settings(&directory.path, &account, &["restore_command"])?;
+        } else {
             // The next backup would have them, and its recovery would end at this one's target.
             remove_settings(&directory.path, &account, &["recovery_target"])?;
         }
@@ -122,9 +125,14 @@ impl PrivateServer {
         wait_for_connection(&url, timeout).await
     }
 
-    /// Refuses restored data whose recovery has ended at a gap in the WAL archive.
+    /// Refuses restored data whose recovery has ended before the end of the WAL archive. Other data loses
+    /// its `restore_command`, so that neither a later start nor a later backup depends on that archive.
     pub fn check_recovery(&self) -> Result<()> {
-        ArchiveRecovery::open_directory(&self.directory)?.check_recovered_history()
+        let recovery = ArchiveRecovery::open_directory(&self.directory)?;
+        if recovery.has_archive()? {
+            recovery.check_recovered_history()?;
+        }
+        remove_settings(&self.directory.path, &self.account, &["restore_command"])
     }
 
     /// Returns whether the data is a base backup on which no server has started.

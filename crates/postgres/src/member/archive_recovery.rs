@@ -3,6 +3,7 @@
 //! A term that promotes nobody leaves no history file in the archive, and PostgreSQL's search for the
 //! latest timeline ends at the first such gap without an error. So this module does that search.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -12,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::context::DATA_DIRECTORY;
 use super::control_data::{ControlData, parse_control_data};
+use super::identity::is_seed;
 use super::timeline::parse_history;
 use crate::account::Account;
 use crate::election::History;
@@ -23,13 +25,11 @@ use crate::restored_settings::{
     has_recovery_signal, read_settings, remove_settings, suspend_archiving,
 };
 
-/// The search ends after this many consecutive timelines without a history file.
+/// The search of an archive that cannot be listed ends after this many consecutive skipped timelines.
 const MAX_SKIPPED_TIMELINE_COUNT: u32 = 1024;
-/// How far past the end of a recovery the archive is searched for later WAL.
-const MAX_MISSING_SEGMENT_COUNT: u64 = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Receives the files that are fetched before the recovery.
-const FETCH_DIRECTORY: &str = "fetched-wal";
+/// Receives the files that are fetched for a check.
+pub(super) const FETCH_DIRECTORY: &str = "fetched-wal";
 const TARGET_SETTINGS: [&str; 5] = ["", "_lsn", "_name", "_time", "_xid"];
 
 /// Runs each argument after the data directory, and prints its exit status. Like PostgreSQL, it takes a
@@ -40,9 +40,9 @@ const FETCH_SCRIPT: &str = r#"cd "$0" && for command; do
 
 /// The stopped data of a server, and the archive that its settings name.
 pub(crate) struct ArchiveRecovery {
-    directory: PathBuf,
-    program_directory: PathBuf,
-    account: Account,
+    pub(super) directory: PathBuf,
+    pub(super) program_directory: PathBuf,
+    pub(super) account: Account,
 }
 
 impl ArchiveRecovery {
@@ -65,8 +65,12 @@ impl ArchiveRecovery {
             self.run_server(timeline)?;
             self.check_recovered_history()?;
         } else {
-            self.check_recovered_history()?;
-            self.check_recovered_timeline()?;
+            if self.has_archive()? {
+                self.check_recovered_history()?;
+                self.check_recovered_timeline()?;
+            } else {
+                self.check_reached_timeline()?;
+            }
             suspend_archiving(&self.directory, &self.account)?;
         }
         // A member is a standby at each start, and would stop its replay at the target or the timeline.
@@ -77,66 +81,28 @@ impl ArchiveRecovery {
         )
     }
 
-    /// Refuses data whose recovery has ended at a missing segment, which is no error to PostgreSQL.
-    pub(crate) fn check_recovered_history(&self) -> Result<()> {
-        // The caller refuses data without a valid control file.
-        let Ok(control_data) = self.read_control_data() else {
-            return Ok(());
-        };
-        let name = format!(
-            "data/pg_wal/{:08X}.history",
-            control_data.checkpoint_timeline
-        );
-        let text = fs::read_to_string(self.directory.join(name)).unwrap_or_default();
-        let segment_bytes = control_data.wal_segment_bytes;
-        let history = parse_history(&text).unwrap_or_default();
-        let is_untargeted = text.trim_end().ends_with("no recovery target specified");
-        let Some(&(timeline, end_lsn)) = history.first().filter(|_| is_untargeted) else {
-            return Ok(());
-        };
-        // The history names the timeline that the recovery was heading for, also if it ended earlier.
-        if let Some((_, switch_lsn)) = history.get(1)
-            && end_lsn + segment_bytes <= switch_lsn - switch_lsn % segment_bytes
-        {
-            return Err(PostgresError::IncompleteRecovery(
-                "the data's recovery ended at a missing segment, before a later timeline; complete \
-                 the archive or set recovery_target_timeline to the timeline of its last segment, \
-                 and start again from the base backup with recovery.signal"
-                    .to_owned(),
-            ));
-        }
-        if !read_settings(&self.directory)?.contains("restore_command") {
+    /// Without its archive, such data cannot be told from that of an archive which lagged at a failover.
+    fn check_reached_timeline(&self) -> Result<()> {
+        let end = self.read_recovery_end();
+        if is_seed(&self.directory) || !end.is_some_and(|end| end.is_before_target_timeline()) {
             return Ok(());
         }
-        let format_name = |number| format_segment_name(timeline, number, &control_data);
-        // The last record can begin in the segment before the missing one.
-        let mut number = end_lsn / segment_bytes;
-        number += u64::from(self.has_archived_file(&format_name(number))?);
-        let name = format_name(number);
-        for later_number in number + 1..=number + MAX_MISSING_SEGMENT_COUNT {
-            if !self.has_archived_file(&format_name(later_number))? {
-                continue;
-            }
-            // The archive of a database that still runs has grown since the recovery.
-            if self.has_archived_file(&name)? {
-                break;
-            }
-            return Err(PostgresError::IncompleteRecovery(format!(
-                "the recovery ended before {name}, which the archive lacks although it has later WAL; \
-                 complete it and start again from the base backup, or remove restore_command to do \
-                 without the later commits"
-            )));
-        }
-        Ok(())
+        Err(PostgresError::IncompleteRecovery(
+            "the data's recovery ended at a missing segment, before a later timeline; start again \
+             from the base backup with recovery.signal, or set restore_command in postgresql.auto.conf \
+             to have the archive checked"
+                .to_owned(),
+        ))
+    }
+
+    /// Only `postgresql.auto.conf` reaches a member, and other files may not be valid on this machine.
+    pub(crate) fn has_archive(&self) -> Result<bool> {
+        Ok(read_settings(&self.directory)?.contains("restore_command")
+            && !self.read_setting("restore_command")?.is_empty())
     }
 
     fn check_recovered_timeline(&self) -> Result<()> {
-        // Only this file's settings reach a member, and the others may not be valid on this machine.
-        if !read_settings(&self.directory)?.contains("restore_command")
-            || self.read_setting("restore_command")?.is_empty()
-            || self.read_setting("recovery_target_timeline")? != "latest"
-            || self.has_target()?
-        {
+        if self.read_setting("recovery_target_timeline")? != "latest" || self.has_target()? {
             return Ok(());
         }
         match self.find_later_timeline(&self.read_control_data()?)? {
@@ -190,9 +156,7 @@ impl ArchiveRecovery {
             return self.check_first_segment(control_data);
         }
         // PostgreSQL itself refuses a timeline without a history.
-        let content = self
-            .fetch_files(&[format!("{timeline:08X}.history")])?
-            .remove(0);
+        let content = self.fetch_file(&format!("{timeline:08X}.history"))?;
         let history = parse_history(&String::from_utf8_lossy(&content.unwrap_or_default()));
         self.check_timeline_switches(timeline, &history.unwrap_or_default(), control_data)
     }
@@ -201,19 +165,26 @@ impl ArchiveRecovery {
     fn find_later_timeline(&self, control_data: &ControlData) -> Result<Option<(u32, History)>> {
         tracing::info!("searching the WAL archive for its newest timeline");
         // Only a member has this file, and only a member's archive skips timelines.
-        let max_skipped_count = match self.directory.join("data/postgresql.base.conf").exists() {
-            true => MAX_SKIPPED_TIMELINE_COUNT,
-            false => 1,
+        let is_member = self.directory.join("data/postgresql.base.conf").exists();
+        let (max_skipped_count, names) = match is_member {
+            true => (MAX_SKIPPED_TIMELINE_COUNT, self.list_archive()?),
+            false => (1, Vec::new()),
         };
+        let parse_timeline =
+            |name: &String| u32::from_str_radix(name.split_once(".history")?.0, 16).ok();
+        let listed_timelines = BTreeSet::from_iter(names.iter().filter_map(parse_timeline));
         let mut newest = None;
         let mut first_timeline = control_data.checkpoint_timeline + 1;
         loop {
             let known_timeline = newest
                 .as_ref()
                 .map_or(control_data.checkpoint_timeline, |(timeline, _)| *timeline);
-            let timelines = first_timeline..known_timeline + 1 + max_skipped_count;
+            let mut timelines = first_timeline..known_timeline + 1 + max_skipped_count;
             if timelines.is_empty() {
-                return Ok(newest);
+                let Some(&timeline) = listed_timelines.range(first_timeline..).next() else {
+                    return Ok(newest);
+                };
+                timelines = timeline..timeline + 1;
             }
             first_timeline = timelines.end;
             let format_name = |timeline| format!("{timeline:08X}.history");
@@ -273,7 +244,24 @@ impl ArchiveRecovery {
     }
 
     fn has_archived_file(&self, name: &str) -> Result<bool> {
-        Ok(self.fetch_files(&[name.to_owned()])?.remove(0).is_some())
+        Ok(self.fetch_file(name)?.is_some())
+    }
+
+    pub(super) fn fetch_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.fetch_files(&[name.to_owned()])?.remove(0))
+    }
+
+    /// Returns the file names in each directory that `restore_command` names as `DIRECTORY/%f`. The command
+    /// cannot list an archive itself. Only a name that it can fetch counts as archived.
+    pub(super) fn list_archive(&self) -> Result<Vec<String>> {
+        let template = self.read_setting("restore_command")?;
+        let data_directory = self.directory.join(DATA_DIRECTORY);
+        let words = template.split(|character| " \t'\"<=".contains(character));
+        let paths = words.filter_map(|word| Some(data_directory.join(word.split_once("/%f")?.0)));
+        let entries = paths.flat_map(fs::read_dir).flatten().flatten();
+        Ok(Vec::from_iter(
+            entries.filter_map(|entry| entry.file_name().into_string().ok()),
+        ))
     }
 
     /// Returns the content of each file that the archive has.
@@ -352,7 +340,7 @@ impl ArchiveRecovery {
         Ok(output.trim_end_matches('\n').to_owned())
     }
 
-    fn read_control_data(&self) -> Result<ControlData> {
+    pub(super) fn read_control_data(&self) -> Result<ControlData> {
         let mut command = self.create_command("pg_controldata");
         parse_control_data(&run_program("pg_controldata", &mut command)?)
     }
@@ -375,7 +363,11 @@ fn expand_command(template: &str, name: &str) -> String {
     Vec::from_iter(template.split("%%").map(expand_part)).join("%")
 }
 
-fn format_segment_name(timeline: u32, number: u64, control_data: &ControlData) -> String {
+pub(super) fn format_segment_name(
+    timeline: u32,
+    number: u64,
+    control_data: &ControlData,
+) -> String {
     let segments_per_id = (1 << 32) / control_data.wal_segment_bytes;
     let (high, low) = (number / segments_per_id, number % segments_per_id);
     format!("{timeline:08X}{high:08X}{low:08X}")

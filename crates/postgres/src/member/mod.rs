@@ -1,6 +1,7 @@
 //! One member of a replicated database: PostgreSQL, Patroni, etcd and the agent that runs them.
 
 mod agent;
+mod archive_end;
 mod archive_recovery;
 mod config;
 mod context;

@@ -14,10 +14,10 @@ use super::timeline::format_lsn;
 use crate::election::Position;
 use crate::error::{IoContext, PostgresError, Result};
 
-const PAGE_BYTES: u64 = 8192;
+pub(super) const PAGE_BYTES: u64 = 8192;
 /// The offsets of `xlp_pageaddr` and `xlp_rem_len` in a page's header.
-const PAGE_ADDRESS_OFFSET: u64 = 8;
-const REMAINING_LENGTH_OFFSET: u64 = 16;
+pub(super) const PAGE_ADDRESS_OFFSET: u64 = 8;
+pub(super) const REMAINING_LENGTH_OFFSET: u64 = 16;
 /// Timeline and segment number in hexadecimal.
 pub(super) const SEGMENT_NAME_LENGTH: usize = 24;
 pub(super) const DUMP_PROGRAM: &str = "pg_waldump";

@@ -35,6 +35,15 @@ async fn resume_writes(cluster: &Cluster) {
 
 #[tokio::test]
 async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
+    restore_from_archive(false).await;
+}
+
+#[tokio::test]
+async fn restore_replays_the_archive_onto_a_snapshot_of_a_whole_member() {
+    restore_from_archive(true).await;
+}
+
+async fn restore_from_archive(has_member_files: bool) {
     let archive_directory = tempfile::tempdir().unwrap();
     let archive = archive_directory.path();
     fs::set_permissions(archive, Permissions::from_mode(0o777)).unwrap();
@@ -71,10 +80,14 @@ async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
 
     (0..MEMBER_COUNT).for_each(|index| fs::remove_dir_all(cluster.get_directory(index)).unwrap());
     let directory = cluster.get_directory(0);
-    // A base backup has neither the member's records nor its marker.
-    fs::create_dir(&directory).unwrap();
-    fs::rename(backup_directory.join("data"), directory.join("data")).unwrap();
-    fs::remove_file(directory.join("data/global/pgsql_tmp_clonesafe_member")).unwrap();
+    if has_member_files {
+        fs::rename(backup_directory, &directory).unwrap();
+    } else {
+        // A base backup has neither the member's records nor its marker.
+        fs::create_dir(&directory).unwrap();
+        fs::rename(backup_directory.join("data"), directory.join("data")).unwrap();
+        fs::remove_file(directory.join("data/global/pgsql_tmp_clonesafe_member")).unwrap();
+    }
     let set_archive = |path: &Path| {
         let settings = format!(
             "archive_mode = on\nrestore_command = 'cp {}/%f %p'\n",

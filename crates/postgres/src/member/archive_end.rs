@@ -1,0 +1,185 @@
+//! Checks that a recovery has reached the end of its archive. To PostgreSQL, a missing or damaged
+//! segment is that end, and no error.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::iter::successors;
+
+use super::archive_recovery::{ArchiveRecovery, FETCH_DIRECTORY, format_segment_name};
+use super::control_data::ControlData;
+use super::timeline::{format_lsn, parse_history};
+use super::wal_files::{
+    DUMP_PROGRAM, PAGE_ADDRESS_OFFSET, PAGE_BYTES, REMAINING_LENGTH_OFFSET, SEGMENT_NAME_LENGTH,
+};
+use crate::election::History;
+use crate::error::{PostgresError, Result};
+use crate::files::{create_private_directory, remove_path, write_private_file};
+use crate::installation::run_program;
+use crate::restored_settings::is_base_backup;
+
+/// This many segments after the end of a recovery are all probed, and later ones at growing distances.
+const DENSE_PROBE_COUNT: u64 = 64;
+const MAX_PROBE_OFFSET: u64 = 1 << 16;
+/// The size of the header of a segment's first page.
+const MAX_HEADER_BYTES: u64 = 40;
+
+/// Where the last recovery of some data has ended, if it had no target.
+pub(super) struct RecoveryEnd {
+    lsn: u64,
+    /// The timeline that the recovery was heading for, also if it ended on an earlier one.
+    target_timeline: u32,
+    /// Of `target_timeline`.
+    history: History,
+    control_data: ControlData,
+}
+
+impl RecoveryEnd {
+    /// Returns whether a whole segment lies between the end and the start of the target timeline.
+    pub(super) fn is_before_target_timeline(&self) -> bool {
+        let segment_bytes = self.control_data.wal_segment_bytes;
+        (self.history.first())
+            .is_some_and(|(_, lsn)| self.lsn + segment_bytes <= lsn - lsn % segment_bytes)
+    }
+
+    fn get_segment_number(&self, lsn: u64) -> u64 {
+        lsn / self.control_data.wal_segment_bytes
+    }
+
+    /// The segment of a switch belongs to the later timeline.
+    fn format_name(&self, number: u64) -> String {
+        let entries = self.history.iter();
+        let entries = entries.take_while(|(_, lsn)| self.get_segment_number(*lsn) > number);
+        let timeline = entries.last().map_or(self.target_timeline, |entry| entry.0);
+        format_segment_name(timeline, number, &self.control_data)
+    }
+
+    /// Returns whether a record starts in a later page of the segment `number`. A segment that was copied
+    /// from `pg_wal` can end in an incomplete record, or have the pages of an earlier segment.
+    fn has_later_record(&self, number: u64, content: &[u8]) -> bool {
+        let first_lsn = number * self.control_data.wal_segment_bytes;
+        let pages = content.as_chunks::<{ PAGE_BYTES as usize }>().0;
+        let page_lsns = (first_lsn..).step_by(PAGE_BYTES as usize);
+        pages.iter().zip(page_lsns).any(|(page, page_lsn)| {
+            let read_field = |offset: u64| &page[offset as usize..];
+            let remaining_length = read_field(REMAINING_LENGTH_OFFSET).first_chunk().copied();
+            page_lsn > self.lsn
+                && read_field(PAGE_ADDRESS_OFFSET).starts_with(&page_lsn.to_ne_bytes())
+                && (remaining_length.map(u32::from_ne_bytes))
+                    .is_some_and(|length| u64::from(length) < PAGE_BYTES - MAX_HEADER_BYTES)
+        })
+    }
+}
+
+impl ArchiveRecovery {
+    pub(super) fn read_recovery_end(&self) -> Option<RecoveryEnd> {
+        if is_base_backup(&self.directory) {
+            return None;
+        }
+        // The caller refuses data without a valid control file.
+        let control_data = self.read_control_data().ok()?;
+        let timeline = control_data.checkpoint_timeline;
+        let name = format!("data/pg_wal/{timeline:08X}.history");
+        let text = fs::read_to_string(self.directory.join(name)).ok()?;
+        let history = parse_history(&text)?;
+        let (&(target_timeline, lsn), history) = history.split_first()?;
+        let is_untargeted = text.trim_end().ends_with("no recovery target specified");
+        is_untargeted.then(|| RecoveryEnd {
+            lsn,
+            target_timeline,
+            history: history.to_vec(),
+            control_data,
+        })
+    }
+
+    /// Refuses data whose archive has WAL after the end of its recovery.
+    pub(crate) fn check_recovered_history(&self) -> Result<()> {
+        let Some(end) = self.read_recovery_end() else {
+            return Ok(());
+        };
+        if !self.has_later_wal(&end)? {
+            return Ok(());
+        }
+        // Without a cause, the archive of a database that still runs has grown since the recovery.
+        let Some(cause) = self.describe_unreadable_wal(&end)? else {
+            return Ok(());
+        };
+        let remedy = match end.is_before_target_timeline() {
+            true => "also set recovery_target_timeline to the timeline of that segment",
+            false => "remove restore_command",
+        };
+        Err(PostgresError::IncompleteRecovery(format!(
+            "the recovery ended at {}, {cause}; repair the archive and start again from the base \
+             backup with recovery.signal. To do without the later commits, {remedy}",
+            format_lsn(end.lsn)
+        )))
+    }
+
+    fn has_later_wal(&self, end: &RecoveryEnd) -> Result<bool> {
+        let first_number = end.get_segment_number(end.lsn);
+        let get_step = |offset| match offset < DENSE_PROBE_COUNT {
+            true => 1,
+            false => offset / 8,
+        };
+        let offsets = successors(Some(0), |offset| Some(offset + get_step(*offset)));
+        let offsets = offsets.take_while(|offset| *offset <= MAX_PROBE_OFFSET);
+        let mut numbers = BTreeSet::from_iter(offsets.map(|offset| first_number + offset));
+        for (_, switch_lsn) in end.history.iter().filter(|(_, lsn)| *lsn > end.lsn) {
+            let number = end.get_segment_number(*switch_lsn);
+            numbers.extend(number..number + DENSE_PROBE_COUNT);
+        }
+        let segments_per_id = (1 << 32) / end.control_data.wal_segment_bytes;
+        let parse_number = |name: &String| {
+            let id = u64::from_str_radix(name.get(8..SEGMENT_NAME_LENGTH)?, 16).ok()?;
+            let number = (id >> 32) * segments_per_id + (id & 0xffff_ffff);
+            (number > first_number && name.starts_with(&end.format_name(number))).then_some(number)
+        };
+        numbers.extend(self.list_archive()?.iter().filter_map(parse_number));
+        for number in numbers {
+            let content = self.fetch_file(&end.format_name(number))?;
+            if content.is_some_and(|content| end.has_later_record(number, &content)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns why the archive has no valid record at `end`, or `None` if it has one.
+    fn describe_unreadable_wal(&self, end: &RecoveryEnd) -> Result<Option<String>> {
+        let end_number = end.get_segment_number(end.lsn);
+        let (mut segments, mut missing_name) = (Vec::new(), None);
+        // If a switch's segment is missing, the recovery reads the earlier timeline's to its end.
+        for number in end.get_segment_number(end.lsn - 1)..=end_number + 2 {
+            let name = end.format_name(number);
+            let Some(content) = self.fetch_file(&name)? else {
+                missing_name = Some(name);
+                break;
+            };
+            segments.push((number, content));
+        }
+        let describe_gap =
+            |name| format!("before {name}, which the archive lacks although it has later WAL");
+        if segments.iter().all(|(number, _)| *number < end_number) {
+            return Ok(missing_name.map(describe_gap));
+        }
+        let directory = self.directory.join(FETCH_DIRECTORY);
+        create_private_directory(&directory, &self.account)?;
+        // `pg_waldump` reads the files of one timeline.
+        for (number, content) in segments {
+            let name = format_segment_name(1, number, &end.control_data);
+            write_private_file(&directory.join(name), content, &self.account)?;
+        }
+        let program = self.program_directory.join(DUMP_PROGRAM);
+        let mut command = self.account.create_command(program, "KILL");
+        command.args(["--limit=1", "--start", &format_lsn(end.lsn), "--path"]);
+        let result = run_program(DUMP_PROGRAM, command.arg(&directory));
+        remove_path(&directory)?;
+        let Err(error) = result else { return Ok(None) };
+        Ok(Some(match missing_name {
+            Some(name) if error.to_string().contains("could not find file") => describe_gap(name),
+            _ => format!(
+                "because the archive's {} or the next segment is damaged ({error})",
+                end.format_name(end_number)
+            ),
+        }))
+    }
+}

@@ -1,0 +1,271 @@
+//! A restore either reaches the end of its WAL archive, or is refused.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use clonesafe_postgres::{
+    PrivateServer, ServerSize, TemporaryServer, accept_data_loss, find_postgres_directory,
+};
+use clonesafe_transport::ReservedPort;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio_postgres::{Client, NoTls};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const DIRECTORY_COMMAND: &str = "cp ../../archive/%f %p";
+/// Names no directory, like the command of a backup tool.
+const OPAQUE_COMMAND: &str = "cd ../../archive && cp %f ../restored/data/%p";
+/// Its successor is beyond the search from timeline 1.
+const LAST_PROBED_TIMELINE: u32 = 1025;
+
+/// A base backup, and an archive whose later segments have one row each.
+struct Backup {
+    directory: TempDir,
+    /// The name of each of those segments, and the LSN of a record in it.
+    segments: Vec<(String, String)>,
+}
+
+fn run_command(command: &mut Command) {
+    let status = command.status().unwrap();
+    assert!(status.success(), "{command:?} ended with {status}");
+}
+
+async fn connect_database(url: &str) -> Client {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+async fn query_text(client: &Client, sql: &str) -> String {
+    client.query_one(sql, &[]).await.unwrap().get(0)
+}
+
+impl Backup {
+    async fn create_backup(segment_count: usize) -> Self {
+        let server = TemporaryServer::start().await.unwrap();
+        let client = connect_database(server.get_url()).await;
+        let script = "SELECT pg_create_physical_replication_slot('archive', true)";
+        client.batch_execute(script).await.unwrap();
+        client.batch_execute("CREATE TABLE rows ()").await.unwrap();
+        let data_path = PathBuf::from(query_text(&client, "SHOW data_directory").await);
+        let directory = TempDir::new().unwrap();
+        let path = directory.path();
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+        let program_directory = find_postgres_directory(&data_path).unwrap();
+        run_command(
+            Command::new(program_directory.join("pg_basebackup"))
+                .args(["--checkpoint=fast", "--no-sync", "--dbname"])
+                .args([server.get_url(), "--pgdata"])
+                .arg(path.join("backup")),
+        );
+        fs::copy(data_path.with_file_name("password"), path.join("password")).unwrap();
+        let mut segments = Vec::new();
+        for _ in 0..segment_count {
+            // The messages fill several pages before the commit.
+            let script = "INSERT INTO rows DEFAULT VALUES;
+                SELECT pg_logical_emit_message(true, '', repeat('x', 999)) FROM generate_series(1, 40)";
+            client.batch_execute(script).await.unwrap();
+            let lsn = query_text(&client, "SELECT pg_current_wal_insert_lsn()::text").await;
+            let name = query_text(&client, "SELECT pg_walfile_name(pg_switch_wal())").await;
+            segments.push((name, lsn));
+        }
+        fs::create_dir(path.join("archive")).unwrap();
+        let last_name = &segments[segment_count - 1].0;
+        for entry in fs::read_dir(data_path.join("pg_wal")).unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            if name.len() == last_name.len() && name <= *last_name {
+                let source = data_path.join("pg_wal").join(&name);
+                fs::copy(source, path.join("archive").join(name)).unwrap();
+            }
+        }
+        run_command(
+            Command::new("chown")
+                .args(["-R", "--reference"])
+                .args([&data_path, path]),
+        );
+        Self {
+            directory,
+            segments,
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn get_segment_path(&self, index: usize) -> PathBuf {
+        self.get_path("archive").join(&self.segments[index].0)
+    }
+
+    fn remove_segments(&self, indexes: impl Iterator<Item = usize>) {
+        indexes.for_each(|index| fs::remove_file(self.get_segment_path(index)).unwrap());
+    }
+
+    /// Overwrites `length` bytes from the middle of a segment's second page.
+    fn zero_bytes(&self, index: usize, length: usize) {
+        let path = self.get_segment_path(index);
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&vec![0; length], 12_000).unwrap();
+    }
+
+    /// Makes the archive that of a member, which has switched to `timeline` in the segment `index`.
+    fn switch_timeline(&self, index: usize, timeline: u32) {
+        fs::write(self.get_path("backup/postgresql.base.conf"), "").unwrap();
+        let (archive, lsn) = (self.get_path("archive"), &self.segments[index].1);
+        let history = format!("1\t{lsn}\tno recovery target specified\n");
+        fs::write(archive.join(format!("{timeline:08X}.history")), history).unwrap();
+        for (name, _) in &self.segments[index..] {
+            let path = archive.join(name);
+            if path.exists() {
+                fs::rename(path, archive.join(format!("{timeline:08X}{}", &name[8..]))).unwrap();
+            }
+        }
+    }
+
+    fn copy_backup(&self, restore_command: &str) -> PathBuf {
+        let directory = self.get_path("restored");
+        fs::create_dir(&directory).unwrap();
+        let data_path = directory.join("data");
+        fs::rename(self.get_path("backup"), &data_path).unwrap();
+        fs::rename(self.get_path("password"), directory.join("password")).unwrap();
+        fs::write(data_path.join("recovery.signal"), "").unwrap();
+        let settings = format!("restore_command = '{restore_command}'\n");
+        fs::write(data_path.join("postgresql.auto.conf"), settings).unwrap();
+        directory
+    }
+
+    /// Returns the number of restored rows, or the refusal.
+    async fn restore_backup(&self, restore_command: &str) -> Result<usize, String> {
+        let directory = self.copy_backup(restore_command);
+        let result = accept_data_loss(&directory).map_err(|error| error.to_string());
+        assert_eq!(
+            accept_data_loss(&directory).is_ok(),
+            result.is_ok(),
+            "a second call has another result than {result:?}"
+        );
+        result?;
+        count_rows(&directory, || {}).await
+    }
+}
+
+/// Starts a single server as `up` does. `before_check` runs after its recovery.
+async fn count_rows(directory: &Path, before_check: impl Fn()) -> Result<usize, String> {
+    let port = ReservedPort::pick().unwrap();
+    let server = PrivateServer::prepare(directory, port.get_address().port(), ServerSize::Small);
+    let server = server.unwrap();
+    let mut postmaster = server.create_command().unwrap().spawn().unwrap();
+    server.wait_until_writable(TIMEOUT).await.unwrap();
+    before_check();
+    let client = connect_database(server.get_url()).await;
+    let row_count = client.query("TABLE rows", &[]).await.unwrap().len();
+    let result = server.check_recovery().map_err(|error| error.to_string());
+    kill_process(Pid::from_child(&postmaster), Signal::QUIT).unwrap();
+    postmaster.wait().unwrap();
+    result.map(|()| row_count)
+}
+
+fn assert_refusal(result: Result<usize, String>, text: &str) {
+    assert!(
+        result.as_ref().is_err_and(|message| message.contains(text)),
+        "the restore was not refused with {text:?}: {result:?}"
+    );
+}
+
+#[tokio::test]
+async fn archive_that_lagged_at_a_failover_is_restored_to_its_end() {
+    let backup = Backup::create_backup(5).await;
+    backup.remove_segments(2..5);
+    backup.switch_timeline(4, 3);
+    assert_eq!(backup.restore_backup(DIRECTORY_COMMAND).await, Ok(2));
+}
+
+#[tokio::test]
+async fn gap_before_a_later_timeline_is_refused() {
+    let backup = Backup::create_backup(5).await;
+    backup.remove_segments(1..2);
+    backup.switch_timeline(4, 3);
+    let result = backup.restore_backup(OPAQUE_COMMAND).await;
+    assert_refusal(result, "which the archive lacks");
+}
+
+#[tokio::test]
+async fn damaged_segment_is_refused() {
+    for index in [1, 2] {
+        let backup = Backup::create_backup(3).await;
+        backup.zero_bytes(index, 8);
+        let result = backup.restore_backup(OPAQUE_COMMAND).await;
+        assert_refusal(result, "is damaged");
+    }
+}
+
+#[tokio::test]
+async fn last_segment_that_was_copied_before_its_end_is_restored() {
+    let backup = Backup::create_backup(3).await;
+    backup.zero_bytes(2, 500_000);
+    assert_eq!(backup.restore_backup(DIRECTORY_COMMAND).await, Ok(2));
+}
+
+#[tokio::test]
+async fn long_gap_in_a_directory_is_refused() {
+    let backup = Backup::create_backup(68).await;
+    backup.remove_segments(1..67);
+    let result = backup.restore_backup(DIRECTORY_COMMAND).await;
+    assert_refusal(result, "which the archive lacks");
+}
+
+#[tokio::test]
+async fn long_gap_before_several_segments_is_refused_without_a_listing() {
+    let backup = Backup::create_backup(75).await;
+    backup.remove_segments(1..67);
+    let result = backup.restore_backup(OPAQUE_COMMAND).await;
+    assert_refusal(result, "which the archive lacks");
+}
+
+#[tokio::test]
+async fn directory_is_searched_across_any_number_of_skipped_timelines() {
+    let backup = Backup::create_backup(3).await;
+    backup.switch_timeline(1, LAST_PROBED_TIMELINE + 1);
+    assert_eq!(backup.restore_backup(DIRECTORY_COMMAND).await, Ok(3));
+}
+
+#[tokio::test]
+async fn archive_that_grows_after_the_recovery_is_accepted_and_then_forgotten() {
+    let backup = Backup::create_backup(4).await;
+    let get_hidden_path = |index| backup.get_path(&format!("segment-{index}"));
+    for index in 2..4 {
+        fs::rename(backup.get_segment_path(index), get_hidden_path(index)).unwrap();
+    }
+    let directory = backup.copy_backup(DIRECTORY_COMMAND);
+    let archive_segments = || {
+        for index in 2..4 {
+            fs::rename(get_hidden_path(index), backup.get_segment_path(index)).unwrap();
+        }
+    };
+    assert_eq!(count_rows(&directory, archive_segments).await, Ok(2));
+    let settings = fs::read_to_string(directory.join("data/postgresql.auto.conf")).unwrap();
+    assert!(
+        !settings.contains("restore_command"),
+        "the next backup would have restore_command"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore was not refused")]
+async fn known_issue_long_gap_before_one_segment_is_undetected_without_a_listing() {
+    let backup = Backup::create_backup(68).await;
+    backup.remove_segments(1..67);
+    let result = backup.restore_backup(OPAQUE_COMMAND).await;
+    assert_refusal(result, "which the archive lacks");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the last timeline was not restored")]
+async fn known_issue_timeline_beyond_the_search_is_undetected_without_a_listing() {
+    let backup = Backup::create_backup(3).await;
+    backup.switch_timeline(1, LAST_PROBED_TIMELINE + 1);
+    let row_count = backup.restore_backup(OPAQUE_COMMAND).await.unwrap();
+    assert_eq!(row_count, 3, "the last timeline was not restored");
+}
