@@ -27,6 +27,11 @@ pub(crate) fn suspend_archiving(directory: &Path, account: &Account) -> Result<(
     if !is_base_backup(directory) && !has_recovery_signal(directory) {
         return Ok(());
     }
+    disable_archiving(directory, account)
+}
+
+/// Takes effect at the server's next start.
+pub(crate) fn disable_archiving(directory: &Path, account: &Account) -> Result<()> {
     update_settings(directory, account, |text| {
         if !text.to_ascii_lowercase().contains("archive_mode") || text.ends_with(ARCHIVING_OFF) {
             return text.to_owned();

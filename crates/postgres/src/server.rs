@@ -63,11 +63,13 @@ impl PrivateServer {
         suspend_archiving(&directory.path, &account)?;
         let mut recovery_options = Vec::new();
         if has_recovery_signal(&directory.path) {
-            let timeline = ArchiveRecovery::open_directory(&directory)?.select_timeline()?;
+            let timeline = ArchiveRecovery::open_directory(&directory)?.prepare_recovery()?;
             recovery_options.extend(timeline.map(|id| format!("--recovery_target_timeline={id}")));
             // By default, a recovery pauses at its target for good.
             if !read_settings(&directory.path)?.contains("recovery_target_action") {
                 recovery_options.push("--recovery_target_action=promote".to_owned());
+                // With it, a recovery also pauses where a limit such as `max_connections` was raised.
+                recovery_options.push("--hot_standby=off".to_owned());
             }
         } else if is_base_backup(&directory.path) {
             // It can name the archive of an earlier restore, which says nothing about this backup.
@@ -132,7 +134,12 @@ impl PrivateServer {
         if recovery.has_archive()? {
             recovery.check_recovered_history()?;
         }
-        remove_settings(&self.directory.path, &self.account, &["restore_command"])
+        recovery.forget_archive()
+    }
+
+    /// Returns whether the server was prepared to replay a WAL archive, during which it may accept no connection.
+    pub fn has_archive_recovery(&self) -> bool {
+        !self.recovery_options.is_empty()
     }
 
     /// Returns whether the data is a base backup on which no server has started.

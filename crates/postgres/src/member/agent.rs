@@ -463,7 +463,12 @@ impl<'a> Agent<'a> {
                     self.start_failure_count = 0;
                 }
             }
+            let database_id = self.database_id;
             self.apply_consent()?;
+            // A new history has new settings and records, which only a new server and check read.
+            if self.database_id != database_id {
+                break;
+            }
             let is_slow = start_time.elapsed() > REPLAY_TIMEOUT;
             self.elector.set_wal_end(wal_end.filter(|_| is_slow));
             let action = self.run_step(&state);

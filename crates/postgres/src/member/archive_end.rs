@@ -7,7 +7,7 @@ use std::iter::successors;
 
 use super::archive_recovery::{ArchiveRecovery, FETCH_DIRECTORY, format_segment_name};
 use super::control_data::ControlData;
-use super::timeline::{format_lsn, parse_history};
+use super::timeline::{format_lsn, parse_history, parse_lsn};
 use super::wal_files::{
     DUMP_PROGRAM, PAGE_ADDRESS_OFFSET, PAGE_BYTES, REMAINING_LENGTH_OFFSET, SEGMENT_NAME_LENGTH,
 };
@@ -15,25 +15,27 @@ use crate::election::History;
 use crate::error::{PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, write_private_file};
 use crate::installation::run_program;
-use crate::restored_settings::is_base_backup;
+use crate::restored_settings::{is_base_backup, remove_settings};
 
 /// This many segments after the end of a recovery are all probed, and later ones at growing distances.
 const DENSE_PROBE_COUNT: u64 = 64;
 const MAX_PROBE_OFFSET: u64 = 1 << 16;
 /// The size of the header of a segment's first page.
 const MAX_HEADER_BYTES: u64 = 40;
+/// Has an LSN that the archive is known to reach. Because of its prefix, `pg_basebackup` omits it.
+const REQUIRED_LSN_FILE: &str = "data/global/pgsql_tmp_clonesafe_archive_end";
 
-/// Where the last recovery of some data has ended, if it had no target.
-pub(super) struct RecoveryEnd {
-    lsn: u64,
-    /// The timeline that the recovery was heading for, also if it ended on an earlier one.
-    target_timeline: u32,
+/// The start or the end of a recovery without a target.
+pub(super) struct RecoveryPosition {
+    pub(super) lsn: u64,
+    /// The timeline that the recovery is heading for, also if it has ended on an earlier one.
+    pub(super) target_timeline: u32,
     /// Of `target_timeline`.
-    history: History,
-    control_data: ControlData,
+    pub(super) history: History,
+    pub(super) control_data: ControlData,
 }
 
-impl RecoveryEnd {
+impl RecoveryPosition {
     /// Returns whether a whole segment lies between the end and the start of the target timeline.
     pub(super) fn is_before_target_timeline(&self) -> bool {
         let segment_bytes = self.control_data.wal_segment_bytes;
@@ -53,25 +55,27 @@ impl RecoveryEnd {
         format_segment_name(timeline, number, &self.control_data)
     }
 
-    /// Returns whether a record starts in a later page of the segment `number`. A segment that was copied
+    /// Returns the LSN of the segment's last later page in which a record starts. A segment that was copied
     /// from `pg_wal` can end in an incomplete record, or have the pages of an earlier segment.
-    fn has_later_record(&self, number: u64, content: &[u8]) -> bool {
+    #[allow(clippy::cast_possible_truncation, reason = "offsets within a page")]
+    fn find_later_page(&self, number: u64, content: &[u8]) -> Option<u64> {
         let first_lsn = number * self.control_data.wal_segment_bytes;
         let pages = content.as_chunks::<{ PAGE_BYTES as usize }>().0;
         let page_lsns = (first_lsn..).step_by(PAGE_BYTES as usize);
-        pages.iter().zip(page_lsns).any(|(page, page_lsn)| {
+        let pages = pages.iter().zip(page_lsns).filter(|(page, page_lsn)| {
             let read_field = |offset: u64| &page[offset as usize..];
             let remaining_length = read_field(REMAINING_LENGTH_OFFSET).first_chunk().copied();
-            page_lsn > self.lsn
+            *page_lsn > self.lsn
                 && read_field(PAGE_ADDRESS_OFFSET).starts_with(&page_lsn.to_ne_bytes())
                 && (remaining_length.map(u32::from_ne_bytes))
                     .is_some_and(|length| u64::from(length) < PAGE_BYTES - MAX_HEADER_BYTES)
-        })
+        });
+        pages.map(|(_, page_lsn)| page_lsn).max()
     }
 }
 
 impl ArchiveRecovery {
-    pub(super) fn read_recovery_end(&self) -> Option<RecoveryEnd> {
+    pub(super) fn read_recovery_end(&self) -> Option<RecoveryPosition> {
         if is_base_backup(&self.directory) {
             return None;
         }
@@ -83,7 +87,7 @@ impl ArchiveRecovery {
         let history = parse_history(&text)?;
         let (&(target_timeline, lsn), history) = history.split_first()?;
         let is_untargeted = text.trim_end().ends_with("no recovery target specified");
-        is_untargeted.then(|| RecoveryEnd {
+        is_untargeted.then(|| RecoveryPosition {
             lsn,
             target_timeline,
             history: history.to_vec(),
@@ -96,25 +100,69 @@ impl ArchiveRecovery {
         let Some(end) = self.read_recovery_end() else {
             return Ok(());
         };
-        if !self.has_later_wal(&end)? {
-            return Ok(());
-        }
-        // Without a cause, the archive of a database that still runs has grown since the recovery.
-        let Some(cause) = self.describe_unreadable_wal(&end)? else {
+        let text = fs::read_to_string(self.directory.join(REQUIRED_LSN_FILE)).unwrap_or_default();
+        let required_lsn = parse_lsn(&text).filter(|lsn| *lsn > end.lsn);
+        let later_lsn = match required_lsn {
+            None => self.find_later_wal(&end)?,
+            lsn => lsn,
+        };
+        let Some(later_lsn) = later_lsn else {
             return Ok(());
         };
+        let cause = match self.describe_unreadable_wal(&end)? {
+            Some(cause) => cause,
+            None if required_lsn.is_some() => {
+                "where restore_command failed or the archive was incomplete at that time".to_owned()
+            }
+            // The archive of a database that still runs has grown since the recovery.
+            None => return Ok(()),
+        };
+        // A repair of the archive does not complete this data.
+        self.write_required_lsn(later_lsn)?;
         let remedy = match end.is_before_target_timeline() {
             true => "also set recovery_target_timeline to the timeline of that segment",
             false => "remove restore_command",
         };
         Err(PostgresError::IncompleteRecovery(format!(
-            "the recovery ended at {}, {cause}; repair the archive and start again from the base \
-             backup with recovery.signal. To do without the later commits, {remedy}",
+            "the archive reaches {}, but the recovery ended at {}, {cause}; start again from the base \
+             backup with recovery.signal and a complete archive. To do without the later commits, {remedy}",
+            format_lsn(later_lsn),
             format_lsn(end.lsn)
         )))
     }
 
-    fn has_later_wal(&self, end: &RecoveryEnd) -> Result<bool> {
+    /// Records how far the archive reaches before a recovery, by a binary search that can end at a gap.
+    /// Afterwards, a segment that `restore_command` failed to fetch looks like one that was added since.
+    pub(super) fn record_archive_end(&self, start: &RecoveryPosition) -> Result<()> {
+        let mut number = start.get_segment_number(start.lsn);
+        let (mut required_lsn, mut step, mut is_bounded) = (0, 1, false);
+        while step > 0 {
+            match self.fetch_later_page(start, number + step)? {
+                Some(lsn) => (number, required_lsn) = (number + step, lsn),
+                None => is_bounded = true,
+            }
+            step = if is_bounded { step / 2 } else { step * 2 };
+        }
+        self.write_required_lsn(required_lsn)
+    }
+
+    fn write_required_lsn(&self, lsn: u64) -> Result<()> {
+        let path = self.directory.join(REQUIRED_LSN_FILE);
+        write_private_file(&path, format_lsn(lsn), &self.account)
+    }
+
+    /// Follows a check that has passed.
+    pub(crate) fn forget_archive(&self) -> Result<()> {
+        remove_settings(&self.directory, &self.account, &["restore_command"])?;
+        remove_path(&self.directory.join(REQUIRED_LSN_FILE))
+    }
+
+    fn fetch_later_page(&self, position: &RecoveryPosition, number: u64) -> Result<Option<u64>> {
+        let content = self.fetch_file(&position.format_name(number))?;
+        Ok(content.and_then(|content| position.find_later_page(number, &content)))
+    }
+
+    fn find_later_wal(&self, end: &RecoveryPosition) -> Result<Option<u64>> {
         let first_number = end.get_segment_number(end.lsn);
         let get_step = |offset| match offset < DENSE_PROBE_COUNT {
             true => 1,
@@ -135,16 +183,15 @@ impl ArchiveRecovery {
         };
         numbers.extend(self.list_archive()?.iter().filter_map(parse_number));
         for number in numbers {
-            let content = self.fetch_file(&end.format_name(number))?;
-            if content.is_some_and(|content| end.has_later_record(number, &content)) {
-                return Ok(true);
+            if let Some(lsn) = self.fetch_later_page(end, number)? {
+                return Ok(Some(lsn));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Returns why the archive has no valid record at `end`, or `None` if it has one.
-    fn describe_unreadable_wal(&self, end: &RecoveryEnd) -> Result<Option<String>> {
+    fn describe_unreadable_wal(&self, end: &RecoveryPosition) -> Result<Option<String>> {
         let end_number = end.get_segment_number(end.lsn);
         let (mut segments, mut missing_name) = (Vec::new(), None);
         // If a switch's segment is missing, the recovery reads the earlier timeline's to its end.

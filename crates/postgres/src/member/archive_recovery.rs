@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::archive_end::RecoveryPosition;
 use super::context::DATA_DIRECTORY;
 use super::control_data::{ControlData, parse_control_data};
 use super::identity::is_seed;
@@ -24,6 +25,7 @@ use crate::orphans::kill_server_processes;
 use crate::restored_settings::{
     has_recovery_signal, read_settings, remove_settings, suspend_archiving,
 };
+use crate::settings::MAX_CONNECTIONS;
 
 /// The search of an archive that cannot be listed ends after this many consecutive skipped timelines.
 const MAX_SKIPPED_TIMELINE_COUNT: u32 = 1024;
@@ -60,7 +62,7 @@ impl ArchiveRecovery {
     /// before the newest timeline of its archive.
     pub(super) fn complete_recovery(&self) -> Result<()> {
         if has_recovery_signal(&self.directory) {
-            let timeline = self.select_timeline()?;
+            let timeline = self.prepare_recovery()?;
             suspend_archiving(&self.directory, &self.account)?;
             self.run_server(timeline)?;
             self.check_recovered_history()?;
@@ -74,11 +76,8 @@ impl ArchiveRecovery {
             suspend_archiving(&self.directory, &self.account)?;
         }
         // A member is a standby at each start, and would stop its replay at the target or the timeline.
-        remove_settings(
-            &self.directory,
-            &self.account,
-            &["recovery_target", "restore_command"],
-        )
+        remove_settings(&self.directory, &self.account, &["recovery_target"])?;
+        self.forget_archive()
     }
 
     /// Without its archive, such data cannot be told from that of an archive which lagged at a failover.
@@ -115,21 +114,31 @@ impl ArchiveRecovery {
         }
     }
 
-    /// Returns the value for `recovery_target_timeline`, if the operator has not named one and the
-    /// archive has a later one than the data's.
-    pub(crate) fn select_timeline(&self) -> Result<Option<u32>> {
+    /// Checks the archive and records its end. Returns the value for `recovery_target_timeline`, if the
+    /// operator has not named one and the archive has a later one than the data's.
+    pub(crate) fn prepare_recovery(&self) -> Result<Option<u32>> {
         let control_data = self.read_control_data()?;
         let setting = self.read_setting("recovery_target_timeline")?;
-        if setting != "latest" {
-            return self
-                .check_named_timeline(&setting, &control_data)
-                .map(|()| None);
-        }
-        let Some((timeline, history)) = self.find_later_timeline(&control_data)? else {
-            return self.check_first_segment(&control_data).map(|()| None);
+        let later_timeline = match setting.as_str() {
+            "latest" => self.find_later_timeline(&control_data)?,
+            _ => self.fetch_named_timeline(&setting, &control_data)?,
         };
-        self.check_timeline_switches(timeline, &history, &control_data)?;
-        Ok(Some(timeline))
+        match &later_timeline {
+            Some((timeline, history)) => {
+                self.check_timeline_switches(*timeline, history, &control_data)?;
+            }
+            None => self.check_first_segment(&control_data)?,
+        }
+        let is_selected = setting == "latest" && later_timeline.is_some();
+        let (target_timeline, history) =
+            later_timeline.unwrap_or((control_data.checkpoint_timeline, History::new()));
+        self.record_archive_end(&RecoveryPosition {
+            lsn: control_data.redo_lsn,
+            target_timeline,
+            history,
+            control_data,
+        })?;
+        Ok(is_selected.then_some(target_timeline))
     }
 
     /// To PostgreSQL, an archive that it cannot read is one that ends with the backup.
@@ -145,7 +154,12 @@ impl ArchiveRecovery {
         )))
     }
 
-    fn check_named_timeline(&self, setting: &str, control_data: &ControlData) -> Result<()> {
+    /// Returns the timeline that `setting` names and its history, if that is above the data's timeline.
+    fn fetch_named_timeline(
+        &self,
+        setting: &str,
+        control_data: &ControlData,
+    ) -> Result<Option<(u32, History)>> {
         let timeline = match setting.strip_prefix("0x") {
             Some(digits) => u32::from_str_radix(digits, 16),
             None => setting.parse(),
@@ -153,12 +167,12 @@ impl ArchiveRecovery {
         // The other value is `current`.
         let timeline = timeline.unwrap_or(control_data.checkpoint_timeline);
         if timeline <= control_data.checkpoint_timeline {
-            return self.check_first_segment(control_data);
+            return Ok(None);
         }
         // PostgreSQL itself refuses a timeline without a history.
         let content = self.fetch_file(&format!("{timeline:08X}.history"))?;
         let history = parse_history(&String::from_utf8_lossy(&content.unwrap_or_default()));
-        self.check_timeline_switches(timeline, &history.unwrap_or_default(), control_data)
+        Ok(Some((timeline, history.unwrap_or_default())))
     }
 
     /// Returns the archive's newest timeline and its history, if that is above the data's timeline.
@@ -190,10 +204,18 @@ impl ArchiveRecovery {
             let format_name = |timeline| format!("{timeline:08X}.history");
             let files = self.fetch_files(&Vec::from_iter(timelines.clone().map(format_name)))?;
             for (timeline, content) in timelines.zip(files) {
-                let Some(content) = content else { continue };
+                let name = format_name(timeline);
+                let content = match content {
+                    Some(content) => content,
+                    None if names.contains(&name) => {
+                        return Err(PostgresError::IncompleteRecovery(format!(
+                            "restore_command fails for {name}, which its directory has"
+                        )));
+                    }
+                    None => continue,
+                };
                 let history = parse_history(&String::from_utf8_lossy(&content));
                 let history = history.ok_or_else(|| {
-                    let name = format_name(timeline);
                     PostgresError::IncompleteRecovery(format!("the archive's {name} is damaged"))
                 })?;
                 // A placeholder has no entries.
@@ -300,6 +322,8 @@ impl ArchiveRecovery {
             "--listen_addresses=",
             "--unix_socket_directories=.",
         ]);
+        // A member has this value in spite of `ALTER SYSTEM`, and cannot follow a server with a higher one.
+        command.arg(format!("--max_connections={MAX_CONNECTIONS}"));
         // Patroni's settings have the paths of the member that the backup came from.
         for (setting, name) in [("hba_file", "pg_hba.conf"), ("ident_file", "pg_ident.conf")] {
             let path = data_directory.join(name);

@@ -14,6 +14,7 @@ use super::{file_sizes, flush_record, page_lsns, sync_failure};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, remove_path, write_private_file};
+use crate::restored_settings::disable_archiving;
 
 pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
 /// `pg_basebackup` and `pg_rewind` copy it. Data that was never restored has none.
@@ -107,6 +108,8 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     {
         return Ok(());
     }
+    // The archive can have other WAL under the names of this history's terms.
+    disable_archiving(directory, account)?;
     // The consent covers files and WAL that are shorter than they were.
     remove_path(&directory.join(file_sizes::RECORD_FILE))?;
     remove_path(&directory.join(flush_record::RECORD_FILE))?;

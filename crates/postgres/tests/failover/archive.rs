@@ -34,6 +34,35 @@ async fn resume_writes(cluster: &Cluster) {
 }
 
 #[tokio::test]
+async fn consent_on_a_running_member_turns_archiving_off() {
+    let mut cluster = Cluster::start("").await;
+    let [survivor, others @ ..] = cluster.wait_until_healthy().await;
+    let client = cluster.connect_member(survivor).await;
+    let statement = "ALTER SYSTEM SET archive_mode = on";
+    client.batch_execute(statement).await.unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.kill_member(index));
+    for index in others {
+        fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+    }
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    cluster.wait_for_reason(survivor, "accept-data-loss").await;
+    accept_data_loss(&cluster.get_directory(survivor)).unwrap();
+    assert_archiving_is_off(&cluster).await;
+}
+
+async fn assert_archiving_is_off(cluster: &Cluster) {
+    for index in cluster.wait_until_healthy().await {
+        let client = cluster.connect_member(index).await;
+        let row = client.query_one("SHOW archive_mode", &[]).await.unwrap();
+        assert_eq!(
+            row.get::<_, &str>(0),
+            "off",
+            "the restored database archives its WAL"
+        );
+    }
+}
+
+#[tokio::test]
 async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
     restore_from_archive(false).await;
 }
@@ -90,7 +119,7 @@ async fn restore_from_archive(has_member_files: bool) {
     }
     let set_archive = |path: &Path| {
         let settings = format!(
-            "archive_mode = on\nrestore_command = 'cp {}/%f %p'\n",
+            "archive_mode = on\nmax_connections = 400\nrestore_command = 'cp {}/%f %p'\n",
             path.display()
         );
         fs::write(directory.join("data/postgresql.auto.conf"), settings).unwrap();
@@ -121,11 +150,5 @@ async fn restore_from_archive(has_member_files: bool) {
     resume_writes(&cluster).await;
     writer.set_paused(false);
     writer.assert_recovery(&cluster).await;
-    let client = cluster.connect_member(0).await;
-    let row = client.query_one("SHOW archive_mode", &[]).await.unwrap();
-    assert_eq!(
-        row.get::<_, &str>(0),
-        "off",
-        "the restored database archives its WAL"
-    );
+    assert_archiving_is_off(&cluster).await;
 }

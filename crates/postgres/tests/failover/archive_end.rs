@@ -253,6 +253,36 @@ async fn archive_that_grows_after_the_recovery_is_accepted_and_then_forgotten() 
 }
 
 #[tokio::test]
+async fn segment_that_only_the_recovery_cannot_fetch_is_refused() {
+    let backup = Backup::create_backup(3).await;
+    let name = &backup.segments[1].0;
+    let command = format!("test %f:%p != {name}:pg_wal/RECOVERYXLOG && {OPAQUE_COMMAND}");
+    let result = backup.restore_backup(&command).await;
+    assert_refusal(result, "where restore_command failed");
+}
+
+#[tokio::test]
+async fn repair_of_the_archive_does_not_make_refused_data_pass() {
+    let backup = Backup::create_backup(3).await;
+    let (segment_path, moved_path) = (backup.get_segment_path(0), backup.get_path("moved"));
+    fs::rename(&segment_path, &moved_path).unwrap();
+    let directory = backup.copy_backup(OPAQUE_COMMAND);
+    assert_refusal(count_rows(&directory, || {}).await, "the archive lacks");
+    fs::rename(moved_path, segment_path).unwrap();
+    assert_refusal(count_rows(&directory, || {}).await, "was incomplete");
+}
+
+#[tokio::test]
+async fn recovery_passes_a_change_of_max_connections() {
+    let backup = Backup::create_backup(1).await;
+    let directory = backup.copy_backup(DIRECTORY_COMMAND);
+    // To the recovery, a lower value of its own equals a higher one in the WAL.
+    let settings = format!("restore_command = '{DIRECTORY_COMMAND}'\nmax_connections = 100");
+    fs::write(directory.join("data/postgresql.auto.conf"), settings).unwrap();
+    assert_eq!(count_rows(&directory, || {}).await, Ok(1));
+}
+
+#[tokio::test]
 #[should_panic(expected = "the restore was not refused")]
 async fn known_issue_long_gap_before_one_segment_is_undetected_without_a_listing() {
     let backup = Backup::create_backup(68).await;

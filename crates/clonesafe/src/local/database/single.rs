@@ -49,7 +49,9 @@ impl SingleDatabase {
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
-        self.server.wait_until_ready(START_TIMEOUT).await?;
+        if !self.server.has_archive_recovery() {
+            self.server.wait_until_ready(START_TIMEOUT).await?;
+        }
         // The replay of a WAL archive can take any time.
         while let Err(error) = self.server.wait_until_writable(RECOVERY_LOG_INTERVAL).await {
             tracing::info!(%error, "waiting for the end of the database's recovery");
