@@ -9,6 +9,7 @@
 | A damaged segment ended the recovery without an error. | The check looked only for a missing file. | It looks for a later page in which a record starts. `pg_waldump` then tells an archive that has grown since the recovery from one that is unreadable there. |
 | So did a gap of over 64 segments, or over 1,024 skipped timelines. | `restore_command` cannot list an archive. | A directory that the command names is listed, and each name is then fetched through the command. Probes at growing distances cover most long gaps of other archives. |
 | A read error of 1 s ended the recovery, and 80 of 100 payments were paid again. Refused data also passed once the missing segment was supplied. | After the recovery, both look like an archive that has grown, as it does under a trial restore. | A binary search records the archive's end before the recovery, and a refusal records the later WAL that it has found. The data must reach that LSN. |
+| One failed call for the newest history file selected an earlier timeline. | The file counted as absent. | The next 32 timelines are probed a second time, and a listed file that cannot be fetched refuses the restore. |
 | After `max_connections` was raised, `up` paused its recovery for good, and a restored member exited at each start. | A hot standby needs its primary's limits, and a member's value is fixed. | `up` recovers with `hot_standby` off, and `accept-data-loss` with the members' value. |
 
 A later file alone is no evidence: operators copy the last segments from `pg_wal`, where one ends in an incomplete record and the next have recycled pages.
@@ -26,4 +27,4 @@ A later file alone is no evidence: operators copy the last segments from `pg_wal
   `known_issue_timeline_beyond_the_search_is_undetected_without_a_listing` show it.
 - **Damage with no valid page after it** has the same bytes as a segment that was copied before its end, which must be accepted
   (`last_segment_that_was_copied_before_its_end_is_restored`).
-- **A failure with a status of at most 125 during the search for timelines** hides one, if the archive cannot be listed: by PostgreSQL's contract, that status says that the file is absent.
+- **Two failures with a status of at most 125 during the search for timelines** hide one, if the archive cannot be listed: by PostgreSQL's contract, that status says that the file is absent.

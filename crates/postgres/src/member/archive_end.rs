@@ -109,7 +109,7 @@ impl ArchiveRecovery {
         let Some(later_lsn) = later_lsn else {
             return Ok(());
         };
-        let cause = match self.describe_unreadable_wal(&end)? {
+        let cause = match self.describe_unreadable_wal(&end, later_lsn)? {
             Some(cause) => cause,
             None if required_lsn.is_some() => {
                 "where restore_command failed or the archive was incomplete at that time".to_owned()
@@ -191,14 +191,18 @@ impl ArchiveRecovery {
     }
 
     /// Returns why the archive has no valid record at `end`, or `None` if it has one.
-    fn describe_unreadable_wal(&self, end: &RecoveryPosition) -> Result<Option<String>> {
+    fn describe_unreadable_wal(
+        &self,
+        end: &RecoveryPosition,
+        later_lsn: u64,
+    ) -> Result<Option<String>> {
         let end_number = end.get_segment_number(end.lsn);
         let (mut segments, mut missing_name) = (Vec::new(), None);
         // If a switch's segment is missing, the recovery reads the earlier timeline's to its end.
         for number in end.get_segment_number(end.lsn - 1)..=end_number + 2 {
             let name = end.format_name(number);
             let Some(content) = self.fetch_file(&name)? else {
-                missing_name = Some(name);
+                missing_name = Some(name).filter(|_| number <= end.get_segment_number(later_lsn));
                 break;
             };
             segments.push((number, content));
@@ -222,8 +226,8 @@ impl ArchiveRecovery {
         remove_path(&directory)?;
         let Err(error) = result else { return Ok(None) };
         Ok(Some(match missing_name {
-            Some(name) if error.to_string().contains("could not find file") => describe_gap(name),
-            _ => format!(
+            Some(name) => describe_gap(name),
+            None => format!(
                 "because the archive's {} or the next segment is damaged ({error})",
                 end.format_name(end_number)
             ),

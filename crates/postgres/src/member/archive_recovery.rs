@@ -29,6 +29,8 @@ use crate::settings::MAX_CONNECTIONS;
 
 /// The search of an archive that cannot be listed ends after this many consecutive skipped timelines.
 const MAX_SKIPPED_TIMELINE_COUNT: u32 = 1024;
+/// This many timelines after the newest are probed twice, because one failed call would hide one of them.
+const CONFIRMED_TIMELINE_COUNT: u32 = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Receives the files that are fetched for a check.
 pub(super) const FETCH_DIRECTORY: &str = "fetched-wal";
@@ -187,7 +189,7 @@ impl ArchiveRecovery {
         let parse_timeline =
             |name: &String| u32::from_str_radix(name.split_once(".history")?.0, 16).ok();
         let listed_timelines = BTreeSet::from_iter(names.iter().filter_map(parse_timeline));
-        let mut newest = None;
+        let (mut newest, mut confirmed_timeline) = (None, None);
         let mut first_timeline = control_data.checkpoint_timeline + 1;
         loop {
             let known_timeline = newest
@@ -195,12 +197,17 @@ impl ArchiveRecovery {
                 .map_or(control_data.checkpoint_timeline, |(timeline, _)| *timeline);
             let mut timelines = first_timeline..known_timeline + 1 + max_skipped_count;
             if timelines.is_empty() {
-                let Some(&timeline) = listed_timelines.range(first_timeline..).next() else {
-                    return Ok(newest);
+                timelines = match listed_timelines.range(first_timeline..).next() {
+                    Some(&timeline) => timeline..timeline + 1,
+                    None if confirmed_timeline == Some(known_timeline) => return Ok(newest),
+                    None => {
+                        confirmed_timeline = Some(known_timeline);
+                        let count = max_skipped_count.min(CONFIRMED_TIMELINE_COUNT);
+                        known_timeline + 1..known_timeline + 1 + count
+                    }
                 };
-                timelines = timeline..timeline + 1;
             }
-            first_timeline = timelines.end;
+            first_timeline = first_timeline.max(timelines.end);
             let format_name = |timeline| format!("{timeline:08X}.history");
             let files = self.fetch_files(&Vec::from_iter(timelines.clone().map(format_name)))?;
             for (timeline, content) in timelines.zip(files) {

@@ -262,6 +262,15 @@ async fn segment_that_only_the_recovery_cannot_fetch_is_refused() {
 }
 
 #[tokio::test]
+async fn one_failed_call_hides_no_timeline() {
+    let backup = Backup::create_backup(3).await;
+    backup.switch_timeline(1, 3);
+    let command =
+        format!("! {{ test %f = 00000003.history && mkdir failed; }} && {OPAQUE_COMMAND}");
+    assert_eq!(backup.restore_backup(&command).await, Ok(3));
+}
+
+#[tokio::test]
 async fn repair_of_the_archive_does_not_make_refused_data_pass() {
     let backup = Backup::create_backup(3).await;
     let (segment_path, moved_path) = (backup.get_segment_path(0), backup.get_path("moved"));
