@@ -13,7 +13,8 @@ clock after 1998, and a later one with any clock that is past the first two hund
 value, or the clock is before the last restore, it moves by 2^40 and a random amount of up to 2^47. That case is safe with high probability, not by construction.
 
 A host that kept running can have seen a higher, lost generation. The first fix continued just above it, and the model tester of that fix got 8 repeated nonces.
-Such a report now causes the random step too.
+Such a report now causes the random step too, also in a database that was never restored: after a return from a restore to the original, the model tester
+for the operator's tools got 41 of 900 worker IDs again. Test: `original_does_not_continue_from_a_generation_of_its_restore`.
 
 | Option | Verdict |
 |---|---|

@@ -41,6 +41,10 @@ A trial restore on the bucket of a live cluster of 0.1.0 found no owner there, t
 takes an unowned store only after `claim_image_store()`. Without that call it cannot erase promptly either: a trial and a real restore have the same database, and see the same store
 while the original is down. `up` makes the call for a store in its own directory.
 
+No evidence can replace the claim for the backup's objects. Take a live cluster that is down for an hour, beside a trial, and a cluster that is gone for good, beside its
+restore. The database, the store and every message are the same in both, and erasure is a loss in one. `known_issue_restored_database_erases_nothing_before_its_claim` shows the delay.
+Objects that the restored database has written itself could go at once. That needs a column with each name's history, since the time in a name is no proof under a wrong clock, and was not built.
+
 The tester of this fix restored an early backup on the current store, claimed it, and then restored a later one. The first restore had revoked an old version and erased the objects
 that it shared with the current one. Such a version's remaining objects now stay for a day. `up`'s own call of `accept_restore` had also voided the operator's claim, and now keeps it.
 

@@ -23,16 +23,19 @@ The model tester for the operator's tools started a node with another cluster's 
 an ID of their database. With another ID, only that node refuses the database. The tester of that fix got the same outage from a
 trial restore's directory, so the same now holds for the markers of a later restore.
 
+Without a sync, a power loss of the nodes' machines still took the last second's markers, and that is the fault in which members lose data. The file now has `O_DSYNC`.
+A batch has one marker, and so one sync. The sync cannot overlap the commit: a marker on the disk whose commit then fails would stop the cluster with a false loss.
+
 ## Tests
 
 `system::lost_commits`, `system::database_directory::nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted` and `ledger::replication_settings`.
 
 ## Cost
 
-Each batch waits for one `pwrite` on a blocking thread, and for 250 ms if the node's disk stalls. A node needs a writable directory.
+Each batch waits for one synced `pwrite` on a blocking thread, after its commit, and for 250 ms if the node's disk stalls. A node needs a writable directory.
 
 ## Limits
 
-A loss of only the last second is undetected if two members lose synced data and the acknowledging nodes' machines lose power or their disks stall. Closing
-that needs a sync on the node before each acknowledgement, which is a third copy of each commit. The default directory is a new one after a change of the URL or the
+A marker that a stalled or failed disk has not taken within 250 ms is only in memory (`known_issue_node_that_cannot_write_a_marker_acknowledges_its_commit`).
+Its loss needs a fourth fault: two members that lose synced data, that disk, and the node's restart. A refusal cannot undo the commit, and would make one node's disk stop its payments. The default directory is a new one after a change of the URL or the
 root key, until the node's first commit. A standby behind a single address cannot be checked.

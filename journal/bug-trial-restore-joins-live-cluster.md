@@ -12,6 +12,35 @@ A new certificate authority for each restore would separate the clusters complet
 
 **Tests.** `restored_database_lists_no_node_of_the_cluster_that_it_came_from` and `cluster_on_other_ports_does_not_contact_its_earlier_addresses`.
 
-**Limit.** A copy on separate nodes that skips `accept_restore`, or a trial host that has a live host's identity file or joins a live gateway, still reaches the live cluster.
-
 **Cost.** After a restore, a running node of 0.1.0 is unlisted for up to 5 s.
+
+## Without `accept_restore`
+
+A copy on separate nodes that skipped the procedure still reached the live cluster, and so did a trial host with a live host's identity file.
+
+| Way to recognize a copy | Why it fails |
+|---|---|
+| The system identifier, or a table's OID | A base backup keeps both, and `pg_upgrade` changes the first. |
+| An unlogged table | A failover and a crash empty it, and a dump keeps it. |
+| The timeline | A base backup alone continues it, and a recovery from an archive is exactly a promoted standby. |
+
+So nothing is recognized. The first node on each newly started or promoted server records the times of all announcements and leases that it finds there. A process
+ignores the rows that its own first server has inherited, until they are renewed. Live nodes never renew them in a copy. Nodes that run through a failover lose nothing.
+A column on `hosts` would be simpler, but its lock deadlocks with the commits that wait for an earlier migration.
+
+A host saves its `--join` addresses, and forgets the saved nodes if it is started with others that it does not know.
+
+Such a copy also counted as the owner of a shared image store, and erased live objects. The owner's record now has a commit marker, which an earlier copy lacks, and is renewed each minute.
+
+**Tests.** `system::membership::copies`, and `copy_without_accept_restore_erases_nothing_in_the_store_of_its_original`.
+
+**Cost.** A gateway that starts on a new database server routes to each host after its next renewal, within about 1 s. It answers no host for up to 6 s while a listed node has not announced itself there.
+A host whose `--join` is replaced needs one of those gateways to start.
+
+## What remains
+
+- A copy of a stopped directory has the same bytes as a directory that was moved, and a disk's snapshot even the same inodes. Treating a move as a restore would accept
+  lost commits and stop archiving. So a copy repeats version numbers and event IDs until `accept_restore` (`known_issue_copy_without_accept_restore_repeats_event_ids`). It can also own a shared
+  store if its original has run for less than a minute since the copy.
+- A host with a live host's identity file uses the live nodes if its `--join` has the same text, or if only a release without saved `--join` addresses has written that file. It is then
+  the same as that host after a restart, which must work without a gateway (`host_that_joins_other_gateways_forgets_the_nodes_in_its_identity_file` shows both sides).

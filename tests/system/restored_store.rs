@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::harness::{Cluster, find_repository_path, run_command, wait_until};
+use crate::harness::{Cluster, find_repository_path, run_command, wait_for_value, wait_until};
 
 const MAX_TOMBSTONE_BYTES: u64 = 100;
 
@@ -45,6 +45,27 @@ async fn accept_restore(cluster: &Cluster) {
 async fn count_published_versions(cluster: &Cluster) -> i64 {
     let query = "SELECT count(*) FROM clonesafe.function_versions WHERE state = 'published'";
     cluster.query_count(query).await
+}
+
+/// Deletes the function `app`, and returns whether the collector then erases any object.
+async fn is_deletion_erased(cluster: &Cluster) -> bool {
+    let object_count = list_objects(cluster).len();
+    cluster
+        .run_client(&["delete", "app"])
+        .await
+        .assert_success();
+    let client = cluster.connect_database().await;
+    // The collector has dealt with one claim when it makes the next.
+    for _ in 0..2 {
+        let statement = "UPDATE clonesafe.image_garbage SET erase_after = now() WHERE is_claimed";
+        client.batch_execute(statement).await.unwrap();
+        let query = "SELECT count(*) FROM clonesafe.image_garbage WHERE erase_after > now()";
+        wait_until("the collector has seen the files", async || {
+            cluster.query_count(query).await > 0 || list_objects(cluster).len() < object_count
+        })
+        .await;
+    }
+    list_objects(cluster).len() < object_count
 }
 
 #[tokio::test]
@@ -160,28 +181,12 @@ async fn restored_database_erases_nothing_in_the_store_of_a_released_cluster_unt
     accept_restore(&cluster).await;
     // Release 0.1.0 records no owner.
     fs::remove_dir_all(cluster.get_data_directory().join("store/owners")).unwrap();
-    let object_count = list_objects(&cluster).len();
-    cluster
-        .run_client(&["delete", "app"])
-        .await
-        .assert_success();
-    let client = cluster.connect_database().await;
-    // The collector has dealt with one claim when it makes the next.
-    for _ in 0..2 {
-        let statement = "UPDATE clonesafe.image_garbage SET erase_after = now() WHERE is_claimed";
-        client.batch_execute(statement).await.unwrap();
-        let query = "SELECT count(*) FROM clonesafe.image_garbage WHERE erase_after > now()";
-        wait_until("the collector has seen the files", async || {
-            cluster.query_count(query).await > 0 || list_objects(&cluster).len() < object_count
-        })
-        .await;
-    }
-    assert_eq!(
-        list_objects(&cluster).len(),
-        object_count,
+    assert!(
+        !is_deletion_erased(&cluster).await,
         "a live object was erased"
     );
 
+    let client = cluster.connect_database().await;
     client
         .batch_execute("CALL clonesafe.claim_image_store()")
         .await
@@ -218,4 +223,77 @@ async fn up_claims_a_linked_store_only_if_the_operator_has() {
             .await
             .unwrap();
     }
+}
+
+/// Stops the cluster, runs `use_original` after a copy of its database, and starts it on that copy.
+async fn return_to_copy(cluster: &mut Cluster, use_original: impl AsyncFnOnce(&Cluster)) {
+    cluster.stop_nodes();
+    let (directory, backup) = (
+        cluster.get_data_directory(),
+        cluster.create_directory("backup"),
+    );
+    let names = ["postgres", "state"];
+    for name in names {
+        copy_path(&directory.join(name), &backup.join(name)).await;
+    }
+    cluster.restart_nodes().await;
+    use_original(cluster).await;
+    cluster.stop_nodes();
+    for name in names {
+        fs::remove_dir_all(directory.join(name)).unwrap();
+        fs::rename(backup.join(name), directory.join(name)).unwrap();
+    }
+    cluster.restart_nodes().await;
+}
+
+#[tokio::test]
+async fn copy_without_accept_restore_erases_nothing_in_the_store_of_its_original() {
+    let mut cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "app").await;
+    let renew_ownership = async |cluster: &Cluster| {
+        let directory = cluster.get_data_directory().join("store/owners");
+        let is_record = |entry: &fs::DirEntry| entry.file_name().len() == 64;
+        let find_record = async || fs::read_dir(&directory).ok()?.flatten().find(is_record);
+        let record = wait_for_value("the store has an owner", find_record).await;
+        fs::remove_file(record.path()).unwrap();
+        wait_for_value("the original renews its ownership", find_record).await;
+    };
+    return_to_copy(&mut cluster, renew_ownership).await;
+    assert!(
+        !is_deletion_erased(&cluster).await,
+        "a live object was erased"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "an event ID was used again")]
+async fn known_issue_copy_without_accept_restore_repeats_event_ids() {
+    let mut cluster = Cluster::start_default().await;
+    let append_event = async |cluster: &Cluster| {
+        cluster.create_join_token().await;
+        let query =
+            "SELECT max(event_id) FROM clonesafe.events WHERE event->>'outcome' = 'requested'";
+        cluster.query_count(query).await
+    };
+    let mut lost_id = 0;
+    return_to_copy(&mut cluster, async |cluster| {
+        lost_id = append_event(cluster).await
+    })
+    .await;
+    assert!(
+        append_event(&cluster).await > lost_id,
+        "an event ID was used again"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted version was not erased")]
+async fn known_issue_restored_database_erases_nothing_before_its_claim() {
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "app").await;
+    accept_restore(&cluster).await;
+    assert!(
+        is_deletion_erased(&cluster).await,
+        "the deleted version was not erased"
+    );
 }

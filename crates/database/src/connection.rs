@@ -23,6 +23,8 @@ const SESSION_SETTINGS: &str = "
     SET client_min_messages = warning;
     SET statement_timeout = 0;
     SET lock_timeout = 0;
+    SELECT set_config('transaction_timeout', '0', false)
+        WHERE current_setting('transaction_timeout', true) IS NOT NULL;
     SET idle_session_timeout = 0;
     SET default_transaction_isolation = 'read committed';
     SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false);
@@ -56,7 +58,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub(crate) async fn open(member: &Member) -> Result<Self, DatabaseError> {
         let open_session = async {
-            let (client, mut socket) = member.config.connect(member.tls.clone()).await?;
+            let (client, mut socket) = member.config.connect(member.tls.load_connector()).await?;
             let mut connection = Self {
                 client,
                 messages: stream::poll_fn(move |context| socket.poll_message(context)).boxed(),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::connection::Connection;
 use crate::marker_file::{MarkerFile, SavedMarker, get_state_directory};
 use crate::marker_log::MarkerLog;
+use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,7 +70,7 @@ impl History {
         })
     }
 
-    /// Keeps the marker file current, if there is one. A commit does not wait for it.
+    /// Keeps the marker file current, if there is one. A commit waits only for the log.
     pub(crate) async fn save_markers(&self) {
         let Some((file, _)) = &self.files else { return };
         let (mut saved_marker, mut errors) = (None, RepeatFilter::default());
@@ -169,6 +170,20 @@ async fn check_markers(
 }
 
 impl Database {
+    /// Commits a marker, which no earlier copy of the database has.
+    pub async fn write_marker(&self) -> Result<Vec<i64>, DatabaseError> {
+        let call = self.call_procedure("clonesafe.write_marker", parameters![], READ_TIMEOUT);
+        Ok(call.await?.get("marker"))
+    }
+
+    /// Returns whether the database has a result of [`Self::write_marker`].
+    pub async fn has_marker(&self, marker: Vec<i64>) -> Result<bool, DatabaseError> {
+        let sql = "SELECT FROM clonesafe.commit_markers
+            WHERE writer_id = ($1::bigint[])[1] AND sequence >= $1[2] LIMIT 1";
+        let rows = self.query_rows(sql, parameters![marker], READ_TIMEOUT);
+        Ok(!rows.await?.is_empty())
+    }
+
     /// Declares that the database was restored from a backup, and that later commits are lost.
     pub async fn accept_restore(&self) -> Result<(), DatabaseError> {
         let call = self.query_rows(

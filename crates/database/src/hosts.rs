@@ -3,8 +3,6 @@
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, Row, parameters};
 
-/// Selects the rows of `clonesafe.hosts` that get traffic.
-const ROUTABLE: &str = "expires_at > statement_timestamp()";
 /// The stored digest ignores the epoch while a host has no ready version.
 const DIGEST: &str = "hashint8extended(epoch, route_digest)";
 const ROUTE_COLUMNS: &str = "host_id, address, epoch, ready_version_ids";
@@ -27,6 +25,17 @@ pub struct HostChanges {
 }
 
 impl Database {
+    /// Returns an SQL condition for a row whose time in `column_name` is from before this pool's first
+    /// primary. In a copy of the database, such a row has an address of the original's cluster.
+    pub fn format_inheritance_condition(&self, column_name: &str) -> String {
+        let server_number = self.tracker.first_server_number.get();
+        let server_number = server_number.expect("a connected pool has reached a primary");
+        format!(
+            "({column_name} IN (SELECT inherited_time FROM clonesafe.inherited_times
+                WHERE server_number <= {server_number}))"
+        )
+    }
+
     pub async fn list_routable_hosts(&self) -> Result<Vec<HostRoute>, DatabaseError> {
         Ok(self.load_host_changes(Vec::new()).await?.added_routes)
     }
@@ -38,8 +47,11 @@ impl Database {
         known_digests: Vec<i64>,
     ) -> Result<HostChanges, DatabaseError> {
         let mut changes = HostChanges::default();
-        let sql =
-            format!("SELECT coalesce(bit_xor({DIGEST}), 0) FROM clonesafe.hosts WHERE {ROUTABLE}");
+        let is_inherited = self.format_inheritance_condition("expires_at");
+        let is_routable = format!("expires_at > statement_timestamp() AND NOT {is_inherited}");
+        let sql = format!(
+            "SELECT coalesce(bit_xor({DIGEST}), 0) FROM clonesafe.hosts WHERE {is_routable}"
+        );
         let rows = self.query_rows(&sql, parameters![], READ_TIMEOUT).await?;
         if rows[0].get::<_, i64>(0) == known_digests.iter().fold(0, |sum, digest| sum ^ digest) {
             return Ok(changes);
@@ -47,7 +59,7 @@ impl Database {
         let sql = format!(
             "SELECT routable.*, known_digest
             FROM (SELECT {DIGEST} AS route_digest, {ROUTE_COLUMNS}
-                FROM clonesafe.hosts WHERE {ROUTABLE}) AS routable
+                FROM clonesafe.hosts WHERE {is_routable}) AS routable
             FULL JOIN unnest($1::bigint[]) AS known_digest ON known_digest = route_digest
             WHERE known_digest IS NULL OR route_digest IS NULL"
         );

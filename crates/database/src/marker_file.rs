@@ -1,4 +1,4 @@
-//! Keeps a node's latest marker on its own disk, so that it detects lost commits after a power loss.
+//! Keeps a node's latest marker on its own disk, where it outlasts a failed write to the marker log.
 //!
 //! A primary that has one commit has all earlier ones, so one marker is enough. The pools of a node
 //! share the file.

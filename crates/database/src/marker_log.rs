@@ -1,7 +1,7 @@
 //! Writes each marker to the node's disk before its commit is acknowledged.
 //!
-//! The file is never synced, so a write costs microseconds, and survives everything but the loss of the
-//! kernel's cache. Each connection has its own record, because they learn of commits out of WAL order.
+//! Every write is synced, because the power loss that takes the database's data can take the node's cache
+//! too. Each connection has its own record, because they learn of commits out of WAL order.
 
 use std::fs::File;
 use std::io;
@@ -39,7 +39,13 @@ impl MarkerLog {
         writer_count: usize,
     ) -> io::Result<(Self, Vec<SavedMarker>)> {
         let (path, mut options) = (directory.join(FILE_NAME), File::options());
-        let file = options.write(true).create(true).mode(0o600).open(&path)?;
+        let file = options
+            .write(true)
+            .create(true)
+            .mode(0o600)
+            .custom_flags(libc::O_DSYNC)
+            .open(&path)?;
+        File::open(directory)?.sync_all()?;
         let bytes = std::fs::read(&path)?;
         let records = bytes.as_chunks().0.iter();
         let log = Self {

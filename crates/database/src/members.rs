@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::DatabaseError;
-use crate::tls::TlsOptions;
+use crate::tls::{TlsOptions, TlsSource};
 
 const DEFAULT_PORT: u16 = 5432;
 
@@ -21,7 +20,7 @@ pub(crate) struct Member {
     /// `HOST:PORT`, for logs.
     pub(crate) address: String,
     pub(crate) config: Config,
-    pub(crate) tls: MakeRustlsConnect,
+    pub(crate) tls: TlsSource,
 }
 
 pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
@@ -58,7 +57,7 @@ pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {
         return Err(DatabaseError::InvalidUrl(cause));
     }
     let shared_config = copy_shared_options(&parsed);
-    let tls = tls_options.build_connector(parsed.get_ssl_mode() == SslMode::Require)?;
+    let tls = TlsSource::new(tls_options, parsed.get_ssl_mode() == SslMode::Require)?;
     let build_member = |(index, host): (usize, &Host)| {
         let port = *ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT);
         // With `hostaddr`, the host is only the name in the server's certificate.

@@ -1,7 +1,7 @@
 //! Polls every member, and selects the primary that the pool uses.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -59,6 +59,8 @@ pub(crate) struct PrimaryTracker {
     pub(crate) ring_copies: Mutex<Vec<Weak<RingCopy>>>,
     pub(crate) selection: watch::Sender<Option<Primary>>,
     pub(crate) lock_monitor: watch::Sender<MonitorState>,
+    /// The number that the database has given to the first primary that this pool has reached.
+    pub(crate) first_server_number: OnceLock<i64>,
     reports: Mutex<Vec<Report>>,
 }
 
@@ -69,6 +71,7 @@ impl PrimaryTracker {
             selection: watch::Sender::new(None),
             lock_monitor: watch::Sender::new(MonitorState::Absent),
             ring_copies: Mutex::default(),
+            first_server_number: OnceLock::new(),
             members,
             history,
         }
@@ -149,6 +152,9 @@ impl PrimaryTracker {
             if primary.is_some() {
                 if !is_migrated {
                     apply_migrations(&mut connection).await?;
+                    let call = connection.query_rows("CALL clonesafe.record_server_start()", &[]);
+                    let server_number = limit_poll(call).await?[0].get(0);
+                    self.first_server_number.get_or_init(|| server_number);
                     is_migrated = true;
                 }
                 match limit_poll(self.history.check_primary(&mut connection)).await {

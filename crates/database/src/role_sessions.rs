@@ -110,7 +110,8 @@ async fn open_socket(member: &Member) -> std::io::Result<Box<dyn Socket>> {
     if stream.read_u8().await? != b'S' {
         return Err(std::io::Error::other("the server does not support TLS"));
     }
-    let connector = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut member.tls.clone(), host);
+    let connector =
+        MakeTlsConnect::<TcpStream>::make_tls_connect(&mut member.tls.load_connector(), host);
     let connector = connector.map_err(std::io::Error::other)?;
     Ok(Box::new(connector.connect(stream).await?))
 }

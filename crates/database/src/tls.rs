@@ -15,7 +15,30 @@ use x509_cert::spki::SubjectPublicKeyInfoOwned;
 
 use crate::DatabaseError;
 
-#[derive(Default)]
+/// Provides the connector of each new connection.
+#[derive(Clone)]
+pub(crate) struct TlsSource {
+    options: TlsOptions,
+    first_connector: MakeRustlsConnect,
+}
+
+impl TlsSource {
+    pub(crate) fn new(options: TlsOptions, is_verified: bool) -> Result<Self, DatabaseError> {
+        Ok(Self {
+            first_connector: options.build_connector(is_verified)?,
+            options,
+        })
+    }
+
+    /// Reads `sslrootcert` again, as libpq does. A file that has become unreadable stops no running node.
+    pub(crate) fn load_connector(&self) -> MakeRustlsConnect {
+        let path = self.options.authority_path.as_ref();
+        let connector = path.and_then(|_| self.options.build_connector(true).ok());
+        connector.unwrap_or_else(|| self.first_connector.clone())
+    }
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct TlsOptions {
     /// `None` selects the system's authorities.
     authority_path: Option<String>,
@@ -51,10 +74,7 @@ impl TlsOptions {
     }
 
     /// Without `is_verified`, the connector accepts any certificate.
-    pub(crate) fn build_connector(
-        &self,
-        is_verified: bool,
-    ) -> Result<MakeRustlsConnect, DatabaseError> {
+    fn build_connector(&self, is_verified: bool) -> Result<MakeRustlsConnect, DatabaseError> {
         let roots = Arc::new(
             self.load_authorities(is_verified)
                 .map_err(DatabaseError::InvalidTls)?,

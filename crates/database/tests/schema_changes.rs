@@ -168,3 +168,22 @@ async fn every_table_can_be_updated_under_a_publication() {
         "tables have no replica identity: {names:?}"
     );
 }
+
+#[tokio::test]
+async fn pool_ignores_the_servers_timeouts() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect_pool(server.get_url(), 1).await.unwrap();
+    let settings = "pg_settings WHERE name ~ '^(statement|lock|idle_session|transaction)_timeout$'";
+    let sql = format!(
+        "DO $$ DECLARE setting_name text; BEGIN FOR setting_name IN SELECT name FROM {settings} LOOP
+            EXECUTE format('ALTER ROLE ALL SET %I = 3600000', setting_name);
+        END LOOP; END $$"
+    );
+    let query = database.query_rows(&sql, parameters![], TIMEOUT);
+    query.await.unwrap();
+    let database = Database::connect_pool(server.get_url(), 1).await.unwrap();
+    let sql = format!("SELECT ARRAY(SELECT name FROM {settings} AND setting <> '0')");
+    let rows = database.query_rows(&sql, parameters![], TIMEOUT).await;
+    let names: Vec<String> = rows.unwrap()[0].get(0);
+    assert!(names.is_empty(), "the session has {names:?}");
+}

@@ -118,6 +118,18 @@ async fn server_is_verified_against_the_authority_in_the_url() {
 }
 
 #[tokio::test]
+async fn running_pool_trusts_a_replaced_authority() {
+    let mut server = TemporaryServer::start().await.unwrap();
+    let path = enable_tls(&mut server).await.join("own%20ca.pem");
+    let url = server.get_url();
+    let url = format!("{url}?sslmode=verify-ca&sslrootcert={}", path.display());
+    let database = Database::connect_pool(&url, 1).await.unwrap();
+    enable_tls(&mut server).await;
+    let result = database.query_rows("SELECT", parameters![], TIMEOUT).await;
+    assert_eq!(result.err(), None, "the pool did not connect again");
+}
+
+#[tokio::test]
 async fn connection_to_another_machine_is_encrypted_by_default() {
     let mut server = TemporaryServer::start().await.unwrap();
     // Linux routes this address to the local server, but it is not a loopback address.

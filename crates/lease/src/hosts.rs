@@ -9,6 +9,7 @@ use clonesafe_protocol::rpc::{
     HostLease, RegisterHostRequest, RenewHostRequest, RevokeSlotRequest,
 };
 use clonesafe_protocol::time::get_unix_time_ms;
+use clonesafe_transport::PublicKey;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
@@ -54,9 +55,14 @@ impl Hosts {
     pub(crate) async fn register_host(
         &self,
         host_id: String,
+        public_key: PublicKey,
         request: RegisterHostRequest,
     ) -> Result<HostLease, Status> {
-        let Some(epoch) = self.registrations.start_epoch(&host_id, request).await? else {
+        let Some(epoch) = self
+            .registrations
+            .start_epoch(&host_id, public_key, request)
+            .await?
+        else {
             let message = format!(
                 "host {host_id} is drained or revoked, or another process holds a live lease on its ID"
             );

@@ -2,7 +2,7 @@
 
 use clonesafe_database::{Database, parameters};
 use clonesafe_protocol::rpc::RegisterHostRequest;
-use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
+use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher, PublicKey};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
@@ -19,6 +19,7 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 
 struct Registration {
     host_id: String,
+    public_key: PublicKey,
     instance_id: String,
     previous_epoch: i64,
     address: String,
@@ -43,10 +44,12 @@ impl Registrations {
     pub(crate) async fn start_epoch(
         &self,
         host_id: &str,
+        public_key: PublicKey,
         request: RegisterHostRequest,
     ) -> Result<Option<NewEpoch>, Status> {
         let registration = Registration {
             host_id: host_id.to_owned(),
+            public_key,
             instance_id: check_text("instance_id", request.instance_id)?,
             previous_epoch: check_counter("previous_epoch", request.previous_epoch)?,
             address: check_text("address", request.address)?,
@@ -70,8 +73,13 @@ async fn register_batch(
         Vec::from_iter(items.iter().map(|item| item.previous_epoch)),
         Vec::from_iter(items.iter().map(|item| item.address.clone())),
         i64::from(ttl_ms),
+        Vec::from_iter(items.iter().map(|item| item.public_key.to_vec())),
     ];
-    let call = database.call_procedure("clonesafe.register_hosts", parameters, CALL_TIMEOUT);
+    let call = database.call_procedure(
+        "clonesafe.register_hosts_with_keys",
+        parameters,
+        CALL_TIMEOUT,
+    );
     let row = call.await?;
     let convert_epoch = |epoch: Option<i64>| {
         Some(NewEpoch {

@@ -8,7 +8,7 @@ use clonesafe_protocol::rpc::{
     RegisterHostRequest, ReleaseHostRequest, ReleaseHostResponse, RenewHostRequest,
     RevokeSlotRequest, RevokeSlotResponse,
 };
-use clonesafe_transport::{Role, authorize_peer};
+use clonesafe_transport::{Role, authorize_peer, identify_peer};
 use tonic::{Request, Response, Status};
 
 use crate::grants::Grants;
@@ -28,8 +28,11 @@ impl Lease for LeaseService {
         &self,
         request: Request<RegisterHostRequest>,
     ) -> Result<Response<HostLease>, Status> {
-        let host_id = authorize_peer(&request, Role::Host)?;
-        let lease = self.hosts.register_host(host_id, request.into_inner());
+        let peer = identify_peer(&request, Role::Host)?;
+        let (host_id, public_key) = (peer.name.clone(), peer.public_key);
+        let lease = self
+            .hosts
+            .register_host(host_id, public_key, request.into_inner());
         lease.await.map(Response::new)
     }
 

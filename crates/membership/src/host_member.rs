@@ -17,7 +17,7 @@ use clonesafe_transport::{
 use tokio::sync::watch;
 use tonic::{Code, Status};
 
-use crate::identity_file::{open_file, save_file};
+use crate::identity_file::{open_file, record_join_addresses, save_file};
 use crate::{ClusterView, JoinToken, MembershipError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -65,12 +65,13 @@ impl HostMember {
                 path: config.identity_path,
             });
         }
+        let is_saved = !record_join_addresses(&mut saved, &config.join_addresses);
         let mut member = Self {
             view: ClusterView::new(NodeIdentity::new(Role::Host, &saved.host_id, key)?),
             is_drained: watch::Sender::new(false),
             config,
             saved,
-            is_saved: true,
+            is_saved,
             is_certificate_new: true,
         };
         match member.describe_invalid_certificate() {

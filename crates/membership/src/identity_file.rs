@@ -3,11 +3,12 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use clonesafe_protocol::rpc::SavedHostIdentity;
+use clonesafe_protocol::rpc::{SavedHostIdentity, Service};
 use clonesafe_transport::{PrivateKey, write_private_file};
 use prost::Message;
 
 use crate::MembershipError;
+use crate::view::list_addresses;
 
 /// The magic number and format version. A BLAKE3 checksum of the message follows.
 const HEADER: &[u8] = b"clonesafe host identity 1\n";
@@ -39,11 +40,28 @@ pub(crate) async fn open_file(
 /// Makes the stopped host with the file `path` learn every address from the gateways that it joins.
 pub async fn forget_saved_addresses(path: &Path) -> Result<(), MembershipError> {
     let (mut saved, _) = open_file(path).await?;
+    clear_addresses(&mut saved);
+    save_file(path, &saved).await
+}
+
+/// Returns whether `saved` has changed. A host that is sent to other gateways can belong to a copy of the
+/// cluster, which has the same certificate authority, so it forgets the nodes that it knew.
+pub(crate) fn record_join_addresses(saved: &mut SavedHostIdentity, addresses: &[String]) -> bool {
+    let previous_addresses = std::mem::replace(&mut saved.join_addresses, addresses.to_vec());
+    let states = saved.state.iter();
+    let gateways = states.flat_map(|state| list_addresses(state, Service::Membership));
+    let mut known_addresses = gateways.chain(previous_addresses.clone());
+    if !previous_addresses.is_empty() && !known_addresses.any(|known| addresses.contains(&known)) {
+        clear_addresses(saved);
+    }
+    previous_addresses != addresses
+}
+
+fn clear_addresses(saved: &mut SavedHostIdentity) {
     if let Some(state) = &mut saved.state {
         state.addresses.clear();
         state.digest.clear();
     }
-    save_file(path, &saved).await
 }
 
 pub(crate) async fn save_file(

@@ -113,6 +113,7 @@ impl Membership for JoinService {
             authority,
             state,
             drained_keys,
+            ..
         } = &loaded.snapshot;
         let mut update = MembershipUpdate {
             certificate: None,

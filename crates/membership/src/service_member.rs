@@ -20,6 +20,8 @@ use crate::{ClusterView, MembershipError, Registry};
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a new gateway waits for other nodes to announce their inherited addresses again.
+const INHERITANCE_TIMEOUT: Duration = Duration::from_secs(6);
 /// For the joins and renewals of hosts.
 const JOIN_CONNECTION_COUNT: usize = 2;
 
@@ -45,6 +47,8 @@ struct Progress {
     certificate: NodeCertificate,
     state_digest: bytes::Bytes,
     announced_at: Option<Instant>,
+    server_number: i64,
+    first_loaded_at: Option<Instant>,
 }
 
 impl ServiceMember {
@@ -133,10 +137,20 @@ impl ServiceMember {
         let is_listed = |(service, address): &(Service, String)| {
             list_addresses(state, *service).contains(address)
         };
-        if !self.config.addresses.iter().all(is_listed) {
+        // Nodes that start on a new database server use only the addresses announced there.
+        if !self.config.addresses.iter().all(is_listed)
+            || progress.server_number != loaded.snapshot.server_number
+        {
             progress.announced_at = None;
         }
-        self.snapshot.send_replace(Some(loaded));
+        progress.server_number = loaded.snapshot.server_number;
+        // Hosts would drop the running nodes that the state still omits.
+        let first_loaded_at = progress.first_loaded_at.get_or_insert(loaded.loaded_at);
+        if !loaded.snapshot.has_inherited_addresses
+            || first_loaded_at.elapsed() >= INHERITANCE_TIMEOUT
+        {
+            self.snapshot.send_replace(Some(loaded));
+        }
 
         if (progress.announced_at).is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL) {
             for (service, address) in &self.config.addresses {

@@ -1,5 +1,6 @@
 //! Joining, draining and revoking hosts, and rotating certificates.
 
+mod copies;
 mod draining;
 mod joining;
 mod revocation;

@@ -18,7 +18,8 @@ use super::bucket::Bucket;
 use super::index::{Index, convert_database_error};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const OWNER_RENEWAL_MS: u64 = 10 * 60 * 1000;
+/// A copy of the database that is older than this lacks the owner's marker.
+const OWNER_RENEWAL_MS: u64 = 60 * 1000;
 /// How long after its last renewal another database may still be using the store.
 const OWNER_EXPIRY_MS: u64 = 24 * 3600 * 1000;
 const MAX_OWNER_BYTES: usize = 1024;
@@ -29,7 +30,7 @@ pub const WRONG_STORE_MESSAGE: &str = "this gateway's image store is not the clu
 
 const OTHER_OWNER_MESSAGE: &str = "nothing is erased or deleted, because another restore of this \
     database, or its original, may be using the store. If none is, run CALL \
-    clonesafe.claim_image_store() in the database";
+    clonesafe.claim_image_store() in the database, after accept_restore() if that has not run";
 
 pub(super) struct IdentityCheck {
     /// Has an empty file for the registered ID.
@@ -45,6 +46,8 @@ pub(super) struct IdentityCheck {
 struct Owner {
     restored_at_us: i64,
     renewed_at_unix_ms: u64,
+    /// Tells the database from a copy on which `accept_restore` has not run.
+    marker: Option<Vec<i64>>,
 }
 
 impl IdentityCheck {
@@ -118,7 +121,10 @@ impl ImageStore {
             return Ok(false);
         }
         if let Some(owner) = owner {
-            let is_own = owner.restored_at_us == restored_at_us;
+            let mut is_own = owner.restored_at_us == restored_at_us;
+            if is_own && let Some(marker) = owner.marker {
+                is_own = (database.has_marker(marker).await).map_err(convert_database_error)?;
+            }
             let lifetime_ms = if is_own {
                 OWNER_RENEWAL_MS
             } else {
@@ -134,6 +140,7 @@ impl ImageStore {
         let owner = Owner {
             restored_at_us,
             renewed_at_unix_ms: now_ms,
+            marker: Some((database.write_marker().await).map_err(convert_database_error)?),
         };
         let document = serde_json::to_vec(&owner).expect("an owner is serializable");
         owners.write_object(&name, document).await.map(|()| true)

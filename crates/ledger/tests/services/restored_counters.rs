@@ -173,3 +173,16 @@ async fn generations_do_not_continue_from_a_lost_one_that_a_host_has_seen() {
         "{generation} repeats"
     );
 }
+
+#[tokio::test]
+async fn original_does_not_continue_from_a_generation_of_its_restore() {
+    let (mut server, _) = start_backup().await;
+    let sql = server.start_server().await;
+    let query = "SELECT clonesafe.allocate_generations(1, seen) - seen
+        FROM (SELECT 2 * clonesafe.get_unix_time_us() AS seen) AS host";
+    let step = sql.query_number(query).await;
+    assert!(
+        step > 1 << 30,
+        "other hosts can have seen the generation {step} later"
+    );
+}

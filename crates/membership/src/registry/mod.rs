@@ -20,26 +20,40 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const ADDRESS_EXPIRY_MS: i64 = 60_000;
 
 /// A key stays on the revocation list for a day longer than its certificate is valid, which
-/// covers slow clocks and the connections of a node that was cut off.
-const STATE_QUERY: &str = "SELECT
-    ARRAY(SELECT service FROM clonesafe.service_addresses ORDER BY service, address),
-    ARRAY(SELECT address FROM clonesafe.service_addresses ORDER BY service, address),
-    ARRAY(SELECT public_key FROM clonesafe.host_keys WHERE state IN ('revoked', 'removed')
-        AND greatest(certificate_expires_at, state_changed_at) > now() - interval '1 day'
-        ORDER BY 1),
-    ARRAY(SELECT public_key FROM clonesafe.host_keys WHERE state = 'drained'),
-    ARRAY(SELECT authority_version FROM clonesafe.service_addresses
-        UNION SELECT authority_version FROM clonesafe.join_tokens
-            WHERE NOT is_revoked AND expires_at > now()
-        UNION SELECT authority_version FROM clonesafe.host_keys
-            WHERE state IN ('active', 'drained') AND certificate_expires_at > now()
-        ORDER BY 1)";
+/// covers slow clocks and the connections of a node that was cut off. That of a host which joined after a
+/// restored backup has no token, and an unknown expiry.
+fn format_state_query(is_inherited: &str) -> String {
+    format!(
+        "SELECT
+        ARRAY(SELECT service FROM clonesafe.service_addresses WHERE NOT {is_inherited}
+            ORDER BY service, address),
+        ARRAY(SELECT address FROM clonesafe.service_addresses WHERE NOT {is_inherited}
+            ORDER BY service, address),
+        ARRAY(SELECT public_key FROM clonesafe.host_keys WHERE state IN ('revoked', 'removed')
+            AND (token_id = ''
+                OR greatest(certificate_expires_at, state_changed_at) > now() - interval '1 day')
+            ORDER BY 1),
+        ARRAY(SELECT public_key FROM clonesafe.host_keys WHERE state = 'drained'),
+        ARRAY(SELECT authority_version FROM clonesafe.service_addresses
+            UNION SELECT authority_version FROM clonesafe.join_tokens
+                WHERE NOT is_revoked AND expires_at > now()
+            UNION SELECT authority_version FROM clonesafe.host_keys
+                WHERE state IN ('active', 'drained') AND certificate_expires_at > now()
+            ORDER BY 1),
+        EXISTS (SELECT FROM clonesafe.service_addresses WHERE {is_inherited}),
+        (SELECT server_number FROM clonesafe.current_server)"
+    )
+}
 
 /// The membership tables at one moment.
 pub struct Snapshot {
     pub authority: Authority,
     pub state: ClusterState,
     pub(crate) drained_keys: HashSet<Vec<u8>>,
+    /// Whether `state` omits an address that may be one of the cluster from which the database was copied.
+    pub(crate) has_inherited_addresses: bool,
+    /// Changes with each restart and failover of the database.
+    pub(crate) server_number: i64,
 }
 
 #[derive(Clone)]
@@ -54,7 +68,8 @@ impl Registry {
     }
 
     pub async fn load_snapshot(&self) -> Result<Snapshot, MembershipError> {
-        let query = (self.database).query_rows(STATE_QUERY, parameters![], CALL_TIMEOUT);
+        let sql = format_state_query(&self.database.format_inheritance_condition("announced_at"));
+        let query = (self.database).query_rows(&sql, parameters![], CALL_TIMEOUT);
         let row = query.await?.remove(0);
         let used_versions = row.get::<_, Vec<i32>>(4).into_iter();
         let used_versions = Vec::from_iter(used_versions.map(i32::cast_unsigned));
@@ -74,6 +89,8 @@ impl Registry {
             authority,
             state,
             drained_keys: row.get::<_, Vec<Vec<u8>>>(3).into_iter().collect(),
+            has_inherited_addresses: row.get(5),
+            server_number: row.get(6),
         })
     }
 
