@@ -125,8 +125,10 @@ impl Follower {
             let result = update(&mut ring)?;
             let root_key_index = root_key_index.unwrap_or(loaded.root_key_index);
             let new_ring = Some(self.copy.root_keys.encrypt_ring(root_key_index, &ring));
-            let offer = self.offer_ring(Some(loaded.encrypted_ring), new_ring.clone());
-            if offer.await? == new_ring {
+            if self
+                .offer_ring(Some(loaded.encrypted_ring), new_ring)
+                .await?
+            {
                 return Ok(result);
             }
         }
@@ -141,15 +143,17 @@ impl Follower {
         Ok(())
     }
 
-    /// Stores `new_ring` if the database has `expected_ring`. Returns the ring that the database has
-    /// afterwards, and loads it, with this node's rotations added if it lacks one.
+    /// Stores `new_ring` if the database has `expected_ring`. Returns whether it did, and loads the
+    /// database's ring, with this node's rotations added if it lacks one.
     async fn offer_ring(
         &self,
         expected_ring: Option<Vec<u8>>,
         new_ring: Option<Vec<u8>>,
-    ) -> Result<Option<Vec<u8>>, DatabaseError> {
+    ) -> Result<bool, DatabaseError> {
         let replace = |expected, new| replace_ring(&self.database, expected, new, FAILOVER_TIMEOUT);
-        let mut stored = replace(expected_ring, new_ring).await?;
+        let mut stored = replace(expected_ring, new_ring.clone()).await?;
+        // Another rotation can follow at once, and does not undo this one.
+        let is_stored = stored == new_ring;
         while stored
             .as_deref()
             .map(|ring| self.copy.load_ring(ring))
@@ -159,7 +163,7 @@ impl Follower {
             let repair = self.copy.build_repair(stored.as_deref())?;
             stored = replace(stored, repair).await?;
         }
-        Ok(stored)
+        Ok(is_stored)
     }
 }
 

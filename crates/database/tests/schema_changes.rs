@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, Keys, parameters};
 use clonesafe_postgres::TemporaryServer;
-use clonesafe_protocol::keys::{KeyError, KeyRing, RootKeys};
+use clonesafe_protocol::keys::{KeyError, KeyPurpose, KeyRing, RootKeys};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -186,4 +186,16 @@ async fn pool_ignores_the_servers_timeouts() {
     let rows = database.query_rows(&sql, parameters![], TIMEOUT).await;
     let names: Vec<String> = rows.unwrap()[0].get(0);
     assert!(names.is_empty(), "the session has {names:?}");
+}
+
+#[tokio::test]
+async fn rotation_that_another_overtakes_after_its_commit_adds_one_version() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect_pool(server.get_url(), 1).await.unwrap();
+    let keys = Keys::follow(database, RootKeys::generate()).await.unwrap();
+    // This queues its statement, whose result it reads only after the other rotation.
+    let mut rotation = std::pin::pin!(keys.rotate_key(KeyPurpose::Image));
+    assert!(futures::poll!(&mut rotation).is_pending());
+    keys.rotate_key(KeyPurpose::Secret).await.unwrap();
+    assert_eq!(rotation.await, Ok(2), "the rotation was applied twice");
 }

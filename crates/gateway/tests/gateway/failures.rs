@@ -141,8 +141,14 @@ async fn database_outage_uses_no_old_route_and_never_gives_404() -> TestResult {
     assert_error(with_old_route, 503, "database").await;
 
     cluster.postgres.restart_server().await?;
+    // Real hosts renew their leases each second, and a new gateway waits for that on a new server.
+    let renewal = "UPDATE clonesafe.hosts SET expires_at = now() + '1 day'";
     POLLER
         .wait_until("the new gateway serves", async || {
+            let query = cluster
+                .database
+                .query_rows(renewal, Vec::new(), Duration::MAX);
+            query.await.expect("renewal");
             new_gateway.invoke_function("a", "1").await.status() == 200
         })
         .await;
