@@ -36,8 +36,8 @@ of 1 s, as before, and an overtaken `pause` succeeds if the function is paused.
 | Two concurrent commands could shorten the retention period without `force`. | The gateway compared the periods before the commit. | The commit compares them. |
 
 The table `last_commands` has the start time of the last command that applied to each resource. Tickets would not do: one ticket sequence for a function and its secrets
-lets parallel `secrets set` commands refuse each other, and a ticket does not show whether its command applied, which is what refused the equal revocations. A host's revocation yields only to
-a later removal, since it is final in either order.
+lets parallel `secrets set` commands refuse each other, and a ticket does not show whether its command applied, which is what refused the equal revocations. In its commit, a host's revocation yields only to
+a later removal, since it is final in either order. One that is over 1 s old at its ticket still gets 409, as before.
 
 **Options that failed.** Ordering all commands by their start times would make a rollback depend on the database's clock across a failover. Comparing image IDs on the
 host leaves a window until the host learns of the publication.
