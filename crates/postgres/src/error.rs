@@ -34,6 +34,11 @@ pub enum PostgresError {
     UnrecognizedData { path: PathBuf, reason: &'static str },
     #[error("cannot restore from the WAL archive: {0}")]
     IncompleteRecovery(String),
+    #[error(
+        "the base backup does not match its manifest ({cause}); copy it again or restore another \
+         one, or delete {path} to accept that it may lack committed data"
+    )]
+    DamagedBackup { path: PathBuf, cause: String },
     #[error("{program} failed: {output}")]
     ProgramFailed { program: String, output: String },
     #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]

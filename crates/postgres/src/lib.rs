@@ -5,6 +5,7 @@
 //! `docs/high-availability.md` describes.
 
 mod account;
+mod backup_manifest;
 mod election;
 mod error;
 mod files;

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use crate::account::Account;
+use crate::backup_manifest::verify_base_backup;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{self, LockedDirectory};
 use crate::initdb::{
@@ -42,6 +43,7 @@ impl PrivateServer {
     /// Blocks for about a second on first use. It can be repeated after a crash at any step.
     pub fn prepare(directory: &Path, port: u16, size: ServerSize) -> Result<Self> {
         let directory = LockedDirectory::open(directory)?;
+        verify_base_backup(&directory.path)?;
         let data_directory = directory.path.join(DATA_DIRECTORY);
         let program_directory = find_postgres_directory(&data_directory)?;
         let account = Account::select(&program_directory, [directory.path.clone()])?;

@@ -16,6 +16,7 @@ mod negative_controls;
 mod replication_settings;
 mod replication_wait;
 mod restored_counters;
+mod restored_sequences;
 mod retention;
 mod revocation;
 mod traffic;

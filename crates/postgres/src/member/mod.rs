@@ -51,6 +51,7 @@ use self::identity::{
 };
 pub use self::postmaster::read_postmaster_pid;
 use crate::account::Account;
+use crate::backup_manifest::verify_base_backup;
 use crate::error::{PostgresError, Result};
 use crate::files::{LockedDirectory, write_private_file};
 use crate::installation::find_postgres_directory;
@@ -101,6 +102,7 @@ pub fn accept_data_loss(directory: &Path) -> Result<()> {
     if directory.join(CONTROL_FILE).exists()
         && let Ok(lock) = LockedDirectory::open(directory)
     {
+        verify_base_backup(&lock.path)?;
         ArchiveRecovery::open_directory(&lock)?.complete_recovery()?;
     }
     let data_directory = directory.join(DATA_DIRECTORY);
