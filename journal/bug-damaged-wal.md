@@ -17,6 +17,9 @@ table rewrite writes pages before it flushes their WAL. The model tester of that
 election tolerates, and lost 20 of 20 rows beside one old disk. The agent now asks the catalog, after replay, whether the file is in use
 (`pages_of_an_index_build_that_a_crash_has_interrupted_are_no_damage`). The record costs a primary four small syncs a second.
 
+The model tester of the repair found that this check skipped all WAL with a later timeline, so a damaged first segment of a new one blocked an election. It now reads that segment if the
+checkpoint is in it (`member_with_a_damaged_first_segment_of_a_new_timeline_blocks_no_election`). The 10 s were first counted as 200 probes, which took 113 s on a saturated machine.
+
 A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
 
 ## WAL that is damaged before it is sent

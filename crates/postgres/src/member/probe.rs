@@ -26,8 +26,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many probes, a recovery that has reached no further segment may be stuck.
 const STALLED_RECOVERY_PROBE_COUNT: u32 = 5;
-/// After this many probes, about 10 s, an idle replay that skips a complete record has failed.
-const MAX_BLOCKED_PROBE_COUNT: u32 = 200;
+/// After this time and this many probes, an idle replay that skips a complete record has failed.
+const BLOCKED_REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_BLOCKED_PROBE_COUNT: u32 = 20;
 
 /// Columns are evaluated in order, so the LSNs are read after the processes' states.
 const PROBE_QUERY: &str = "
@@ -72,8 +73,8 @@ pub(super) struct Probe {
     recovery_probe_time: Option<Instant>,
     /// How many consecutive probes have found `recovery_segment` unchanged.
     stalled_probe_count: u32,
-    /// The position at which replay was idle before a complete record, and in how many probes.
-    blocked_replay: Option<(Position, u32)>,
+    /// The position at which replay was idle before a complete record, in how many probes, and since when.
+    blocked_replay: Option<(Position, u32, Instant)>,
     /// What the end of replay has shown this data to lack since it was a primary.
     pub(super) damage: Option<String>,
     /// Whether the data may vote and lead, but must not replay another primary's WAL.
@@ -95,8 +96,9 @@ impl Probe {
 
     /// Returns whether the server cannot replay WAL that it has reported as flushed.
     pub(super) fn has_replay_failed(&self) -> bool {
-        self.blocked_replay
-            .is_some_and(|(_, count)| count >= MAX_BLOCKED_PROBE_COUNT)
+        self.blocked_replay.is_some_and(|(_, count, time)| {
+            count >= MAX_BLOCKED_PROBE_COUNT && time.elapsed() > BLOCKED_REPLAY_TIMEOUT
+        })
     }
 
     /// Returns `true` once for each segment at which recovery stalls before it accepts connections.
@@ -299,7 +301,8 @@ impl Probe {
             .has_replayed_all_records(position)
             .unwrap_or(false)
         {
-            self.blocked_replay = Some((position, blocked_replay.map_or(1, |entry| entry.1 + 1)));
+            let (_, count, time) = blocked_replay.unwrap_or((position, 0, Instant::now()));
+            self.blocked_replay = Some((position, count + 1, time));
             return None;
         }
         self.position = Some((position, standby.received_lsn));

@@ -87,7 +87,8 @@ pub(super) async fn append_retained_wal(context: &Context, wal_files: &WalFiles)
     };
     let (account, files) = (context.account.clone(), wal_files.clone());
     let copy_files = move || {
-        for (name, staged_segment) in copies {
+        // Later timelines come first, while the staged segments that they repeat are unchanged.
+        for (name, staged_segment) in copies.into_iter().rev() {
             let path = files.get_path(&name);
             let mut contents = read_file(&path).with_path("read", &path)?;
             if let Some((path, shared_bytes)) = staged_segment {

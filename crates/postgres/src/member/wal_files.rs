@@ -121,7 +121,7 @@ impl WalFiles {
     }
 
     /// Returns the error in the WAL without which the data cannot become consistent. There is no
-    /// result for a backup, or for WAL that continues on a later timeline.
+    /// result for a backup, or for WAL that continues on a timeline that forks after the checkpoint's segment.
     pub(super) async fn find_damage(
         &self,
         context: &Context,
@@ -133,14 +133,19 @@ impl WalFiles {
             redo_lsn,
             ..
         } = *control_data;
-        if self.is_backup(control_data)
-            || self
-                .list_segments()?
-                .into_keys()
-                .any(|other| other > timeline)
-        {
+        if self.is_backup(control_data) {
             return Ok(None);
         }
+        // The server reads a segment from the newest timeline that has it.
+        let timeline = match self.list_segments()?.pop_last() {
+            Some((newest, names)) if newest > timeline => {
+                if !names.contains(&self.format_name(newest, redo_lsn)) {
+                    return Ok(None);
+                }
+                newest
+            }
+            _ => timeline,
+        };
         let end_lsn = control_data.minimum_recovery_lsn.max(checkpoint_lsn);
         let mut ranges = vec![(
             checkpoint_lsn,
@@ -217,6 +222,8 @@ fn is_damage_message(message: &str) -> bool {
         "error in WAL record",
         "could not find a valid record",
         "No such file or directory",
+        // The file is too short, as in "read 40 of 8192".
+        ": read ",
     ];
     message.starts_with("pg_waldump: error:") && texts.iter().any(|text| message.contains(text))
 }

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tokio_postgres::Client;
 use tokio_postgres::types::PgLsn;
 
-use crate::cluster::{Cluster, POLLER};
+use crate::cluster::{Cluster, POLLER, find_primary};
 use crate::processes::send_signal;
 use crate::writer::start_writing;
 
@@ -297,4 +297,38 @@ async fn member_whose_files_cannot_be_checked_is_rebuilt() {
         cluster.start_member(index);
         writer.assert_recovery(&cluster).await;
     }
+}
+
+#[tokio::test]
+async fn member_with_a_damaged_first_segment_of_a_new_timeline_blocks_no_election() {
+    let (mut cluster, writer, indexes @ [former, ..]) = start_writing("").await;
+    // The standbys' checkpoint is in the segment in which the next timeline forks.
+    writer.set_paused(true);
+    let client = cluster.connect_member(former).await;
+    let statement = "SELECT pg_switch_wal(); CHECKPOINT";
+    client.batch_execute(statement).await.unwrap();
+    let query = "SELECT redo_lsn::text FROM pg_control_checkpoint()";
+    let redo_lsn = query_text(&client, query).await;
+    for index in &indexes[1..] {
+        let client = cluster.connect_member(*index).await;
+        let has_checkpoint = async || {
+            client.batch_execute("CHECKPOINT").await.unwrap();
+            query_text(&client, query).await == redo_lsn
+        };
+        POLLER.wait_until("the restartpoint", has_checkpoint).await;
+    }
+    cluster.kill_member(former);
+    writer.set_paused(false);
+    writer.wait_for_writes().await;
+    writer.set_paused(true);
+    let primary = cluster.wait_for_statuses("a primary", find_primary).await;
+    let damaged = indexes[1] + indexes[2] - primary;
+    let (path, offset) = locate_lsn(&cluster.connect_member(primary).await, &redo_lsn).await;
+    cluster.kill_all_members();
+    let path = cluster.get_directory(damaged).join(path);
+    let file = File::options().write(true).open(path).unwrap();
+    file.set_len(offset).unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.set_paused(false);
+    writer.assert_recovery(&cluster).await;
 }
