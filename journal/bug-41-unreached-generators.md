@@ -42,11 +42,11 @@ A seek can leave a buffer of zeros, or the output of a position that the generat
 
 | State | Outcome |
 |---|---|
-| All 304 bytes of a new generator of 0.10, aligned to 16, with counter and stream 0 | Reseeded, unless a record elsewhere has the same shape and a smaller number, as in a table |
 | An empty buffer next to the key of a generator that was found | Reseeded. It is a copy, usually a stale one on the stack. |
-| Any other empty buffer next to a key that differs between initializations | `deploy` refuses it, unless the manifest has `reseeds_itself` |
+| Any other empty buffer next to a key that differs between initializations, as in a new generator of 0.10 | `deploy` refuses it, unless the manifest has `reseeds_itself` |
 | Any of these in a process without Rust code | Left alone |
 
+Overwriting only the exact 304 bytes of a new generator, with counter and stream 0, was built and undone: a model tester's record had those bytes too.
 Requiring a mark of the crate failed: with LTO and without symbols, neither `rand_chacha` nor `rand_core` leaves a string. The first test was refused for generators that it had
 seeked and dropped unused, whose stale bytes look alive. That false refusal remains, as does one for a table of keys in a Rust program.
 
@@ -60,7 +60,8 @@ reseeded before it too, and so twice in each resume. And `random` repeated in a 
 
 ## Stripped programs
 
-The initial state of `random` in glibc and musl, that of musl's `drand48` and the code of musl's `rand` are in the file, and give each state's address. glibc's `drand48` is found by its constants once it has been used.
+The initial state of `random` in glibc and musl, that of musl's `drand48` and the code of musl's `rand` are in the file, and give each state's address. glibc's `drand48` is found by its constants once it has been seeded.
+The first version overwrote these whatever their seed, and changed a model tester's own generator, which had the code of musl's `rand` and a constant seed. A constant seed is now kept.
 
 The statics of `bson` and `xid` are a few random bytes in a `Lazy`, like any static key. Their panic messages are linked only with the code that creates an ID, so `deploy` refuses a stripped file that has one.
 That also refuses a program that creates its first ID in a worker, which was right. Keeping the symbols costs it nothing but file size.
@@ -95,7 +96,7 @@ that each draw N values overlap with a probability of N / 2^47. Another multipli
 ## What remains
 
 - A stripped file has no symbol for `fastrand`, Polars or Arrow. `tempfile` links the first, so a refusal would reach ordinary programs.
-- In a stripped static program, glibc's `drand48` is missed if it was only seeded.
+- In a stripped static program, a libc generator that was never seeded has a constant seed, and repeats.
 - An unproven ChaCha state is missed if its counter has over five distinct bytes, or a word of its key is below 2^48 (1 key in 16,000). Accepting those would accept pointers.
 - A stored ChaCha generator that serves as a shared key differs between workers. No search can tell that use from the other, so the changelog has an upgrade step.
 

@@ -6,7 +6,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::harness::{Cluster, CommandOutput, find_repository_path};
-use crate::native_generators::{SETTINGS, list_repeating_rows};
+use crate::native_generators::{SETTINGS, list_c_repeats, list_repeating_rows};
 
 const SHAPE_REFUSAL: &str = "the shape of a `rand_chacha` generator";
 
@@ -30,7 +30,7 @@ async fn try_deploy_rust(cluster: &Cluster, command: &str, settings: &str) -> Co
 async fn rust_generator_that_a_restore_cannot_reseed_is_refused() {
     let builder = Cluster::create_builder().set_host_count(1);
     let cluster = builder.start_cluster().await;
-    for state in ["block", "far", "late_seek", "large_stream", "table"] {
+    for state in ["new", "block", "far", "late_seek", "large_stream", "table"] {
         (try_deploy_rust(&cluster, "true", &format!("env.EXTRA_STATE = '{state}'")).await)
             .assert_failure(SHAPE_REFUSAL)
             .assert_failure("reseeds_itself = true");
@@ -114,4 +114,18 @@ handler = print";
     let cluster = Cluster::start_default().await;
     let directory = cluster.write_python_function("python", SOURCE, SETTINGS);
     (cluster.try_deploy(directory, &[]).await).assert_failure("has a Python subinterpreter");
+}
+
+#[tokio::test]
+async fn constant_seed_is_kept_in_a_stripped_static_program() {
+    let cluster = Cluster::start_default().await;
+    for compiler in ["cc", "musl-gcc"] {
+        let command = format!("{compiler} -static -s -DCONSTANT_SEED=7");
+        let repeats = list_c_repeats(&cluster, compiler, &command).await;
+        assert_eq!(
+            repeats.len(),
+            3,
+            "a seed was lost with {compiler}: {repeats:?}"
+        );
+    }
 }

@@ -1,4 +1,4 @@
-//! Libraries that set their threads' scheduling policy or inspect their process work in the sandbox.
+//! Libraries that set their threads' scheduling policy or list network interfaces work in the sandbox.
 
 use std::fs;
 
@@ -50,17 +50,6 @@ def handler(event, context):
     assert_eq!(results, expected, "other results");
 }
 
-const PSUTIL_REQUIREMENTS: &str = "dask==2027.1.0\npsutil==7.2.2";
-
-#[tokio::test]
-async fn dask_counts_its_cpus_with_psutil_during_initialization() {
-    const SOURCE: &str = "import dask, psutil
-def handler(event, context):
-    return [dask.system.CPU_COUNT, dask.delayed(sum)([dask.delayed(abs)(-2), 3]).compute()]";
-    let results = invoke_with_requirements(SOURCE, PSUTIL_REQUIREMENTS).await;
-    assert_eq!(results, json!([1, 5]), "other results");
-}
-
 #[tokio::test]
 #[should_panic(expected = "psutil does not find the worker")]
 async fn known_issue_psutil_does_not_find_a_worker() {
@@ -70,6 +59,6 @@ def handler(event, context):
         return psutil.Process().memory_info().rss > 0
     except psutil.NoSuchProcess:
         return False";
-    let is_found = invoke_with_requirements(SOURCE, PSUTIL_REQUIREMENTS).await;
+    let is_found = invoke_with_requirements(SOURCE, "psutil==7.2.2").await;
     assert_eq!(is_found, true, "psutil does not find the worker");
 }

@@ -20,6 +20,7 @@ mod diagnostics;
 mod doctor;
 mod foreign_runtimes;
 mod fork_equivalence;
+mod forked_children;
 mod greenlets;
 pub mod harness;
 mod hidden_generators;

@@ -6,7 +6,7 @@ use std::fs;
 use crate::harness::Cluster;
 
 const CLONE_COUNT: usize = 8;
-const GENERATOR_COUNT: usize = 50;
+const GENERATOR_COUNT: usize = 49;
 pub const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
 
 pub async fn list_repeating_rows(cluster: &Cluster, name: &str) -> BTreeSet<String> {
@@ -59,7 +59,11 @@ int main(void) {
     struct sockaddr_in address = {AF_INET, htons(9001), {htonl(INADDR_LOOPBACK)}};
     char head[4096] = "", id[128], body[256];
     int fd = socket(AF_INET, SOCK_STREAM, 0);
+#ifdef CONSTANT_SEED
+    srand(CONSTANT_SEED), srandom(CONSTANT_SEED), srand48(CONSTANT_SEED);
+#else
     srand(time(NULL)), srandom(time(NULL)), srand48(time(NULL));
+#endif
     connect(fd, (struct sockaddr *)&address, sizeof address);
     dprintf(fd, "GET /2018-06-01/runtime/invocation/next HTTP/1.1\r\n\r\n");
     read(fd, head, sizeof head - 1);
@@ -72,6 +76,18 @@ int main(void) {
 }
 "#;
 
+pub async fn list_c_repeats(cluster: &Cluster, name: &str, compiler: &str) -> BTreeSet<String> {
+    let directory = cluster.create_directory(name);
+    let manifest = format!(
+        "name = '{name}'\nbuild = ['sh', '-c', '{compiler} -o bootstrap main.c']\n\
+             command = ['./bootstrap']\n{SETTINGS}"
+    );
+    fs::write(directory.join("function.toml"), manifest).unwrap();
+    fs::write(directory.join("main.c"), C_SOURCE).unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    list_repeating_rows(cluster, name).await
+}
+
 #[tokio::test]
 async fn generators_of_each_c_library_are_distinct() {
     let cluster = Cluster::start_default().await;
@@ -82,16 +98,8 @@ async fn generators_of_each_c_library_are_distinct() {
         ("glibc-stripped", "cc -static -s"),
         ("musl-stripped", "musl-gcc -static -s"),
     ] {
-        let directory = cluster.create_directory(name);
-        let manifest = format!(
-            "name = '{name}'\nbuild = ['sh', '-c', '{compiler} -o bootstrap main.c']\n\
-             command = ['./bootstrap']\n{SETTINGS}"
-        );
-        fs::write(directory.join("function.toml"), manifest).unwrap();
-        fs::write(directory.join("main.c"), C_SOURCE).unwrap();
-        cluster.deploy_directory(directory, &[]).await;
         assert_eq!(
-            list_repeating_rows(&cluster, name).await,
+            list_c_repeats(&cluster, name, compiler).await,
             [].into(),
             "{name}"
         );

@@ -8,7 +8,7 @@ use std::time::Duration;
 use clonesafe_checkpoint::{DumpTarget, InitTracer, SaveConnection, dump_process};
 use clonesafe_sandbox::{
     ClockOffsets, Command, Context, Limits, MemoryCallFilter, Slot, SlotConfig, limit_cpu_info,
-    list_children, prepare_root, remove_process_directory, resolve_executable,
+    list_children, prepare_root, resolve_executable,
 };
 use tokio::sync::oneshot;
 
@@ -190,10 +190,7 @@ impl Initializer {
             };
             let report = dump_process(&target, initializer.directory.get_path());
             slot.kill_processes();
-            let _ = sender.send(report.and_then(|report| {
-                remove_process_directory(&initializer.directory.get_root_path())?;
-                Ok((initializer.directory, report))
-            }));
+            let _ = sender.send(report.map(|report| (initializer.directory, report)));
         };
         // A thread of its own, because only a tracer's exit releases all of its tracees.
         let builder = std::thread::Builder::new().name("checkpoint".into());

@@ -11,7 +11,7 @@ use crate::slot::Slot;
 
 /// Below every worker's PID and every `pid_max`. The checkpoint searches memory for locks that this
 /// ID owns, and data often holds a smaller number.
-pub(crate) const COMMAND_PID: u64 = 157;
+const COMMAND_PID: u64 = 157;
 
 /// The address of a routine that [`crate::Slot::launch_child`] can run.
 #[derive(Clone, Copy)]

@@ -54,7 +54,7 @@ pub use procfs::{
     list_children, list_proc_entries, list_threads, read_proc_field, read_stat_field,
 };
 pub use program::{CloneArguments, Program, Routine};
-pub use root_directory::{prepare_root, remove_process_directory, resolve_executable};
+pub use root_directory::{prepare_root, resolve_executable};
 pub use slot::{ClockOffsets, Limits, Slot, SlotConfig};
 pub use socket_memory::SocketBudget;
 pub use tcp_info::read_receipt_age;

@@ -1,17 +1,15 @@
 //! A function's root filesystem as a directory of the host, before any slot mounts it.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 
 use crate::error::{Context, SystemError};
 use crate::filesystem::{DEVICE_PATHS, join_absolute};
 use crate::generation_page::GENERATION_PAGE_PATH;
-use crate::launch::COMMAND_PID;
 
 /// Replaces `/dev`, `/proc` and `/tmp` of a root filesystem with mount points and static files.
 ///
@@ -33,23 +31,9 @@ pub fn prepare_root(root: &Path) -> Result<(), SystemError> {
             fs::write(join_absolute(root, path), fs::read(path)?)?;
         }
         fs::create_dir(root.join("dev/shm"))?;
-        // As under `hidepid`, the process exists and its details are denied. psutil accepts that,
-        // but takes a missing directory for a process that has ended.
-        DirBuilder::new()
-            .mode(0o000)
-            .create(get_process_directory(root))?;
         fs::create_dir(root.join("proc/self"))
     };
     prepare().context("prepare the root filesystem")
-}
-
-/// Removes the initialization's directory in `/proc` of a prepared root. No worker has its PID.
-pub fn remove_process_directory(root: &Path) -> Result<(), SystemError> {
-    fs::remove_dir(get_process_directory(root)).context("remove the guest's directory in /proc")
-}
-
-fn get_process_directory(root: &Path) -> PathBuf {
-    root.join(format!("proc/{COMMAND_PID}"))
 }
 
 /// Returns what `/proc/self/exe` names after an exec of `path` inside `root`. For a script that

@@ -146,6 +146,9 @@ def _serve_invocation(handler: Handler, request: Response) -> str:
         stack_trace = _log_exception("The handler", error)
         outcome, body = "error", _encode_error(type(error).__name__, str(error), stack_trace)
     _flush_output()
+    # Nor must one that returns from the handler.
+    if request_epoch != read_epoch():
+        os._exit(0)
     try:
         call_host(f"{_RUNTIME_PATH}/invocation/{context.aws_request_id}/{outcome}", body)
     except HostRefusedError as error:

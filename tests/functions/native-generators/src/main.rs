@@ -161,14 +161,14 @@ fn create_unproven_state(name: &str) -> Option<Draw> {
             Some(store_generator!(generator))
         }
         "table" => {
-            let records = Vec::from_iter((0..99).map(|id| KeyRecord {
+            let records = Vec::from_iter((64..65).map(|id| KeyRecord {
                 id,
                 label: [0; 252],
                 key: rand_0_9::random(),
                 use_counts: [0; 2],
             }));
             Some(Box::new(move || {
-                u64::from_le_bytes(*records[64].key.last_chunk().unwrap())
+                u64::from_le_bytes(*records[0].key.last_chunk().unwrap())
             }))
         }
         _ => None,
@@ -204,8 +204,8 @@ fn create_generators() -> BTreeMap<String, Draw> {
     for (name, draw) in create_repositioned_generators!(chacha20::ChaCha20Rng) {
         generators.insert(format!("{name}_0_10"), draw);
     }
-    // These have produced no output after a seek, so `deploy` refuses them.
-    let is_included = |name| !["block", "far"].contains(&name) || name == extra_state;
+    // These have produced no output, so `deploy` refuses them.
+    let is_included = |name| !["new", "block", "far"].contains(&name) || name == extra_state;
     for (name, draw) in create_repositioned_generators!(rand_chacha_0_10::ChaCha20Rng, is_included)
     {
         generators.insert(format!("{name}_chacha_0_10"), draw);

@@ -1,10 +1,11 @@
 //! Finds the C library's generators in a static executable that has no symbols.
 //!
-//! The file holds each generator's initial state or its code, which no other variable shares.
+//! The file holds each generator's initial state or its code, and so gives its address. A
+//! program can have its own copy of one, so a constant seed is kept.
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use memchr::memmem;
 use object::{Object, ObjectSection};
@@ -56,25 +57,25 @@ pub(super) fn find_generators(memory: &File, modules: &Modules) -> io::Result<Ve
             (modules.has_access(start, libc::PROT_WRITE)).then(|| start..start + length)
         })))
     });
-    let Some(state_ranges) = state_ranges else {
+    let Some(mut state_ranges) = state_ranges else {
         return Ok(Vec::new());
     };
-    let create_generator = |range: Range<u64>, seed| Generator {
-        seed,
-        state_ranges: vec![range],
-        ..Generator::default()
-    };
-    let ranges = state_ranges.into_iter();
-    let mut generators = Vec::from_iter(ranges.map(|range| create_generator(range, None)));
-    // A buffer of `drand48_r` looks the same, and can have a constant seed.
-    let visit = |address, [state, constants, multiplier]: [u64; 3]| {
+    let visit = |address, [_, constants, multiplier]: [u64; 3]| {
         if (constants >> 32, multiplier) == (RAND48_ADDEND_AND_FLAG, RAND48_MULTIPLIER) {
-            let (range, seed) = (address..address + RAND48_STATE_LENGTH, state.to_le_bytes());
-            generators.push(create_generator(range, Some(seed.to_vec())));
+            state_ranges.push(address..address + RAND48_STATE_LENGTH);
         }
     };
     scan_ranges(memory, modules.list_data_ranges(executable), visit)?;
-    Ok(generators)
+    let generators = state_ranges.into_iter().filter_map(|range| {
+        let mut state = vec![0; (range.end - range.start).try_into().ok()?];
+        memory.read_exact_at(&mut state, range.start).ok()?;
+        Some(Generator {
+            seed: Some(state),
+            state_ranges: vec![range],
+            ..Generator::default()
+        })
+    });
+    Ok(generators.collect())
 }
 
 /// Returns each state's address in the file, and its length.

@@ -1,7 +1,7 @@
 //! The states of `rand_chacha` that have an empty buffer, no further mark, and no known output.
 //!
-//! Other data can have these shapes, and an overwritten key is worse than a refusal. So only the exact
-//! bytes of a new generator are overwritten, and `deploy` refuses a function with any other shape.
+//! Other data can have these shapes, and an overwritten key is worse than a refusal. So `deploy`
+//! refuses a function that has one.
 
 use std::collections::HashSet;
 
@@ -19,21 +19,18 @@ const MAX_COUNTER_DISTINCT_BYTE_COUNT: u32 = 5;
 /// Rust's standard library reads this variable. An optimized program has no mark of the crate itself.
 const RUST_MARKER: &[u8] = b"RUST_BACKTRACE";
 const REFUSAL: &str = "the process has memory in the shape of a `rand_chacha` generator with an empty \
-    buffer, as after `set_stream` or `set_word_pos`. A restore cannot prove that it is one, and so \
+    buffer, as before its first use or after a seek. A restore cannot prove that it is one, and so \
     does not reseed it. Draw one value from the generator before the checkpoint, or create it in an \
     after-restore hook";
 
 #[derive(Default)]
 pub(super) struct UnprovenStates {
-    /// Each with whether it equals a new generator of version 0.10.
-    generators: Vec<(Generator, bool)>,
-    /// Whether a record has the same shape and a smaller number, which no generator has before zeros.
-    has_table: bool,
+    generators: Vec<Generator>,
 }
 
 impl UnprovenStates {
     pub(super) fn inspect_candidate(&mut self, candidate: &Candidate) {
-        let Some([key_words @ .., counter, stream]) = candidate.read_state() else {
+        let Some([key_words @ .., counter, _]) = candidate.read_state() else {
             return;
         };
         let key = key_words.map(u64::to_le_bytes).concat();
@@ -47,7 +44,6 @@ impl UnprovenStates {
         let buffer: Option<Buffer> = candidate.read_bytes(PRECEDING_BUFFER_OFFSET);
         let index = (candidate.read_bytes(PRECEDING_BUFFER_OFFSET)).map_or(0, u32::from_le_bytes);
         let has_zeros = buffer.is_some_and(|buffer| buffer[4..] == [0; BUFFER_LENGTH - 4]);
-        self.has_table |= has_zeros && (1..EMPTY_INDEX.into()).contains(&index);
         let has_inline_index = index == u32::from(EMPTY_INDEX)
             && (has_zeros || buffer.as_ref().is_some_and(is_random));
         let has_separate_index = counter != 0 && candidate.has_layout(UNUSED_LAYOUTS, is_random);
@@ -57,8 +53,7 @@ impl UnprovenStates {
                 state_ranges: candidate.list_unproven_key_ranges(key_words),
                 ..Generator::default()
             };
-            let is_new = has_inline_index && has_zeros && (counter, stream) == (0, 0);
-            self.generators.push((generator, is_new));
+            self.generators.push(generator);
         }
     }
 
@@ -73,8 +68,8 @@ impl UnprovenStates {
             return Vec::new();
         }
         let seeds: HashSet<_> = found_generators.iter().map(|found| &found.seed).collect();
-        let set_refusal = |(mut generator, is_new): (Generator, bool)| {
-            if !(seeds.contains(&generator.seed) || (is_new && !self.has_table)) {
+        let set_refusal = |mut generator: Generator| {
+            if !seeds.contains(&generator.seed) {
                 generator.state_ranges.clear();
                 generator.refusal = Some(REFUSAL.to_owned());
             }
