@@ -63,7 +63,8 @@ reseeded before it too, and so twice in each resume. And `random` repeated in a 
 The initial state of `random` in glibc and musl, that of musl's `drand48` and the code of musl's `rand` are in the file, and give each state's address. glibc's `drand48` is found by its constants once it has been seeded.
 The first version overwrote these whatever their seed, and changed a model tester's own generator, which had the code of musl's `rand` and a constant seed. A constant seed is now kept.
 
-The statics of `bson` and `xid` are a few random bytes in a `Lazy`, like any static key. Their panic messages are linked only with the code that creates an ID, so `deploy` refuses a stripped file that has one.
+The statics of `bson` and `xid` are a few random bytes in a `Lazy`, like any static key. Their panic messages are linked only with the code that creates an ID, so `deploy` refuses a stripped executable that has one.
+Refusing libraries too failed: the wheel of `opendal` links `bson` without using it.
 That also refuses a program that creates its first ID in a worker, which was right. Keeping the symbols costs it nothing but file size.
 
 ## Statics
@@ -95,7 +96,7 @@ that each draw N values overlap with a probability of N / 2^47. Another multipli
 
 ## What remains
 
-- A stripped file has no symbol for `fastrand`, Polars or Arrow. `tempfile` links the first, so a refusal would reach ordinary programs.
+- A stripped file has no symbol for `fastrand`, Polars or Arrow, nor a stripped library for `bson` or `xid`. `tempfile` links the first, so a refusal would reach ordinary programs.
 - In a stripped static program, a libc generator that was never seeded has a constant seed, and repeats.
 - An unproven ChaCha state is missed if its counter has over five distinct bytes, or a word of its key is below 2^48 (1 key in 16,000). Accepting those would accept pointers.
 - A stored ChaCha generator that serves as a shared key differs between workers. No search can tell that use from the other, so the changelog has an upgrade step.

@@ -8,6 +8,7 @@
 | No function with `monkey.patch_all()` deployed, although 0.1.0 deploys it | gevent's at-fork handler asserts that `threading`'s has discarded the other threads, and a resume skips that one | It is skipped too | `greenlets.rs` |
 | 10 declined transfers left 10 credits, each committed in the next request | The SDK listed the tasks of `BaseEventLoop`, from which uvloop does not derive | It also records uvloop's loops | `sql/background_work.rs` |
 | The same on any loop, with `PGUSER` in `[env]` | The SDK took `PGUSER=function` as the sign of `[sql]` | The host also sets `_CLONESAFE_SQL` | `sql/background_work.rs` |
+| A gevent function with `[sql]` lost workers, as the model tester of this fix found | A finished greenlet that has logged stays a dummy thread until the hub runs | The SDK yields once before it counts | `greenlets.rs` |
 
 **Still open.** A `call_later` callback of a library or on a uvloop loop that a successful handler leaves behind is not listed: HTTP clients leave their keep-alive timers, and uvloop shows none. Nor is a greenlet. gevent has a callback for new greenlets, but a patched thread pool's idle threads are greenlets too, so each request that starts one would end its worker.
 

@@ -42,3 +42,21 @@ async fn greenlet_runs_only_after_the_reseeding() {
 async fn function_with_patched_threads_deploys_and_is_distinct() {
     check_distinct_values("").await;
 }
+
+/// `current_thread`, which `logging` calls, registers a dummy thread for the greenlet.
+#[tokio::test]
+async fn joined_greenlet_does_not_end_a_worker_with_sql() {
+    const SOURCE: &str = "import gevent.monkey
+gevent.monkey.patch_all()
+import threading
+def handler(event, context): gevent.spawn(threading.current_thread).join()";
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
+    let settings = "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n[sql]";
+    let directory = cluster.write_python_function("gevent", SOURCE, settings);
+    fs::write(directory.join("requirements.txt"), "gevent==26.9.0").unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    let client = cluster.get_client();
+    (client.invoke_until_acknowledged("gevent", "first", "{}")).await;
+    let response = client.invoke_until_acknowledged("gevent", "second", "{}");
+    assert!(!response.await.is_cold_start(), "the worker was terminated");
+}

@@ -129,3 +129,15 @@ async fn constant_seed_is_kept_in_a_stripped_static_program() {
         );
     }
 }
+
+#[tokio::test]
+async fn stripped_library_that_links_bson_is_accepted() {
+    let cluster = Cluster::start_default().await;
+    let source = "import ctypes\nctypes.CDLL('./plugin.so')\ndef handler(event, context): pass";
+    let settings =
+        format!("build = ['cc', '-shared', '-s', '-o', 'plugin.so', 'plugin.c']\n{SETTINGS}");
+    let directory = cluster.write_python_function("plugin", source, &settings);
+    let definition = r#"const char messages[] = "system clock is before 1970 bson/src/oid.rs";"#;
+    fs::write(directory.join("plugin.c"), definition).unwrap();
+    (cluster.try_deploy(directory, &[]).await).assert_success();
+}

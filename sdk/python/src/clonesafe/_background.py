@@ -111,6 +111,8 @@ def create_report(
 def _wait_for_threads(work: set[object], consumers: dict[object, Any]) -> None:
     """Wait for jobs and for the threads that are no daemons. Their SQL is read-only meanwhile."""
     deadline = time.monotonic() + _COMPLETION_TIMEOUT_S
+    # This lets gevent remove the dummy threads of finished greenlets.
+    time.sleep(0)
     futures = [item for item in work if isinstance(item, concurrent.futures.Future)]
     concurrent.futures.wait(futures, _COMPLETION_TIMEOUT_S)
     for item in work:

@@ -55,9 +55,10 @@ pub(super) fn find_generators(memory: &File, modules: &Modules) -> Vec<Generator
     modules.filter_map(find_in_module).flatten().collect()
 }
 
-/// Returns a refusal for each stripped module that can create the IDs of one of [`ID_CRATES`].
-pub(super) fn find_stripped_crates(modules: &Modules) -> impl Iterator<Item = Generator> {
-    modules.list_all_modules().filter_map(|module| {
+/// Returns a refusal if the executable is stripped and can create the IDs of one of [`ID_CRATES`].
+/// A library does not count: its user cannot rebuild it, and it may only link the crate.
+pub(super) fn find_stripped_crates(modules: &Modules) -> Option<Generator> {
+    modules.list_modules(&[]).pop().and_then(|module| {
         modules.inspect_file(module, |file| file.symbols().next().is_none().then_some(()))?;
         let mut crates = ID_CRATES.into_iter();
         let (name, _) = crates.find(|(_, constants)| modules.has_constants(module, constants))?;
