@@ -43,11 +43,12 @@ async fn function_with_patched_threads_deploys_and_is_distinct() {
     check_distinct_values("").await;
 }
 
-/// `current_thread`, which `logging` calls, registers a dummy thread for the greenlet.
+/// `current_thread`, which `logging` calls, registers a dummy thread for the greenlet. A patched socket
+/// would usually remove it while the SDK sends the response.
 #[tokio::test]
 async fn joined_greenlet_does_not_end_a_worker_with_sql() {
     const SOURCE: &str = "import gevent.monkey
-gevent.monkey.patch_all()
+gevent.monkey.patch_all(socket=False)
 import threading
 def handler(event, context): gevent.spawn(threading.current_thread).join()";
     let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
