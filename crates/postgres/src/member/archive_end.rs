@@ -55,22 +55,24 @@ impl RecoveryPosition {
         format_segment_name(timeline, number, &self.control_data)
     }
 
-    /// Returns the LSN of the segment's last later page in which a record starts. A segment that was copied
+    /// Returns an LSN in the segment's last later page in which a record starts. A segment that was copied
     /// from `pg_wal` can end in an incomplete record, or have the pages of an earlier segment.
     #[allow(clippy::cast_possible_truncation, reason = "offsets within a page")]
     fn find_later_page(&self, number: u64, content: &[u8]) -> Option<u64> {
         let first_lsn = number * self.control_data.wal_segment_bytes;
         let pages = content.as_chunks::<{ PAGE_BYTES as usize }>().0;
         let page_lsns = (first_lsn..).step_by(PAGE_BYTES as usize);
+        // A recovery that has not read the segment can end exactly at its start.
+        let move_past_start = |lsn: u64| lsn.max(first_lsn + 1);
         let pages = pages.iter().zip(page_lsns).filter(|(page, page_lsn)| {
             let read_field = |offset: u64| &page[offset as usize..];
             let remaining_length = read_field(REMAINING_LENGTH_OFFSET).first_chunk().copied();
-            *page_lsn > self.lsn
+            move_past_start(*page_lsn) > self.lsn
                 && read_field(PAGE_ADDRESS_OFFSET).starts_with(&page_lsn.to_ne_bytes())
                 && (remaining_length.map(u32::from_ne_bytes))
                     .is_some_and(|length| u64::from(length) < PAGE_BYTES - MAX_HEADER_BYTES)
         });
-        pages.map(|(_, page_lsn)| page_lsn).max()
+        pages.map(|(_, page_lsn)| move_past_start(page_lsn)).max()
     }
 }
 
@@ -135,13 +137,28 @@ impl ArchiveRecovery {
     /// Afterwards, a segment that `restore_command` failed to fetch looks like one that was added since.
     pub(super) fn record_archive_end(&self, start: &RecoveryPosition) -> Result<()> {
         let mut number = start.get_segment_number(start.lsn);
-        let (mut required_lsn, mut step, mut is_bounded) = (0, 1, false);
-        while step > 0 {
-            match self.fetch_later_page(start, number + step)? {
-                Some(lsn) => (number, required_lsn) = (number + step, lsn),
-                None => is_bounded = true,
+        let known_name = match start.target_timeline {
+            timeline if timeline > start.control_data.checkpoint_timeline => {
+                format!("{timeline:08X}.history")
             }
-            step = if is_bounded { step / 2 } else { step * 2 };
+            _ => start.format_name(number),
+        };
+        let mut required_lsn = 0;
+        // One outage cannot end both searches without failing the fetch between them.
+        for _ in 0..2 {
+            let (mut step, mut is_bounded) = (1, false);
+            while step > 0 {
+                match self.fetch_later_page(start, number + step)? {
+                    Some(lsn) => (number, required_lsn) = (number + step, lsn),
+                    None => is_bounded = true,
+                }
+                step = if is_bounded { step / 2 } else { step * 2 };
+            }
+            if self.fetch_file(&known_name)?.is_none() {
+                return Err(PostgresError::IncompleteRecovery(format!(
+                    "restore_command fails for {known_name}; try again once it finds that file"
+                )));
+            }
         }
         self.write_required_lsn(required_lsn)
     }

@@ -104,11 +104,10 @@ impl Backup {
         indexes.for_each(|index| fs::remove_file(self.get_segment_path(index)).unwrap());
     }
 
-    /// Overwrites `length` bytes from the middle of a segment's second page.
-    fn zero_bytes(&self, index: usize, length: usize) {
+    fn zero_bytes(&self, index: usize, offset: u64, length: usize) {
         let path = self.get_segment_path(index);
         let file = File::options().write(true).open(path).unwrap();
-        file.write_all_at(&vec![0; length], 12_000).unwrap();
+        file.write_all_at(&vec![0; length], offset).unwrap();
     }
 
     /// Makes the archive that of a member, which has switched to `timeline` in the segment `index`.
@@ -123,6 +122,12 @@ impl Backup {
                 fs::rename(path, archive.join(format!("{timeline:08X}{}", &name[8..]))).unwrap();
             }
         }
+    }
+
+    /// Returns a `restore_command` with which only the recovery cannot fetch the segment `index`.
+    fn format_failing_command(&self, index: usize) -> String {
+        let name = &self.segments[index].0;
+        format!("test %f:%p != {name}:pg_wal/RECOVERYXLOG && {OPAQUE_COMMAND}")
     }
 
     fn copy_backup(&self, restore_command: &str) -> PathBuf {
@@ -195,7 +200,7 @@ async fn gap_before_a_later_timeline_is_refused() {
 async fn damaged_segment_is_refused() {
     for index in [1, 2] {
         let backup = Backup::create_backup(3).await;
-        backup.zero_bytes(index, 8);
+        backup.zero_bytes(index, 12_000, 8);
         let result = backup.restore_backup(OPAQUE_COMMAND).await;
         assert_refusal(result, "is damaged");
     }
@@ -204,7 +209,7 @@ async fn damaged_segment_is_refused() {
 #[tokio::test]
 async fn last_segment_that_was_copied_before_its_end_is_restored() {
     let backup = Backup::create_backup(3).await;
-    backup.zero_bytes(2, 500_000);
+    backup.zero_bytes(2, 12_000, 500_000);
     assert_eq!(backup.restore_backup(DIRECTORY_COMMAND).await, Ok(2));
 }
 
@@ -255,10 +260,28 @@ async fn archive_that_grows_after_the_recovery_is_accepted_and_then_forgotten() 
 #[tokio::test]
 async fn segment_that_only_the_recovery_cannot_fetch_is_refused() {
     let backup = Backup::create_backup(3).await;
-    let name = &backup.segments[1].0;
-    let command = format!("test %f:%p != {name}:pg_wal/RECOVERYXLOG && {OPAQUE_COMMAND}");
-    let result = backup.restore_backup(&command).await;
+    let result = backup
+        .restore_backup(&backup.format_failing_command(1))
+        .await;
     assert_refusal(result, "where restore_command failed");
+}
+
+#[tokio::test]
+async fn last_segment_of_one_page_is_required() {
+    let backup = Backup::create_backup(2).await;
+    backup.zero_bytes(1, 8192, 500_000);
+    let result = backup
+        .restore_backup(&backup.format_failing_command(1))
+        .await;
+    assert_refusal(result, "the archive reaches");
+}
+
+#[tokio::test]
+async fn failed_probe_does_not_end_the_search_for_the_archives_end() {
+    let backup = Backup::create_backup(2).await;
+    let (name, command) = (&backup.segments[0].0, backup.format_failing_command(0));
+    let command = format!("! {{ test %f = {name} && mkdir failed; }} && {command}");
+    assert_refusal(backup.restore_backup(&command).await, "the archive reaches");
 }
 
 #[tokio::test]
