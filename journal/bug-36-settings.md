@@ -33,13 +33,15 @@ The host keeps that description, and each transaction verifies it by a fingerpri
 The model tester for the clients added three more: a `set_config` that matched no row made a local value the session's, a cast hid the rest of a computed name, and a routine's `RESET` cleared a value of the handshake. The first two are
 now observed, and the third is refused.
 
+That tester also showed that a cached PL/pgSQL plan kept an earlier connection's time zone, or its tenant from an `IMMUTABLE` function. The host now sends `DISCARD PLANS` with a hash of the settings that a plan can hold, and
+the ledger node skips it if the backend's last one was the same. Discarding after every invocation with a setting would plan the fence again for each request under row-level security.
+
 **Still open.** Each has a `known_issue_*` test.
 
 | Case | Attempt or proof |
 |---|---|
 | A computed name in a routine that only dynamic SQL, field notation or a view's write reaches | It has no name to compare and leaves no lock, and only a superuser can have calls counted. Observing every statement changes the `search_path` that it sees, and misses routines with their own. Counting every `EXECUTE` as such a change refuses programs that set nothing. |
 | A value of unknown scope, or computed names in both scopes, is refused after its block | Only the transaction's end reveals a scope, and `RESET ALL` cannot keep a value whose name is unknown. A routine without branches is now decided by its last command. |
-| A cached PL/pgSQL plan keeps an earlier connection's time zone or `IMMUTABLE` result | `DISCARD PLANS` after each invocation with a setting would plan the fence and the endpoint's routines again for every request under row-level security. Not tried: discarding only when a backend's handshake or time zone changes, which needs that state on the ledger node. |
 
 **Mistake.** The first version stored every name in a called function's source. A model tester showed that a `set_config(..., false)` that had not run then made a `SET LOCAL` tenant the session's.
 Such a name is now stored only if its value has changed. The sources also included functions of the same name in other functions' schemas.

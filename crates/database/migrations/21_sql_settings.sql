@@ -89,30 +89,45 @@ BEGIN
     RETURN CASE WHEN is_shared THEN pg_advisory_unlock_shared(first, second) ELSE pg_advisory_unlock(first, second) END;
 END $$;
 
+-- Returns a value that changes with any code that can change a setting. A changed default or check gets a new OID, so
+-- those up to last_id are only counted. Later ones, as of a temporary table, count if they call set_config or are many.
+CREATE FUNCTION clonesafe_api.compute_fingerprint(last_id oid) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN (SELECT sum(hashtextextended(version, 0)) FROM (
+        SELECT concat(xmin, ctid) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_namespace
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
+        UNION ALL SELECT concat_ws(' ', sum(oid::bigint) FILTER (WHERE oid <= last_id), count(*) FILTER (WHERE oid > last_id) / 256)
+        FROM (SELECT oid FROM pg_attrdef UNION ALL SELECT oid FROM pg_constraint) AS expression
+        UNION ALL SELECT version FROM clonesafe_api.list_expressions() WHERE CASE
+            WHEN id <= last_id AND catalog_id IN ('pg_attrdef'::regclass::oid, 'pg_constraint'::regclass::oid) THEN false
+            WHEN catalog_id = 'pg_rewrite'::regclass THEN true
+            ELSE clonesafe_api.has_setting_call(tree) END
+    ) AS entry (version));
+END $$;
+
 -- Describes all code in the database that can change a setting, or returns `known` if its fingerprint is current.
 --   scopes: the scope of each constant name in the routines that the caller can name.
 --   has_session_locks: some code can take a session lock.
+--   has_folded_settings: a plan can hold the value of any setting, as the result of an IMMUTABLE routine.
 --   users: the objects that run such code without a call in the statement, with the relations that they belong to.
 CREATE FUNCTION clonesafe_api.describe_setters(known jsonb) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     fingerprint text;
+    last_id oid;
     setter_ids oid[];
     visible_ids oid[];
     scopes jsonb;
     users jsonb;
     has_session_locks boolean;
 BEGIN
-    SELECT sum(hashtextextended(version, 0)) INTO fingerprint FROM (
-        SELECT concat(xmin, ctid) FROM pg_proc WHERE oid >= 16384
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_namespace
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
-        UNION ALL SELECT version FROM clonesafe_api.list_expressions()
-        WHERE CASE WHEN catalog_id = 'pg_rewrite'::regclass THEN true ELSE clonesafe_api.has_setting_call(tree) END
-    ) AS entry (version);
-    IF known ->> 'fingerprint' = fingerprint THEN
+    IF known ->> 'fingerprint' = clonesafe_api.compute_fingerprint((known ->> 'last_id')::oid) THEN
         RETURN known;
     END IF;
+    last_id := greatest((SELECT max(oid) FROM pg_attrdef), (SELECT max(oid) FROM pg_constraint));
+    fingerprint := clonesafe_api.compute_fingerprint(last_id);
     setter_ids := clonesafe_api.list_setter_ids();
     visible_ids := ARRAY(SELECT oid FROM pg_proc WHERE oid = ANY (setter_ids) AND has_schema_privilege(pronamespace, 'USAGE'));
     WITH commands AS MATERIALIZED (SELECT * FROM clonesafe_api.list_setting_commands('', '{}', visible_ids))
@@ -145,7 +160,12 @@ BEGIN
             AND clonesafe_api.has_session_lock_call(concat(prosrc, prosqlbody))
         UNION ALL
         SELECT FROM pg_rewrite WHERE oid >= 16384 AND clonesafe_api.has_session_lock_call(ev_action::text));
-    RETURN jsonb_build_object('fingerprint', fingerprint, 'has_session_locks', has_session_locks,
+    RETURN jsonb_build_object('fingerprint', fingerprint, 'last_id', last_id, 'has_session_locks', has_session_locks,
+        'has_folded_settings', EXISTS (
+            SELECT FROM clonesafe_api.list_routines('{}', ARRAY(
+                SELECT oid FROM pg_proc WHERE oid >= 16384 AND provolatile = 'i' AND probin IS NULL
+                    AND pronamespace <> 'clonesafe_api'::regnamespace AND has_schema_privilege(pronamespace, 'USAGE')))
+            WHERE source ~* E'current_setting|\\mshow\\M'),
         'has_code', setter_ids <> '{}' OR users IS NOT NULL OR has_session_locks,
         'scopes', coalesce(scopes, '{}'), 'users', coalesce(users, '[]'));
 END $$;
@@ -366,3 +386,6 @@ BEGIN
     FROM pg_catalog.jsonb_each_text(nullif(watch -> 'old_values', 'null'))
     WHERE value <> pg_catalog.current_setting(key, true) AND NOT found_names && ARRAY[key, ''];
 END $$;
+
+-- A server's default privileges can withhold this. Only functions' roles may use the schema.
+GRANT EXECUTE ON ALL ROUTINES IN SCHEMA clonesafe_api TO PUBLIC;

@@ -73,6 +73,8 @@ pub(crate) struct Effects {
     pub(crate) advisory_call_count: usize,
     /// The name and the `is_local` argument of each `set_config` call.
     pub(crate) setting_calls: Vec<[Argument; 2]>,
+    /// One of `setting_calls` may not run.
+    pub(crate) has_conditional_call: bool,
     pub(crate) has_locking_clause: bool,
     pub(crate) is_table_lock: bool,
     pub(crate) is_notifying: bool,
@@ -192,14 +194,8 @@ pub(crate) fn parse_effects(text: &[u8]) -> Effects {
         return effects;
     }
     let write_count = effects.scan_tokens(text, false);
-    // A call that does not run leaves a local value, which must not become the session's.
-    let is_local = |[_, is_local]: &[Argument; 2]| matches!(is_local, Argument::Constant(text) if text.eq_ignore_ascii_case("true"));
-    if !effects.setting_calls.iter().all(is_local)
-        && Lexer::new(text).any(|token| is_any_keyword(token, &CONDITION_KEYWORDS))
-    {
-        effects.setting_calls.clear();
-        effects.has_setting_code = true;
-    }
+    effects.has_conditional_call = !effects.setting_calls.is_empty()
+        && Lexer::new(text).any(|token| is_any_keyword(token, &CONDITION_KEYWORDS));
     let first_word = Lexer::new(text).find(|token| *token != Token::Symbol(b'('));
     let first_word = first_word.map(convert_token).unwrap_or_default();
     let is_query = matches!(

@@ -4,6 +4,8 @@
 //! source of the code that it can run, and the backend is asked for their values. Where those leave a
 //! name or a scope open, the backend records the calls of `set_config`.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
 use clonesafe_protocol::rpc::SqlStatement;
 
@@ -80,13 +82,33 @@ impl Setters {
         }
     }
 
-    /// Returns the last two arguments of `watch_statement`.
-    fn format_arguments(&self, worker: &WorkerState) -> String {
-        let get_cached = || {
+    /// Returns the command that discards the backend's cached plans, which can hold values that depend
+    /// on settings. Its comment identifies those, so that the ledger node can skip a repetition.
+    pub(crate) fn format_plan_reset(&self, caller: &Caller) -> Option<String> {
+        let flag = hex::encode(r#""has_folded_settings": false"#);
+        let description = self.find_description(caller.worker);
+        let includes_all = description.is_none_or(|digits| !digits.contains(&flag));
+        let mut hasher = DefaultHasher::new();
+        for (name, default) in REPORTED_SETTINGS {
+            (caller.settings.get_value(name).unwrap_or(default)).hash(&mut hasher);
+        }
+        for name in caller.settings.list_names().filter(|_| includes_all) {
+            (name, caller.settings.get_value(name)).hash(&mut hasher);
+        }
+        (caller.effects.may_run_code()).then(|| format!("DISCARD PLANS /* {} */", hasher.finish()))
+    }
+
+    /// Returns this transaction's description, or else that of an earlier one.
+    fn find_description(&self, worker: &WorkerState) -> Option<String> {
+        self.description.clone().or_else(|| {
             let descriptions = worker.client.setter_descriptions.lock();
             descriptions.get(&worker.function_name).cloned()
-        };
-        let text = self.description.clone().or_else(get_cached);
+        })
+    }
+
+    /// Returns the last two arguments of `watch_statement`.
+    fn format_arguments(&self, worker: &WorkerState) -> String {
+        let text = self.find_description(worker);
         let text = text.map_or("NULL".to_owned(), |digits| quote_hex(&digits));
         format!("{text}::pg_catalog.jsonb, {}", self.is_verified())
     }
@@ -102,14 +124,32 @@ pub(crate) struct SettingQueries {
 impl SettingQueries {
     pub(crate) fn new(caller: &Caller, statement: &SqlStatement, setters: &Setters) -> Self {
         let (effects, mut queries) = (caller.effects, Self::default());
-        if effects.has_setting_code || !setters.is_empty && effects.may_run_code() {
+        // A call that does not run leaves a local value, which must not become the session's.
+        let is_hidden = |(scope, name): &(Scope, String)| {
+            *scope == Scope::Session
+                && caller
+                    .settings
+                    .list_local_names()
+                    .any(|local| local == name)
+        };
+        let is_uncertain =
+            effects.has_conditional_call && caller.setting_names.iter().any(is_hidden);
+        let has_setting_code = effects.has_setting_code || is_uncertain;
+        let caller = &Caller {
+            setting_names: if is_uncertain {
+                &[]
+            } else {
+                caller.setting_names
+            },
+            ..*caller
+        };
+        if has_setting_code || !setters.is_empty && effects.may_run_code() {
             let kind = match effects.kind {
                 Kind::Write | Kind::Other => "write",
                 _ if effects.may_use_tables() => "read",
                 _ => "value",
             };
-            let length =
-                usize::from(effects.has_setting_code) * statement.text.len().min(MAX_SOURCE_BYTES);
+            let length = usize::from(has_setting_code) * statement.text.len().min(MAX_SOURCE_BYTES);
             queries = Self::watch_code(caller, kind, &statement.text[..length], setters);
         }
         if !caller.setting_names.is_empty() {

@@ -30,9 +30,9 @@ struct TestLedger;
 fn create_output(statement: &SqlStatement) -> Bytes {
     let mut output = BytesMut::new();
     let text = std::str::from_utf8(&statement.text).unwrap();
-    if let Some(size) = text.strip_prefix("SELECT ") {
+    if let Some(Ok(size)) = text.strip_prefix("SELECT ").map(str::parse) {
         write_message(&mut output, b'D', &[]);
-        write_message(&mut output, b'D', &[&vec![0; size.parse().unwrap()]]);
+        write_message(&mut output, b'D', &[&vec![0; size]]);
     }
     write_message(&mut output, b'C', &[b"SELECT\0"]);
     output.freeze()

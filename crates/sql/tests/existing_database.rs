@@ -90,6 +90,10 @@ async fn functions_commit_and_are_terminated_without_a_superuser() {
     assert!(error.contains("needs CREATEROLE"), "{error}");
     administrator.batch_execute(REGISTRATION_SQL).await.unwrap();
     assert_eq!(migrate("orders").await.unwrap().schema_name, "orders");
+    let query = "SELECT string_agg(proname, ' ') FROM pg_proc
+        WHERE pronamespace = 'clonesafe_api'::regnamespace AND NOT has_function_privilege('orders', oid, 'EXECUTE')";
+    let names: Option<String> = administrator.query_one(query, &[]).await.unwrap().get(0);
+    assert_eq!(names, None, "the role cannot run these routines");
     let grants = "ALTER ROLE runner CREATEROLE; GRANT CREATE ON DATABASE postgres TO runner";
     administrator.batch_execute(grants).await.unwrap();
     let (first, second) = tokio::join!(migrate("created"), migrate("created"));

@@ -137,6 +137,15 @@ async fn uvloop_task_does_not_write_in_the_next_request() {
 }
 
 #[tokio::test]
+async fn worker_survives_a_periodic_callback_from_initialization() {
+    let statement = "def repeat(): loop.call_later(0, repeat)\nrepeat()\n\
+        STARTERS['run'] = lambda: loop.run_until_complete(asyncio.sleep(0.01)) or started_kinds.clear()";
+    let cluster = start_cluster_with_library(false, "", statement).await;
+    let is_kept = check_next_request(&cluster, json!({"starts": "run"})).await;
+    assert!(is_kept, "the worker was terminated");
+}
+
+#[tokio::test]
 async fn worker_survives_an_error_that_leaves_no_work_behind() {
     let cluster = start_leftover_cluster(false).await;
     for _ in 0..3 {

@@ -269,6 +269,9 @@ const PROGRAMS: &[&str] = &[
      a SHOW app.tenant; SELECT set_config('app.tenant', 'z', false) FROM cards
      a BEGIN; SELECT set_config('app.'::text || 'tenant', 'y', true); COMMIT
      a SHOW app.tenant",
+    "a SELECT pg_catalog.set_config('app.tenant', coalesce('x', ''), false)
+     b SELECT 1
+     a SHOW app.tenant",
     "a BEGIN; INSERT INTO items VALUES ('a')
      a SAVEPOINT s; SELEC
      a ROLLBACK TO s
@@ -347,7 +350,7 @@ async fn programs_have_the_results_of_a_server() {
 }
 
 /// Each connection has rows of its own, so none waits on a server or reads another's open block.
-fn generate_program(seed: u64, has_rollbacks: bool) -> Program {
+fn generate_program(seed: u64, has_rollbacks: bool, has_calls: bool) -> Program {
     let (mut generator, mut program) = (fastrand::Rng::with_seed(seed), String::new());
     for number in 0..24 {
         let index = generator.usize(..3);
@@ -365,7 +368,7 @@ fn generate_program(seed: u64, has_rollbacks: bool) -> Program {
                 generator.bool()
             ),
             8 => format!("SET app.tenant = '{number}'"),
-            9 if has_rollbacks => format!("SELECT get_balance({id})"),
+            9 if has_calls => format!("SELECT get_balance({id})"),
             9 => format!("SELECT balance FROM accounts WHERE id = {id}"),
             10 => "ROLLBACK".to_owned(),
             _ => format!("INSERT INTO accounts VALUES ({id}, 0)"),
@@ -381,13 +384,46 @@ fn generate_program(seed: u64, has_rollbacks: bool) -> Program {
 async fn random_programs_on_separate_rows_have_the_results_of_a_server() {
     let cluster = start_comparison_cluster().await;
     for seed in 0..20 {
-        let program = generate_program(seed, false);
+        let program = generate_program(seed, false, false);
         assert!(
             compare_program(&cluster, &program).await,
             "the program was refused:\n{program}"
         );
-        compare_program(&cluster, &generate_program(seed, true)).await;
+        compare_program(&cluster, &generate_program(seed, true, true)).await;
     }
+}
+
+/// Returns how many of `programs` have the results of a server. The others must be refused.
+async fn count_accepted_programs(
+    cluster: &Cluster,
+    programs: impl Iterator<Item = Program>,
+) -> usize {
+    let mut accepted_count = 0;
+    for program in programs {
+        accepted_count += usize::from(compare_program(cluster, &program).await);
+    }
+    accepted_count
+}
+
+#[tokio::test]
+async fn random_programs_with_calls_have_the_results_of_a_server_or_are_refused() {
+    let cluster = start_plain_cluster().await;
+    let programs = (0..20).map(|seed| generate_program(seed, false, true));
+    let count = count_accepted_programs(&cluster, programs).await;
+    assert!(count > 0, "every program was refused");
+}
+
+#[tokio::test]
+async fn programs_without_a_second_backend_have_the_results_of_a_server_or_are_refused() {
+    let cluster = start_comparison_cluster().await;
+    let programs = PROGRAMS.iter().map(|program| (*program).to_owned());
+    let count = count_accepted_programs(&cluster, programs).await;
+    // Two of them call a function on the table of an open block.
+    assert!(
+        count + 2 >= PROGRAMS.len(),
+        "only {count} programs were accepted"
+    );
+    count_accepted_programs(&cluster, (0..16).map(generate_reading_program)).await;
 }
 
 /// Changes a setting in every way that the endpoint can follow, and stores what each connection has.
@@ -448,10 +484,8 @@ fn generate_reading_program(seed: u64) -> Program {
 #[tokio::test]
 async fn random_queries_beside_an_open_block_have_the_results_of_a_server_or_are_refused() {
     let cluster = start_plain_cluster().await;
-    let mut accepted_count = 0;
-    for program in (0..16).map(generate_reading_program) {
-        accepted_count += usize::from(compare_program(&cluster, &program).await);
-    }
+    let accepted_count =
+        count_accepted_programs(&cluster, (0..16).map(generate_reading_program)).await;
     assert!(accepted_count > 0, "every program was refused");
 }
 

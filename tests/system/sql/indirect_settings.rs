@@ -114,12 +114,16 @@ async fn session_value_of_a_deferred_trigger_outlives_the_invocation() {
 }
 
 #[tokio::test]
-async fn view_that_a_migration_adds_is_followed() {
+async fn view_or_default_that_a_migration_adds_is_followed() {
     let cluster = start_comparison_cluster().await;
     assert_programs_match(&cluster, ["a TABLE items"]).await;
     let script = "CREATE VIEW added AS SELECT set_config('app.flag', 'x', true)";
     extend_schemas(&cluster, script).await;
-    assert_programs_match(&cluster, [format!("a TABLE added\na {READ_SQL}")]).await;
+    assert_programs_match(&cluster, [format!("a TABLE added\nb {READ_SQL}")]).await;
+    let script = "ALTER TABLE audits ALTER note SET DEFAULT set_config('app.flag', 'x', true)";
+    extend_schemas(&cluster, script).await;
+    let program = format!("a BEGIN; INSERT INTO audits DEFAULT VALUES\nb {READ_SQL}\na COMMIT");
+    assert_programs_match(&cluster, [program]).await;
 }
 
 #[tokio::test]
@@ -161,14 +165,21 @@ async fn routine_cannot_reset_a_setting_of_the_handshake() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the results differ")]
-async fn known_issue_cached_plan_keeps_the_time_zone_of_another_connection() {
+async fn cached_plan_keeps_no_setting_of_another_connection() {
     let cluster = start_comparison_cluster().await;
     let script = "CREATE FUNCTION get_cutoff() RETURNS numeric LANGUAGE plpgsql AS $$BEGIN
         RETURN extract(epoch FROM timestamptz '2027-01-01 00:00'); END$$";
     extend_schemas(&cluster, script).await;
     let program = "a SET TIME ZONE 'Asia/Tokyo'; SELECT get_cutoff()\nb SET TIME ZONE 'UTC'; SELECT get_cutoff()";
     assert_programs_match(&cluster, [program]).await;
+
+    let script = "CREATE FUNCTION get_tenant() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+            RETURN current_setting('app.tenant'); END$$;
+        CREATE FUNCTION copy_tenant() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN get_tenant(); END$$";
+    extend_schemas(&cluster, script).await;
+    let programs =
+        (0..4).map(|tenant| format!("a SET app.tenant = {tenant}; SELECT copy_tenant()"));
+    assert_programs_match(&cluster, programs).await;
 }
 
 #[tokio::test]

@@ -1,13 +1,16 @@
 //! Statements that read a table which the open block of another connection has written.
 
 use super::comparison::*;
+use super::programs::*;
+use super::*;
 
 const OPEN_BLOCK: &str = "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1";
 
 const FUNCTION_SQL: &str = "
     CREATE FUNCTION has_item() RETURNS boolean LANGUAGE plpgsql AS $$DECLARE found_name text; BEGIN
         SELECT name INTO STRICT found_name FROM items; RETURN true;
-    EXCEPTION WHEN no_data_found THEN RETURN false; END$$";
+    EXCEPTION WHEN no_data_found THEN RETURN false; END$$;
+    CREATE FUNCTION credited(cards) RETURNS integer LANGUAGE sql AS 'SELECT add_amount(2, 7)'";
 
 async fn assert_programs_are_refused(programs: &[String]) {
     let cluster = start_plain_cluster().await;
@@ -67,8 +70,32 @@ async fn query_that_needs_a_committed_block_too_is_refused() {
     assert_programs_are_refused(&[
         format!("b {credit}\n{OPEN_BLOCK}\n{sum}"),
         format!("{OPEN_BLOCK}\nb {credit}\n{sum}"),
+        format!("b SELECT cards.credited FROM cards\n{OPEN_BLOCK}\n{sum}"),
         format!("b {credit}\na UPDATE accounts SET balance = 0 WHERE id = 1; BEGIN\n{sum}"),
         format!("b INSERT INTO items VALUES ('b')\n{OPEN_BLOCK}\nb SELECT has_item() AND get_balance(1) > 0\na COMMIT"),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn invocation_without_a_second_backend_is_aborted_for_a_retry() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let (check, termination) = (
+        "NOT current_setting",
+        "pg_terminate_backend(pg_backend_pid()) OR NOT current_setting",
+    );
+    mutate_routine(&cluster, "may_have_read_tables", check, termination).await;
+    let steps = json!([
+        ["a", "connect"],
+        ["a", "query", &OPEN_BLOCK[2..]],
+        ["b", "query", "SELECT get_balance(1)"]
+    ]);
+    let client = cluster.get_client();
+    let response = client
+        .invoke_function(PROGRAM_FUNCTION, "request", json!({"steps": steps}))
+        .await;
+    assert!(
+        matches!(response.status, 503 | 504),
+        "the request was answered: {response:?}"
+    );
 }

@@ -87,6 +87,8 @@ pub(crate) struct Transaction {
     temporary_tables: TemporaryTables,
     cursors: Cursors,
     setters: Setters,
+    /// The last result of `format_plan_reset` that the backend is known to have run.
+    plan_reset: Option<String>,
     /// A statement may have changed the catalog.
     has_changed_schema: bool,
     /// The open block whose local settings another connection's statement would discard.
@@ -97,6 +99,8 @@ pub(crate) struct Transaction {
     sequence_user_id: Option<ConnectionId>,
     /// A driver has been told that a block with writes is committed.
     has_committed_writes: bool,
+    /// The same for a block with any statement, which can hide a write.
+    has_committed_block: bool,
     has_run_statement: bool,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
@@ -118,11 +122,13 @@ impl Transaction {
             temporary_tables: TemporaryTables::default(),
             cursors: Cursors::default(),
             setters: Setters::default(),
+            plan_reset: None,
             has_changed_schema: false,
             unlisted_owner_id: None,
             block_end_signal: watch::Sender::default(),
             sequence_user_id: None,
             has_committed_writes: false,
+            has_committed_block: false,
             has_run_statement: false,
             failure: None,
             is_worker_outdated: false,
@@ -203,7 +209,7 @@ impl Transaction {
         let command_count = statements.len();
         // Tells the block's tables from those of earlier blocks, if another one overlaps it later.
         let has_baseline =
-            is_first_lock && !is_overlapping && !caller.is_implicit && self.has_committed_writes;
+            is_first_lock && !is_overlapping && !caller.is_implicit && self.has_committed_block;
         statements.extend(has_baseline.then(|| create_command(USAGE_SQL)));
         let called_names = &caller.effects.called_names;
         if (may_take_locks
@@ -218,6 +224,10 @@ impl Transaction {
             statements.push(create_command("DISCARD SEQUENCES"));
         }
         statements.extend(self.apply_settings(caller.settings));
+        let plan_reset = self.setters.format_plan_reset(caller);
+        let plan_reset = plan_reset.filter(|text| self.plan_reset.as_ref() != Some(text));
+        self.plan_reset.take_if(|_| plan_reset.is_some());
+        statements.extend(plan_reset.clone().map(create_command));
         let mut setting_queries = SettingQueries::new(caller, statement, &self.setters);
         let watch_index = setting_queries.watch.is_some().then_some(statements.len());
         statements.extend(setting_queries.watch.take());
@@ -264,6 +274,7 @@ impl Transaction {
                 return Err(error);
             }
         };
+        self.plan_reset = plan_reset.or(self.plan_reset.take());
         self.applied_settings.clone_from(&output.settings);
         self.record_settings(caller, &output.settings);
         let get_usage =
@@ -279,7 +290,7 @@ impl Transaction {
         } else if may_take_locks {
             self.locks
                 .record_unmeasured(id, has_baseline.then(|| get_usage(command_count)));
-            if is_first_lock && self.has_committed_writes && !has_baseline {
+            if is_first_lock && self.has_committed_block && !has_baseline {
                 self.locks.blocks.entry(id).or_default().has_foreign_counts = true;
             }
         }
@@ -294,9 +305,6 @@ impl Transaction {
         self.cursors.record_statement(caller);
         if caller.effects.kind == Kind::Other {
             (self.has_changed_schema, self.locks.has_locking_relations) = (true, None);
-        }
-        // A rollback can change the catalog again.
-        if self.has_changed_schema {
             self.setters = Setters::default();
         }
         if let Some(output) = table_index.and_then(|index| response.outputs.get(index))
@@ -398,6 +406,8 @@ impl Transaction {
         owner: ConnectionId,
         settings: &Settings,
     ) -> Result<(), GuestError> {
+        self.has_committed_block |=
+            self.locks.reader_ids.contains(&owner) || self.locks.blocks.contains_key(&owner);
         if let Some(block) = self.end_block(owner).filter(|block| block.may_have_written) {
             self.has_committed_writes = true;
             if !block.has_run_triggers {
@@ -456,6 +466,9 @@ impl Transaction {
         }
         if kept_count == 0 {
             self.end_block(owner);
+        }
+        if self.has_changed_schema {
+            self.setters = Setters::default();
         }
         self.cursors.close_cursors(owner, kept_count);
         self.undo_frames(owner, kept_count)

@@ -13,12 +13,20 @@ use tokio::time::Instant;
 
 use super::{Attempt, Caller, StatementOutput, Transaction};
 use crate::error::GuestError;
-use crate::literals::{format_ids, list_values};
+use crate::literals::{format_ids, list_values, quote_text};
 use crate::remote::Begin;
 use crate::setting_changes::SettingQueries;
 
 /// Bounds a statement outside an invocation.
 const STANDALONE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A query waits half of this for a second backend. Invocations that each hold one wait for each other.
+const SECOND_BACKEND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Another ledger node can still be connected to a former primary.
+const SERVER_ID_SQL: &str =
+    "EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
+/// A write to a catalog, as of a large object, keeps no lock.
+const CATALOG_WRITE_SQL: &str = "EXISTS (SELECT FROM pg_catalog.pg_class \
+    WHERE oid < 16384 AND relkind = 'r' AND clonesafe_api.count_writes(oid) > 0)";
 
 impl Transaction {
     /// Runs `statement` outside an invocation. A write fails instead of disappearing.
@@ -27,7 +35,8 @@ impl Transaction {
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
         let deadline = Instant::now() + STANDALONE_TIMEOUT;
-        let (mut output, _) = Self::run_read_only(caller, statement, None, deadline).await?;
+        let mut transaction = Self::create_read_only(caller, deadline, deadline);
+        let (mut output, _) = transaction.run_read_only(caller, statement, None).await?;
         output.settings.remove_unknown_values();
         Ok(output)
     }
@@ -58,14 +67,38 @@ impl Transaction {
         let Some(table_ids) = self.locks.list_visibly_written_ids(caller.id) else {
             return Ok(Attempt::Blocked(retry_time));
         };
+        let query = format!("SELECT {SERVER_ID_SQL} WHERE NOT {CATALOG_WRITE_SQL}");
+        let response = self
+            .run_isolated(caller.settings, true, vec![create_command(query)])
+            .await?;
+        let Some(server_id) = list_values(&response.outputs.concat())
+            .next()
+            .map(quote_text)
+        else {
+            return Ok(Attempt::Blocked(retry_time));
+        };
         let check = create_command(format!(
-            "SELECT clonesafe_api.may_have_read_tables({})",
+            "SELECT clonesafe_api.may_have_read_tables({}) OR {SERVER_ID_SQL} OPERATOR(pg_catalog.<>) {server_id}",
             format_ids(&table_ids)
         ));
         let is_complete = |response: &SqlResponse| {
             (response.outputs.last()).is_some_and(|output| list_values(output).eq(["f"]))
         };
-        match Self::run_read_only(caller, statement.clone(), Some(check), retry_time).await {
+        let handler_deadline = Instant::now() + SECOND_BACKEND_TIMEOUT;
+        let deadline = self.remote.begin.handler_deadline;
+        let mut second = Self::create_read_only(caller, deadline, handler_deadline);
+        match second
+            .run_read_only(caller, statement.clone(), Some(check))
+            .await
+        {
+            // The abort frees this backend for the others, and the request is retried.
+            Err(_)
+                if (second.failure.as_ref()).is_some_and(|failure| !failure.is_function_fault) =>
+            {
+                let message =
+                    "a query beside another connection's open block got no second backend";
+                Err(self.fail_invocation(message, false))
+            }
             Ok((output, response))
                 if is_complete(&response) && !output.settings.has_any_unknown_value() =>
             {
@@ -75,32 +108,36 @@ impl Transaction {
         }
     }
 
-    /// The output of `check` is the last one in the response.
-    async fn run_read_only(
-        caller: &Caller<'_>,
-        statement: SqlStatement,
-        check: Option<SqlStatement>,
-        deadline: Instant,
-    ) -> Result<(StatementOutput, SqlResponse), GuestError> {
+    fn create_read_only(caller: &Caller, deadline: Instant, handler_deadline: Instant) -> Self {
         let begin = Begin {
             request_id: String::new(),
             deadline,
-            handler_deadline: deadline,
+            handler_deadline,
         };
-        let mut transaction = Self::new(caller.worker, begin);
+        Self::new(caller.worker, begin)
+    }
+
+    /// The output of `check` is the last one in the response.
+    async fn run_read_only(
+        &mut self,
+        caller: &Caller<'_>,
+        statement: SqlStatement,
+        check: Option<SqlStatement>,
+    ) -> Result<(StatementOutput, SqlResponse), GuestError> {
         let mut statements = match clonesafe_faults::is_injected("skip_sql_read_only") {
             true => Vec::new(),
             false => vec![create_command("SET TRANSACTION READ ONLY")],
         };
-        statements.extend(transaction.apply_settings(caller.settings));
-        let mut queries = SettingQueries::new(caller, &statement, &transaction.setters);
+        statements.extend(self.apply_settings(caller.settings));
+        statements.extend(self.setters.format_plan_reset(caller).map(create_command));
+        let mut queries = SettingQueries::new(caller, &statement, &self.setters);
         statements.extend(queries.watch.take());
         let index = statements.len();
         statements.push(statement);
         statements.extend(queries.reads.iter().cloned().chain(check));
         let end = End::Rollback(SqlRollback::default());
-        let response = transaction.send_statements(statements, Some(end)).await?;
-        let output = transaction.extract_output(caller, &queries, &response, index)?;
+        let response = self.send_statements(statements, Some(end)).await?;
+        let output = self.extract_output(caller, &queries, &response, index)?;
         Ok((output, response))
     }
 }

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import collections
 import concurrent.futures
 import functools
 import os
@@ -72,6 +73,7 @@ def list_work(package_name: str) -> set[object]:
         is_pool_thread = str(getattr(target, "__module__", "")).startswith(_POOL_MODULES)
         if thread is not threading.current_thread() and not is_pool_thread:
             work.add(thread)
+    callback_counts: collections.Counter[object] = collections.Counter()
     for loop in _list_open_loops():
         for task in asyncio.all_tasks(loop):
             frame = getattr(task.get_coro(), "cr_frame", None)
@@ -79,7 +81,10 @@ def list_work(package_name: str) -> set[object]:
                 work.add(task)
         for handle in [*getattr(loop, "_ready", ()), *getattr(loop, "_scheduled", ())]:
             if not handle.cancelled() and _is_own_callback(handle, package_name):
-                work.add(handle)
+                # A periodic callback has a new handle for each period.
+                code = getattr(handle._callback, "__code__", None)
+                callback_counts[code] += 1
+                work.add((code, callback_counts[code]))
     return work
 
 
