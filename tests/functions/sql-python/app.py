@@ -15,6 +15,7 @@ INSERT_SQL = "INSERT INTO items VALUES (%s)"
 
 pool = ConnectionPool(min_size=2, open=True, kwargs={"prepare_threshold": 0})
 connections: dict[str, psycopg.Connection] = {}
+aborted_connections: set[psycopg.Connection] = set()
 ledger = clonesafe.Ledger()
 frozen_value = os.urandom(16).hex() if os.environ.get("SENDS_FROZEN_VALUE") else ""
 
@@ -26,6 +27,8 @@ def run_statement(connection: psycopg.Connection, text: str, is_prepared: bool =
             pass
         return cursor.fetchone()[0] if cursor.description else cursor.statusmessage
     except psycopg.Error as error:
+        if error.sqlstate == "57014" and "nothing of this invocation commits" in str(error):
+            aborted_connections.add(connection)
         return f"error {error.sqlstate}"
 
 
@@ -102,6 +105,10 @@ def handler(event: dict[str, Any], context: Any) -> Any:
     if event.get("action") == "send_random_messages":
         return send_random_messages(event["seed"])
     results = [run_step(step) for step in event["steps"]]
+    # The script of an aborted execution, such as a hedge, can stop before it has ended its block.
+    while aborted_connections:
+        if (connection := aborted_connections.pop()) is not image_connection:
+            connection.close()
     ledger.stage_entries(context, [{"step_count": len(results)}])
     if event.get("raises") or (event.get("is_strict") and "error" in str(results)):
         raise ValueError(results)
