@@ -19,9 +19,7 @@ election tolerates, and lost 20 of 20 rows beside one old disk. The agent now as
 
 The model tester of the repair found that this check skipped all WAL with a later timeline, so a damaged first segment of a new one blocked an election. It now reads that segment if the
 checkpoint is in it (`member_with_a_damaged_first_segment_of_a_new_timeline_blocks_no_election`). The 10 s were first counted as 200 probes, which took 113 s on a saturated machine.
-
-**Open:** if that segment is missing altogether, and the member has the most WAL and no checkpoint on the new timeline, its server waits forever and the election with it, without a reason in `status`
-(`known_issue_new_primary_without_its_first_segment_blocks_an_election`). Nothing is lost. Not yet tried: counting a newest timeline without the segment of its fork as damage.
+A newest timeline without the segment of its fork is damage too (`new_primary_without_its_first_segment_blocks_no_election`).
 
 A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
 

@@ -10,7 +10,7 @@ use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::ControlData;
 use super::file_sizes::run_in_data_directory;
 use super::process_group::ProcessGroup;
-use super::timeline::format_lsn;
+use super::timeline::{format_lsn, read_history};
 use crate::election::Position;
 use crate::error::{IoContext, PostgresError, Result};
 
@@ -121,7 +121,7 @@ impl WalFiles {
     }
 
     /// Returns the error in the WAL without which the data cannot become consistent. There is no
-    /// result for a backup, or for WAL that continues on a timeline that forks after the checkpoint's segment.
+    /// result for a backup. If a timeline forks after the checkpoint's segment, only its first file must exist.
     pub(super) async fn find_damage(
         &self,
         context: &Context,
@@ -140,7 +140,10 @@ impl WalFiles {
         let timeline = match self.list_segments()?.pop_last() {
             Some((newest, names)) if newest > timeline => {
                 if !names.contains(&self.format_name(newest, redo_lsn)) {
-                    return Ok(None);
+                    let history = read_history(context, newest)?;
+                    let name = (history.first()).map(|(_, lsn)| self.format_name(newest, *lsn));
+                    let missing_name = name.filter(|name| !names.contains(name));
+                    return Ok(missing_name.map(|name| format!("pg_wal/{name} is missing")));
                 }
                 newest
             }
