@@ -16,3 +16,7 @@ interrupted has already changed files.
 **Cost.** A restore reads the whole backup once more.
 
 **Test.** `damaged_table_file_is_refused_and_edited_settings_are_not`.
+
+The tester of the manifest's check bypassed it by starting the members before `accept-data-loss`, so the agent now runs it too
+(`member_does_not_start_on_a_backup_that_differs_from_its_manifest`). The check also refused a valid backup in tar format with a tablespace, whose
+links only the server creates. The tablespaces of such a backup are not checked.

@@ -59,6 +59,10 @@ pub(crate) fn verify_base_backup(directory: &Path) -> Result<()> {
             command.arg("--ignore").arg(name);
         }
     }
+    // A backup in tar format has no links to its tablespaces until a server has read this file.
+    if fs::metadata(data_directory.join("tablespace_map")).is_ok_and(|file| file.len() > 0) {
+        command.arg("--ignore=pg_tblspc");
+    }
     run_program("pg_verifybackup", command.arg(&data_directory)).map_err(|cause| {
         PostgresError::DamagedBackup {
             path: manifest_path.clone(),

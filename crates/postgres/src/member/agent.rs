@@ -31,6 +31,7 @@ use super::sync_failure::has_lost_writes;
 use super::wal_end::find_wal_end;
 use super::wal_files::WalFiles;
 use super::{data, fence, timeline};
+use crate::backup_manifest::verify_base_backup;
 use crate::election::{
     Action, Elector, Incarnation, MEMBER_COUNT, Role, Safeguards, ServerState, Status, Statuses,
     WalEnd,
@@ -211,6 +212,12 @@ impl<'a> Agent<'a> {
         }
         let marker_path = self.context.get_path(MEMBER_MARKER);
         if !marker_path.exists() {
+            let directory = self.context.get_path("");
+            let verification = tokio::task::spawn_blocking(move || verify_base_backup(&directory));
+            if let Err(error) = verification.await.expect("the verification does not panic") {
+                self.data_problem = Some(error.to_string());
+                return self.wait_for_action(ServerState::Unavailable).await;
+            }
             write_private_file(&marker_path, "", &self.context.account)?;
         }
         let control_data = read_control_data(self.context).await?;

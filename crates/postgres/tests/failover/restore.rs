@@ -131,3 +131,17 @@ async fn repeated_consent_on_a_stopped_member_does_not_split_the_database() {
     writer.assert_recovery(&cluster).await;
     assert!(is_unchanged(), "the agent started another history");
 }
+
+#[tokio::test]
+async fn member_does_not_start_on_a_backup_that_differs_from_its_manifest() {
+    let mut cluster = Cluster::start("").await;
+    let [_, standby, _] = cluster.wait_until_healthy().await;
+    cluster.kill_member(standby);
+    let data_directory = cluster.get_directory(standby).join("data");
+    fs::remove_file(data_directory.join("global/pgsql_tmp_clonesafe_member")).unwrap();
+    for name in ["backup_label", "backup_manifest"] {
+        fs::write(data_directory.join(name), "{}").unwrap();
+    }
+    cluster.start_member(standby);
+    cluster.wait_for_reason(standby, "pg_verifybackup").await;
+}
