@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed, except for 1 s on nodes of 0.1.0 |
 | 5 | [A failed request's statements committed with the next request](bug-05-statements-of-a-failed-request.md) | Fixed, except for some tasks that outlive a handler |
 | 6 | [An acknowledged `INSERT ... RETURNING` was rolled back](bug-06-insert-without-its-sync.md) | Fixed |
-| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, except for one kind of early read |
+| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, partly by refusals |
 | 8 | [A hedge or a retry competed with its own request's locks](bug-08-locks-of-the-own-request.md) | Fixed |
 | 9 | [Deferred triggers ran without their block's settings](bug-09-deferred-triggers.md) | Fixed |
 | 10 | [A repeated value of `unique_fields` was acknowledged](bug-10-unique-values.md) | Fixed, except through ledger nodes of 0.1.0 |
@@ -33,20 +33,20 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 20 | [Client commands take a proxy's answer for the gateway's](bug-20-client-believes-a-proxy.md) | Fixed |
 | 21 | [A revoked credential finishes the requests that it had begun](bug-21-revoked-credential-finishes-request.md) | Fixed |
 | 22 | [A node aborts or hangs when its log cannot be written](bug-22-unwritable-log.md) | Fixed |
-| 23 | [A member with a truncated table file overwrote the good copies](bug-23-truncated-table-file.md) | Partly fixed |
+| 23 | [A member with a truncated table file overwrote the good copies](bug-23-truncated-table-file.md) | Fixed, except for a page that a running primary has just lost |
 | 24 | [A missing or misplaced database was replaced by an empty one](bug-24-missing-database.md) | Fixed |
 | 25 | [Nonces and worker IDs repeated after a restore](bug-25-generations-after-a-restore.md) | Fixed |
-| 26 | [Published images are deleted](bug-26-published-images-deleted.md) | Fixed |
+| 26 | [Published images are deleted](bug-26-published-images-deleted.md) | Fixed; erasure waits for a claim after a restore |
 | 27 | [Lost versions committed, and numbers were used again after a restore](bug-27-numbers-after-a-restore.md) | Fixed, except for some damaged archives |
 | 28 | [Faults of other PostgreSQL versions](bug-28-postgresql-versions.md) | Fixed |
-| 29 | [Lost commits were undetected after the nodes restarted](bug-29-markers-in-memory.md) | Fixed, except after a power loss |
+| 29 | [Lost commits were undetected after the nodes restarted](bug-29-markers-in-memory.md) | Fixed, unless the node's disk fails too |
 | 30 | [One attempt committed twice](bug-30-attempt-outlives-retention.md) | Fixed |
 | 31 | [Duplicates were told the wrong origin](bug-31-duplicate-marked-as-original.md) | Fixed |
 | 32 | [Commits and clocks](bug-32-commit-after-deadline.md) | Fixed |
 | 33 | [Functions with secrets give function errors after a database outage](bug-33-stale-secrets.md) | Fixed |
 | 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed, except through gateways of 0.1.0 |
 | 35 | [The audit missed repeats](bug-35-audit-misses-repeats.md) | Fixed |
-| 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Partly fixed |
+| 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Fixed, except for some computed names |
 | 37 | [Migrations ran twice or out of order, and prepared statements were misread](bug-37-migrations-and-prepared-statements.md) | Fixed |
 | 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Fixed, except `now()` and `txid_current()` |
 | 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Fixed |
@@ -56,13 +56,13 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 42 | [A redeploy ran an old source archive, and `TZ` was ignored](bug-42-stale-archives-and-time-zones.md) | Fixed |
 | 43 | [An image could run wrongly on another CPU or kernel](bug-43-other-cpu-or-kernel.md) | Fixed |
 | 44 | [A wildcard in `include` bundled secrets](bug-44-wildcards-bundled-secrets.md) | Fixed |
-| 45 | [Secrets and card data reached logs](bug-45-secrets-in-logs.md) | Partly fixed |
-| 46 | [Unverified uploads block a rollback, and streams and keys outlive their end](bug-46-unverified-uploads-and-old-keys.md) | Fixed, except with several key IDs |
+| 45 | [Secrets and card data reached logs](bug-45-secrets-in-logs.md) | Fixed |
+| 46 | [Unverified uploads block a rollback, and streams and keys outlive their end](bug-46-unverified-uploads-and-old-keys.md) | Fixed |
 | 47 | [Nodes reached PostgreSQL in plain text by default](bug-47-database-tls.md) | Fixed |
 | 48 | [A pasted secret is truncated, and a root key rotation skips a node](bug-48-prompt-and-root-rotation.md) | Fixed |
 | 49 | [Commits stopped until an operator acted](bug-49-database-outages.md) | Fixed |
 | 50 | [Behind one address, nodes stayed on the former primary](bug-50-single-address.md) | Fixed |
-| 51 | [A member was never rebuilt](bug-51-member-never-rebuilds.md) | Partly fixed |
+| 51 | [A member was never rebuilt](bug-51-member-never-rebuilds.md) | Fixed, unless the only copy of some WAL is damaged |
 | 52 | [A second fault during a rewind stops commits](bug-52-second-fault.md) | Partly fixed |
 | 53 | [A function stayed down on hosts with memory for one image](bug-53-displaced-current-version.md) | Fixed |
 | 54 | [A restore locked out hosts, and a trial restore removed the live ones](bug-54-hosts-after-a-restore.md) | Fixed, unless every node loses its state |
@@ -86,12 +86,12 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 65 | [A process outlived its database agent](bug-65-process-outlived-its-agent.md) | Not reproduced |
 | 66 | [Leads and smaller observations for the database](bug-66-database-leads.md) | Fixed or explained |
 | 66 | [Smaller faults of the ledger, leases and restores](bug-66-ledger-leads.md) | Fixed or explained |
-| 66 | [Smaller faults of the gateway and the client](bug-66-gateway-and-client-leads.md) | Partly examined |
+| 66 | [Smaller faults of the gateway and the client](bug-66-gateway-and-client-leads.md) | Fixed or explained, except one observation |
 | 67 | [The documents contradicted each other](bug-67-contradictions.md) | Fixed |
 | 68 | [The test of pauses inside transactions depended on chance](bug-68-pause-outside-a-transaction.md) | Fixed |
 | 70 | [Tests that could pass without checking anything](bug-70-tests-that-checked-nothing.md) | Fixed |
 | 71 | [Tests that are serialized around a user's quotas](bug-71-tests-that-share-a-user.md) | No bug |
-| New | [A trial restore joined the live cluster](bug-trial-restore-joins-live-cluster.md) | Fixed, unless a copy skips `accept_restore` |
+| New | [A trial restore joined the live cluster](bug-trial-restore-joins-live-cluster.md) | Fixed, except for some copied identity files |
 | New | [A trial restore or a failover spoiled the WAL archive](bug-archive-after-a-trial-or-failover.md) | Partly fixed |
 | New | [At-fork handlers failed silently, or left threads waiting](bug-at-fork-handler-failures.md) | Partly fixed |
 | New | [A session default disabled triggers, and `hostaddr` was ignored](bug-ignored-connection-settings.md) | Fixed |
@@ -102,6 +102,16 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [A committed request got 404 after `delete`](bug-replay-after-delete.md) | Fixed |
 | New | [A function's SQL on a standby, on a deposed primary, or without triggers](bug-sql-on-the-wrong-server-state.md) | Fixed |
 | New | [A worker served on after its committed blocks were rolled back](bug-worker-continues-after-rollback.md) | Partly fixed |
+| New | [The agent's sync hid a write error from PostgreSQL](bug-consumed-write-error.md) | Fixed |
+| New | [A recovery ended before its archive, or was refused at its end](bug-recovery-ends-before-its-archive.md) | Fixed, except for some remote or damaged archives |
+| New | [A damaged base backup was restored without an error](bug-damaged-base-backup.md) | Fixed |
+| New | [A function's sequences repeat their values after a restore](bug-sequences-after-a-restore.md) | Open; no step size is safe |
+| New | [A routine's session lock was granted, and then released unnoticed](bug-session-lock-in-a-routine.md) | Fixed by a refusal |
+| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed |
+| New | [A forked child answered in its parent's place](bug-forked-child-answers.md) | Fixed |
+| New | [A failover waited forever for Patroni](bug-failover-waits-for-patroni.md) | Fixed |
+| New | [Leads from reading the restore and connection code](bug-leads-after-restores-and-rotations.md) | Fixed or explained |
+| New | [pyzmq and dask failed during initialization](bug-libraries-that-abort-in-the-sandbox.md) | Fixed for pyzmq; open for psutil |
 
 ## Bugs without a file of their own
 
