@@ -62,3 +62,20 @@ def handler(event, context):
     let is_found = invoke_with_requirements(SOURCE, "psutil==7.2.2").await;
     assert_eq!(is_found, true, "psutil does not find the worker");
 }
+
+/// If psutil is installed, each of joblib's processes reads this file after its first job.
+#[tokio::test]
+#[should_panic(expected = "a pool's process cannot read its memory usage")]
+async fn known_issue_process_of_a_pool_cannot_read_its_memory_usage() {
+    const SOURCE: &str = "import concurrent.futures, os
+def has_memory_statistics(): return os.path.exists(f'/proc/{os.getpid()}/statm')
+def handler(event, context):
+    with concurrent.futures.ProcessPoolExecutor(1) as executor:
+        return [executor.submit(has_memory_statistics).result()]";
+    let results = invoke_with_requirements(SOURCE, "").await;
+    assert!(results[0].is_boolean(), "the handler failed: {results}");
+    assert_eq!(
+        results[0], true,
+        "a pool's process cannot read its memory usage"
+    );
+}
