@@ -9,7 +9,8 @@
 | 10 declined transfers left 10 credits, each committed in the next request | The SDK listed the tasks of `BaseEventLoop`, from which uvloop does not derive | It also records uvloop's loops | `sql/background_work.rs` |
 | The same on any loop, with `PGUSER` in `[env]` | The SDK took `PGUSER=function` as the sign of `[sql]` | The host also sets `_CLONESAFE_SQL` | `sql/background_work.rs` |
 | A gevent function with `[sql]` lost workers, as the model tester of this fix found | A finished greenlet that has logged stays a dummy thread until the hub runs | The SDK yields once before it counts | `greenlets.rs` |
+| A greenlet that outlived a successful handler committed its SQL in the next request | The SDK listed no greenlets | It records those that a handler spawns, directly or through others, with gevent's spawn callback and wrappers in eventlet. Patched threads are left to the rules for threads. | `sql/background_work/greenlets.rs` |
 
-**Still open.** A `call_later` callback of a library or on a uvloop loop that a successful handler leaves behind is not listed: HTTP clients leave their keep-alive timers, and uvloop shows none. Nor is a greenlet. gevent has a callback for new greenlets, but a patched thread pool's idle threads are greenlets too, so each request that starts one would end its worker.
+**Still open.** A `call_later` callback of a library or on a uvloop loop that a successful handler leaves behind is not listed: HTTP clients leave their keep-alive timers, and uvloop shows none. Nor is a raw greenlet, which gevent's callback does not report: `gevent.spawn_raw`, a `link` callback, or eventlet's `spawn_n` in the request that imports eventlet (`known_issue_raw_greenlet_writes_in_the_next_request`). Nor is one that a greenlet from initialization spawns, because a periodic job would then end each worker.
 
-**Cost.** A worker whose handler leaves a uvloop task behind now terminates, as with asyncio's own loop.
+**Cost.** A worker whose handler leaves a uvloop task or a greenlet behind now terminates, as with asyncio's own loop.

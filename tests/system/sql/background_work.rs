@@ -2,6 +2,8 @@
 
 use super::*;
 
+mod greenlets;
+
 /// A request with `starts` leaves work behind, which writes once a later request wakes it.
 const SOURCE: &str = r#"
 import asyncio, concurrent.futures, queue, threading, time
@@ -77,25 +79,44 @@ def handler(event, context):
 "#;
 
 async fn start_leftover_cluster(has_consumer: bool) -> Cluster {
-    start_cluster_with_library(has_consumer, "", "").await
+    let options = FunctionOptions {
+        has_consumer,
+        ..Default::default()
+    };
+    start_cluster_with_options(options).await
 }
 
-/// `statement` runs after [`SOURCE`].
-async fn start_cluster_with_library(
+#[derive(Default)]
+struct FunctionOptions<'a> {
     has_consumer: bool,
-    requirement: &str,
-    statement: &str,
-) -> Cluster {
+    requirement: &'a str,
+    /// Runs before the first import.
+    prelude: &'a str,
+    /// Runs after [`SOURCE`].
+    statement: &'a str,
+    /// A line of `function.toml`.
+    setting: &'a str,
+}
+
+async fn start_cluster_with_options(options: FunctionOptions<'_>) -> Cluster {
+    let FunctionOptions {
+        has_consumer,
+        requirement,
+        prelude,
+        statement,
+        setting,
+    } = options;
     let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     let path = crate::harness::find_repository_path("tests/functions/sql-programs/app.py");
-    let source = std::fs::read_to_string(path).unwrap()
-        + &format!(
-            "HAS_CONSUMER = {}{SOURCE}{statement}",
-            u8::from(has_consumer)
-        );
-    let settings = "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n\
-                    env.PGUSER = 'application'\n[sql]";
-    let directory = cluster.write_python_function("leftover", &source, settings);
+    let source = format!(
+        "{prelude}\n{}HAS_CONSUMER = {}{SOURCE}{statement}",
+        std::fs::read_to_string(path).unwrap(),
+        u8::from(has_consumer)
+    );
+    let settings = format!(
+        "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n{setting}\n[sql]"
+    );
+    let directory = cluster.write_python_function("leftover", &source, &settings);
     if !requirement.is_empty() {
         std::fs::write(directory.join("requirements.txt"), requirement).unwrap();
     }
@@ -128,9 +149,24 @@ async fn work_that_a_handler_leaves_behind_does_not_write_in_the_next_request() 
 }
 
 #[tokio::test]
+async fn task_of_a_function_with_its_own_pguser_does_not_write_in_the_next_request() {
+    let options = FunctionOptions {
+        setting: "env.PGUSER = 'application'",
+        ..Default::default()
+    };
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": "task"})).await;
+}
+
+#[tokio::test]
 async fn uvloop_task_does_not_write_in_the_next_request() {
     let statement = "import uvloop\nloop = uvloop.new_event_loop()";
-    let cluster = start_cluster_with_library(false, "uvloop==0.24.0", statement).await;
+    let options = FunctionOptions {
+        requirement: "uvloop==0.24.0",
+        statement,
+        ..Default::default()
+    };
+    let cluster = start_cluster_with_options(options).await;
     check_next_request(&cluster, json!({"starts": "task"})).await;
     let is_kept = check_next_request(&cluster, json!({})).await;
     assert!(is_kept, "a worker without a task was terminated");
@@ -140,7 +176,11 @@ async fn uvloop_task_does_not_write_in_the_next_request() {
 async fn worker_survives_a_periodic_callback_from_initialization() {
     let statement = "def repeat(): loop.call_later(0, repeat)\nrepeat()\n\
         STARTERS['run'] = lambda: loop.run_until_complete(asyncio.sleep(0.01)) or started_kinds.clear()";
-    let cluster = start_cluster_with_library(false, "", statement).await;
+    let options = FunctionOptions {
+        statement,
+        ..Default::default()
+    };
+    let cluster = start_cluster_with_options(options).await;
     let is_kept = check_next_request(&cluster, json!({"starts": "run"})).await;
     assert!(is_kept, "the worker was terminated");
 }

@@ -14,13 +14,14 @@ import weakref
 from typing import Any
 
 from ._consumers import list_busy_consumers
+from ._greenlets import list_greenlets, track_late_imports
 
 _COMPLETION_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.001
 # Their threads and tasks run no statement of their own. A pool's jobs count as futures or tasks.
 _POOL_MODULES = ("anyio.", "concurrent.futures.thread", "psycopg_pool.", "sentry_sdk.", "tqdm.")
 _WAITER_MODULES = ("asyncio.locks", "asyncio.queues", "psycopg_pool.")
-# Their tasks or callbacks cannot be listed.
+# Some of their tasks or callbacks cannot be listed.
 _SCHEDULER_MODULES = frozenset(["eventlet", "gevent", "trio", "twisted", "uvloop"])
 
 # Plain sets, which another thread can change while `list` copies them.
@@ -62,12 +63,13 @@ def _track_loops(loop_type: Any) -> None:
 
 
 def list_work(package_name: str) -> set[object]:
-    """Return the unfinished threads, futures, tasks and callbacks, except those of pools.
+    """Return the unfinished threads, greenlets, futures, tasks and callbacks outside pools.
 
     A callback counts if it is defined in `package_name` or will start a coroutine. Libraries
     schedule others all the time.
     """
     work: set[object] = {future for future in list(_futures) if not future.done()}
+    work.update(list_greenlets())
     for thread in threading.enumerate():
         target = getattr(thread, "_target", None) or type(thread)
         is_pool_thread = str(getattr(target, "__module__", "")).startswith(_POOL_MODULES)
@@ -102,6 +104,7 @@ def create_report(
 
     When the handler began, `earlier_work` existed and `consumers` were idle.
     """
+    track_late_imports()
     work = list_work(package_name)
     if (work - earlier_work or consumers) and not has_failed:
         _wait_for_threads(work - earlier_work, consumers)

@@ -60,12 +60,13 @@ def _serve_invocations(handler: Handler) -> NoReturn:
 def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
     """Return the loop of a function with `[sql]`. It reports what each handler leaves running."""
     # It imports asyncio, which other functions need not have in their images.
-    from . import _background, _consumers
+    from . import _background, _consumers, _greenlets
 
     package_name = handler_name.replace("/", ".").partition(".")[0]
 
     def serve_invocations(handler: Handler) -> NoReturn:
         report = ""
+        _greenlets.track_spawns()
         while True:
             request = call_host(_NEXT_INVOCATION_PATH, None, report)
             earlier_work = _background.list_work(package_name)

@@ -1,0 +1,88 @@
+//! Greenlets of gevent and eventlet that outlive their handler.
+
+use super::*;
+
+const GEVENT: FunctionOptions = FunctionOptions {
+    has_consumer: false,
+    requirement: "gevent==26.9.0",
+    prelude: "import gevent.monkey\ngevent.monkey.patch_all()",
+    statement: "import gevent.pool
+def repeat(): gevent.spawn_later(0.001, repeat)
+repeat()
+def finish_work():
+    started_kinds.clear()
+    gevent.spawn_later(3600, write_table).kill()
+    gevent.pool.Pool(2).map(time.sleep, [0.01] * 4)
+    gevent.get_hub().threadpool.apply(int)
+STARTERS.update(
+    spawn=lambda: gevent.spawn(write_table),
+    delayed=lambda: gevent.spawn_later(0.1, write_table),
+    nested=lambda: gevent.spawn(gevent.spawn, write_table).join(),
+    raw=lambda: gevent.spawn_raw(write_table),
+    finished=finish_work,
+)",
+    setting: "",
+};
+
+const EVENTLET: FunctionOptions = FunctionOptions {
+    requirement: "eventlet==0.41.4",
+    prelude: "import eventlet\neventlet.monkey_patch()",
+    statement: "import eventlet.tpool
+def repeat(): eventlet.spawn_after(0.001, repeat)
+repeat()
+def finish_work():
+    started_kinds.clear()
+    eventlet.spawn_after(3600, write_table).cancel()
+    list(eventlet.GreenPool(2).imap(time.sleep, [0.01] * 4))
+    eventlet.tpool.set_num_threads(0)
+    eventlet.tpool.setup()
+STARTERS.update(
+    spawn=lambda: eventlet.spawn(write_table),
+    delayed=lambda: eventlet.spawn_after(0.1, write_table),
+    nested=lambda: eventlet.spawn(eventlet.spawn_n, write_table).wait(),
+    finished=finish_work,
+)",
+    ..GEVENT
+};
+
+/// Each worker also has a periodic greenlet from initialization and an idle thread of a pool.
+async fn check_greenlets(options: FunctionOptions<'_>) {
+    let cluster = start_cluster_with_options(options).await;
+    let is_kept = check_next_request(&cluster, json!({"starts": "finished"})).await;
+    assert!(is_kept, "a worker without leftover work was terminated");
+    for kind in ["spawn", "delayed", "nested"] {
+        check_next_request(&cluster, json!({"starts": kind})).await;
+    }
+}
+
+#[tokio::test]
+async fn only_an_unfinished_gevent_greenlet_terminates_its_worker() {
+    check_greenlets(GEVENT).await;
+}
+
+#[tokio::test]
+async fn only_an_unfinished_eventlet_greenlet_terminates_its_worker() {
+    check_greenlets(EVENTLET).await;
+}
+
+#[tokio::test]
+async fn greenlet_of_a_handler_that_imports_gevent_does_not_write_in_the_next_request() {
+    let statement = "def spawn_greenlet():
+    import gevent
+    is_done.wait = gevent.spawn(write_table).join
+STARTERS['spawn'] = spawn_greenlet";
+    let options = FunctionOptions {
+        prelude: "",
+        statement,
+        ..GEVENT
+    };
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": "spawn"})).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an earlier request's work has written in a later request")]
+async fn known_issue_raw_greenlet_writes_in_the_next_request() {
+    let cluster = start_cluster_with_options(GEVENT).await;
+    check_next_request(&cluster, json!({"starts": "raw"})).await;
+}
