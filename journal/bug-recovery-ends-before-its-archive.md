@@ -9,7 +9,7 @@
 | A damaged segment ended the recovery without an error. | The check looked only for a missing file. | It looks for a later page in which a record starts. `pg_waldump` then tells an archive that has grown since the recovery from one that is unreadable there. |
 | So did a gap of over 64 segments, or over 1,024 skipped timelines. | `restore_command` cannot list an archive. | A directory that the command names is listed, and each name is then fetched through the command. Probes at growing distances cover most long gaps of other archives. |
 | A read error of 1 s ended the recovery, and 80 of 100 payments were paid again. Refused data also passed once the missing segment was supplied. | After the recovery, both look like an archive that has grown, as it does under a trial restore. | A binary search records the archive's end before the recovery, and a refusal records the later WAL that it has found. The data must reach that LSN. |
-| The tester of that fix started the outage during the search, and also lost a last segment of one page. | A failed probe ended the search, and a recovery can end exactly at a page's LSN. | The search runs twice, with the fetch of a known file after each. The recorded LSN is past the segment's start. |
+| The tester of that fix started the outage during the search, and also lost a last segment of one page. | A failed probe ended the search, and a recovery can end exactly at a page's LSN. | The search runs twice, with the fetch of a known file after each. The recorded LSN is past the segment's start, unless its first record can be incomplete: the next tester got a false refusal for a crashed server's last segment. |
 | One failed call for the newest history file selected an earlier timeline. | The file counted as absent. | The next 32 timelines are probed a second time, and a listed file that cannot be fetched refuses the restore. |
 | After `max_connections` was raised, `up` paused its recovery for good, and a restored member exited at each start. | A hot standby needs its primary's limits, and a member's value is fixed. | `up` recovers with `hot_standby` off, and `accept-data-loss` with the members' value. |
 

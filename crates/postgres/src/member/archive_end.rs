@@ -62,8 +62,12 @@ impl RecoveryPosition {
         let first_lsn = number * self.control_data.wal_segment_bytes;
         let pages = content.as_chunks::<{ PAGE_BYTES as usize }>().0;
         let page_lsns = (first_lsn..).step_by(PAGE_BYTES as usize);
-        // A recovery that has not read the segment can end exactly at its start.
-        let move_past_start = |lsn: u64| lsn.max(first_lsn + 1);
+        // A recovery that has not read the segment can end exactly at its start. So does one whose first
+        // record is incomplete, which one within the first page cannot be.
+        let length_bytes = content.get(MAX_HEADER_BYTES as usize..)?.first_chunk()?;
+        let first_length = u64::from(u32::from_ne_bytes(*length_bytes));
+        let is_complete = (1..=PAGE_BYTES - MAX_HEADER_BYTES).contains(&first_length);
+        let move_past_start = |lsn: u64| lsn.max(first_lsn + u64::from(is_complete));
         let pages = pages.iter().zip(page_lsns).filter(|(page, page_lsn)| {
             let read_field = |offset: u64| &page[offset as usize..];
             let remaining_length = read_field(REMAINING_LENGTH_OFFSET).first_chunk().copied();

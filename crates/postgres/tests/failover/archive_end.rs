@@ -277,6 +277,16 @@ async fn last_segment_of_one_page_is_required() {
 }
 
 #[tokio::test]
+async fn last_segment_whose_first_record_is_incomplete_is_restored() {
+    let backup = Backup::create_backup(2).await;
+    backup.zero_bytes(1, 8192, 500_000);
+    let file = File::options().write(true).open(backup.get_segment_path(1));
+    let record_length = 20_000_u32.to_ne_bytes();
+    file.unwrap().write_all_at(&record_length, 40).unwrap();
+    assert_eq!(backup.restore_backup(DIRECTORY_COMMAND).await, Ok(1));
+}
+
+#[tokio::test]
 async fn failed_probe_does_not_end_the_search_for_the_archives_end() {
     let backup = Backup::create_backup(2).await;
     let (name, command) = (&backup.segments[0].0, backup.format_failing_command(0));
