@@ -19,7 +19,8 @@ election tolerates, and lost 20 of 20 rows beside one old disk. The agent now as
 
 The model tester of the repair found that this check skipped all WAL with a later timeline, so a damaged first segment of a new one blocked an election. It now reads that segment if the
 checkpoint is in it (`member_with_a_damaged_first_segment_of_a_new_timeline_blocks_no_election`). The 10 s were first counted as 200 probes, which took 113 s on a saturated machine.
-A newest timeline without the segment of its fork is damage too (`new_primary_without_its_first_segment_blocks_no_election`).
+If the fork is in a later segment, it reads the old timeline up to that segment and the new one from there (`new_primary_with_a_truncated_first_segment_blocks_no_election`).
+WAL of a timeline between those two is not checked, so damage there can still block an election until the member is emptied.
 
 A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
 

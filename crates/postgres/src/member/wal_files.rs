@@ -121,7 +121,7 @@ impl WalFiles {
     }
 
     /// Returns the error in the WAL without which the data cannot become consistent. There is no
-    /// result for a backup. If a timeline forks after the checkpoint's segment, only its first file must exist.
+    /// result for a backup, or for the timelines between the checkpoint's and the newest one.
     pub(super) async fn find_damage(
         &self,
         context: &Context,
@@ -136,33 +136,39 @@ impl WalFiles {
         if self.is_backup(control_data) {
             return Ok(None);
         }
-        // The server reads a segment from the newest timeline that has it.
-        let timeline = match self.list_segments()?.pop_last() {
-            Some((newest, names)) if newest > timeline => {
-                if !names.contains(&self.format_name(newest, redo_lsn)) {
-                    let history = read_history(context, newest)?;
-                    let name = (history.first()).map(|(_, lsn)| self.format_name(newest, *lsn));
-                    let missing_name = name.filter(|name| !names.contains(name));
-                    return Ok(missing_name.map(|name| format!("pg_wal/{name} is missing")));
-                }
-                newest
-            }
-            _ => timeline,
-        };
         let end_lsn = control_data.minimum_recovery_lsn.max(checkpoint_lsn);
-        let mut ranges = vec![(
-            checkpoint_lsn,
-            checkpoint_lsn + self.segment_bytes,
-            "--limit=1".to_owned(),
-        )];
-        if end_lsn > redo_lsn {
-            ranges.push((
-                redo_lsn,
-                end_lsn - 1,
-                format!("--end={}", format_lsn(end_lsn)),
-            ));
-        }
-        for (start_lsn, last_lsn, limit) in ranges {
+        let describe_range = |timeline, start_lsn, end_lsn: u64| {
+            let limit = format!("--end={}", format_lsn(end_lsn));
+            (end_lsn > start_lsn).then(|| (timeline, start_lsn, end_lsn - 1, limit))
+        };
+        // The server reads a segment from the newest timeline that has it.
+        let newest = self.list_segments()?.pop_last();
+        let ranges = match newest.filter(|(newest, _)| *newest > timeline) {
+            Some((newest, names)) if !names.contains(&self.format_name(newest, redo_lsn)) => {
+                let Some(&(parent, fork_lsn)) = read_history(context, newest)?.first() else {
+                    return Ok(None);
+                };
+                let name = self.format_name(newest, fork_lsn);
+                if !names.contains(&name) {
+                    return Ok(Some(format!("pg_wal/{name} is missing")));
+                }
+                let segment_lsn = fork_lsn - fork_lsn % self.segment_bytes;
+                [
+                    describe_range(timeline, redo_lsn, segment_lsn.min(end_lsn))
+                        .filter(|_| parent == timeline),
+                    describe_range(newest, segment_lsn, end_lsn).filter(|_| end_lsn > fork_lsn),
+                ]
+            }
+            newest => {
+                let timeline = newest.map_or(timeline, |(newest, _)| newest);
+                let last_lsn = checkpoint_lsn + self.segment_bytes;
+                [
+                    Some((timeline, checkpoint_lsn, last_lsn, "--limit=1".to_owned())),
+                    describe_range(timeline, redo_lsn, end_lsn),
+                ]
+            }
+        };
+        for (timeline, start_lsn, last_lsn, limit) in ranges.into_iter().flatten() {
             let first_path = self.get_path(&self.format_name(timeline, start_lsn));
             let mut command = context.create_command(context.program_directory.join(DUMP_PROGRAM));
             command.args([

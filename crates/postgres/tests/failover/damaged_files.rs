@@ -333,14 +333,20 @@ async fn member_with_a_damaged_first_segment_of_a_new_timeline_blocks_no_electio
     writer.assert_recovery(&cluster).await;
 }
 
-/// The server waits for that segment, and does not exit.
-#[tokio::test]
-async fn new_primary_without_its_first_segment_blocks_no_election() {
+/// Calls `damage_file` with the first segment of a new primary's timeline, after a power loss. The
+/// server waits for that WAL, and does not exit.
+async fn assert_recovery_without_first_segment(damage_file: fn(PathBuf)) {
     let (mut cluster, writer, [former, first, second]) = start_writing("").await;
-    // The successor's last checkpoint stays on the previous timeline.
+    // The successor's last checkpoint stays on the previous timeline, in an earlier segment.
     for index in [first, second] {
         cluster.signal_child(index, "checkpointer", Signal::STOP);
     }
+    let client = cluster.connect_member(former).await;
+    client
+        .batch_execute("SELECT pg_switch_wal()")
+        .await
+        .unwrap();
+    writer.wait_for_writes().await;
     cluster.kill_member(former);
     writer.wait_for_writes().await;
     let primary = cluster.wait_for_statuses("a primary", find_primary).await;
@@ -358,7 +364,25 @@ async fn new_primary_without_its_first_segment_blocks_no_election() {
     let first_name = names
         .filter(|name| name.len() == last_name.len() && name[..8] == last_name[..8])
         .min();
-    fs::remove_file(directory.join(first_name.unwrap())).unwrap();
+    damage_file(directory.join(first_name.unwrap()));
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn new_primary_without_its_first_segment_blocks_no_election() {
+    assert_recovery_without_first_segment(|path| fs::remove_file(path).unwrap()).await;
+}
+
+#[tokio::test]
+async fn new_primary_with_a_truncated_first_segment_blocks_no_election() {
+    assert_recovery_without_first_segment(|path| {
+        File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .set_len(8192)
+            .unwrap()
+    })
+    .await;
 }
