@@ -231,15 +231,32 @@ fn is_damage_message(message: &str) -> bool {
         "error in WAL record",
         "could not find a valid record",
         "No such file or directory",
+        "could not locate WAL file",
         // The file is too short, as in "read 40 of 8192".
         ": read ",
     ];
-    message.starts_with("pg_waldump: error:") && texts.iter().any(|text| message.contains(text))
+    // Only for a missing last file does this message have no cause.
+    let is_missing = message.contains("could not open file") && message.trim_end().ends_with('"');
+    message.starts_with("pg_waldump: error:")
+        && (is_missing || texts.iter().any(|text| message.contains(text)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn missing_or_short_file_is_damage_and_another_failure_is_not() {
+        for (text, expected) in [
+            ("could not locate WAL file \"1\"", true),
+            ("could not open file \"1\"\n", true),
+            ("could not read file \"1\": read 40 of 8192", true),
+            ("could not open file \"1\": Permission denied", false),
+        ] {
+            let message = format!("pg_waldump: error: {text}");
+            assert_eq!(is_damage_message(&message), expected, "{text}");
+        }
+    }
 
     #[test]
     fn segment_name_depends_on_the_segment_size() {
