@@ -34,7 +34,8 @@ The model tester for the clients added three more: a `set_config` that matched n
 now observed, and the third is refused.
 
 That tester also showed that a cached PL/pgSQL plan kept an earlier connection's time zone, or its tenant from an `IMMUTABLE` function. The host now sends `DISCARD PLANS` with a hash of the settings that a plan can hold, and
-the ledger node skips it if the backend's last one was the same. Discarding after every invocation with a setting would plan the fence again for each request under row-level security.
+the ledger node skips it if the backend's last one was the same. Discarding after every invocation with a setting would plan the fence again for each request under row-level security. A tester showed that a setting can change between that hash and the plan, so in a database where
+that can matter, the hash is that of the connection. Constants that depend on no setting are still shared (`known_issue_connections_share_the_constants_of_a_cached_plan`); discarding for every connection would end that, at that cost for every request.
 
 **Still open.** Each has a `known_issue_*` test.
 

@@ -110,13 +110,14 @@ END $$;
 -- Describes all code in the database that can change a setting, or returns `known` if its fingerprint is current.
 --   scopes: the scope of each constant name in the routines that the caller can name.
 --   has_session_locks: some code can take a session lock.
---   has_folded_settings: a plan can hold the value of any setting, as the result of an IMMUTABLE routine.
+--   has_folded_settings: a plan can depend on a setting that the endpoint does not know before the statement.
 --   users: the objects that run such code without a call in the statement, with the relations that they belong to.
 CREATE FUNCTION clonesafe_api.describe_setters(known jsonb) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     fingerprint text;
     last_id oid;
+    format_pattern CONSTANT text := '(^|[{,"])(timezone|datestyle|intervalstyle|extra_float_digits|bytea_output)(=|$)';
     setter_ids oid[];
     visible_ids oid[];
     scopes jsonb;
@@ -164,8 +165,14 @@ BEGIN
         'has_folded_settings', EXISTS (
             SELECT FROM clonesafe_api.list_routines('{}', ARRAY(
                 SELECT oid FROM pg_proc WHERE oid >= 16384 AND provolatile = 'i' AND probin IS NULL
-                    AND pronamespace <> 'clonesafe_api'::regnamespace AND has_schema_privilege(pronamespace, 'USAGE')))
-            WHERE source ~* E'current_setting|\\mshow\\M'),
+                    AND pronamespace <> 'clonesafe_api'::regnamespace
+                    AND (has_schema_privilege(pronamespace, 'USAGE') OR NOT starts_with(pronamespace::regnamespace::text, 'fn_'))))
+            WHERE source ~* E'current_setting|\\mshow\\M'
+            UNION ALL
+            SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text NOT IN ('clonesafe', 'clonesafe_api')
+                AND proconfig::text ~* format_pattern AND has_schema_privilege(pronamespace, 'USAGE')
+            UNION ALL
+            SELECT FROM jsonb_object_keys(scopes) AS name WHERE name ~ format_pattern),
         'has_code', setter_ids <> '{}' OR users IS NOT NULL OR has_session_locks,
         'scopes', coalesce(scopes, '{}'), 'users', coalesce(users, '[]'));
 END $$;

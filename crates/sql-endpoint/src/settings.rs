@@ -150,10 +150,6 @@ impl Settings {
         owner.is_none() || owner == applied.get_value(UNLISTED_NAME)
     }
 
-    pub(crate) fn list_names(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().map(|setting| setting.name.as_str())
-    }
-
     pub(crate) fn list_local_names(&self) -> impl Iterator<Item = &str> {
         let settings = self
             .0
