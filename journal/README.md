@@ -46,7 +46,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 33 | [Functions with secrets give function errors after a database outage](bug-33-stale-secrets.md) | Fixed |
 | 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed, except through gateways of 0.1.0 |
 | 35 | [The audit missed repeats](bug-35-audit-misses-repeats.md) | Fixed |
-| 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Fixed, except for some computed names |
+| 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Fixed, except for some computed names and constants of cached plans |
 | 37 | [Migrations ran twice or out of order, and prepared statements were misread](bug-37-migrations-and-prepared-statements.md) | Fixed |
 | 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Fixed, except `now()` and `txid_current()` |
 | 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Fixed |
@@ -107,11 +107,12 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [A damaged base backup was restored without an error](bug-damaged-base-backup.md) | Fixed |
 | New | [A function's sequences repeat their values after a restore](bug-sequences-after-a-restore.md) | Open; no step size is safe |
 | New | [A routine's session lock was granted, and then released unnoticed](bug-session-lock-in-a-routine.md) | Fixed by a refusal |
-| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed |
+| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed, except for raw greenlets |
 | New | [A forked child answered in its parent's place](bug-forked-child-answers.md) | Fixed |
 | New | [A failover waited forever for Patroni](bug-failover-waits-for-patroni.md) | Fixed |
 | New | [Leads from reading the restore and connection code](bug-leads-after-restores-and-rotations.md) | Fixed or explained |
 | New | [pyzmq and dask failed during initialization](bug-libraries-that-abort-in-the-sandbox.md) | Fixed for pyzmq; open for psutil |
+| New | [joblib's processes exit if psutil is installed](bug-joblib-with-psutil.md) | Open |
 
 ## Bugs without a file of their own
 

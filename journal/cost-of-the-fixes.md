@@ -39,3 +39,26 @@ physical CPUs, and each run with the fixes 2 to 15 s. The last corrections to me
 
 These runs show no ratio for the commits. Their closed-loop median is 8% below that of the first set, on another machine, and `pgbench` lost 3 to 16% to `remote_apply` alone. The
 two slow bursts had little steal, so a regression there is not excluded.
+
+## After the third set of fixes
+
+That set syncs each commit marker to disk before the acknowledgement, and follows a statement's indirect code for settings. The first five rows come from one machine, with 3 to 19 s of
+steal in each run. The others come from a second one, where each run of 0.1.0 had 92, 505 and 417 s, and each run with the fixes 2, 502 and 175 s. The last correction to cached plans is not included.
+
+| Measure | 0.1.0 | With the fixes | Medians |
+|---|---|---|---|
+| `idle`: `resume` p50, ms | 1.72; 2.29; 1.88 | 2.49; 2.19; 2.69 | +32%; the ranges overlap |
+| `idle`: request p50, ms | 5.17; 6.92; 5.96 | 7.74; 7.39; 8.38 | +30% |
+| `burst`: client p99, ms | 23; 88; 35 | 43; 57; 59 | +62%; the ranges overlap |
+| `burst`: `resume` p99, ms | 9; 45; 15 | 17; 20; 23 | +37%; the ranges overlap |
+| `sustained-all`: resumes/s | 7,696; 6,842; 7,650 | 6,213; 6,626; 7,098 | -13% |
+| `warm-ha`: commits/s with p99 under 25 ms | 8,673; 1,636; 3,793 | 3,667; none, even at 774; 1,161 | Not comparable |
+| `warm-ha`: closed-loop commits/s | 14,123; 7,661; 7,881 | 13,459; not reported; 6,399 | Not comparable |
+| `sql`: warm requests/s | 5,041; 2,148; 1,798 | 3,099; 1,221; 3,111 | Not comparable |
+| `sql`: warm p50, ms | 7.8; 11.5; 12.2 | 12.5; 20.3; 10.9 | Not comparable |
+
+Only the first pair on the second machine says much: 58% fewer commits under 25 ms and 39% fewer SQL requests, although 0.1.0 had more steal. The marker's sync was not timed alone.
+
+Four more runs of the second set had a burst's p99 of 43 to 45 ms, against 22, 26, 56 and 4,661 ms for 0.1.0, the last under 52 s of steal. Its warm-up run had 159 ms.
+Those runs deploy the 2 GiB example four times, and took 54 s longer in the median, so a deploy takes about 13 s more. The likely causes are the searches of its memory, and that its two
+initializations now run in turn.
