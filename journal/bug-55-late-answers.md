@@ -57,3 +57,9 @@ So a load of 22 threads for each core does not by itself make the gateway late; 
 are all bounded by the time of the kernel's receipt, and no earlier timeout can cover every stall: a thread that loses its core just before it answers is late by as long as the scheduler decides.
 
 **Cost.** Three pauses within 20 s count as starvation, and refuse load that the gateway might have served, for up to 5 s after the last.
+
+## A late answer in the test suite
+
+With the whole suite, the reproduction scripts and a second history run on one machine (load average 466 on 32 cores),
+`promises_hold_through_pauses_inside_transactions_and_revocations_under_load` failed for one of 65,759 attempts: a SQL function's 504 after 8.28 s, while a ledger node was paused.
+The recorder itself sent that attempt 2.2 s late, which suggests a shortage of CPU time. The gateway's share was not measured. The test is unchanged.
