@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed, except for 1 s on nodes of 0.1.0 |
 | 5 | [A failed request's statements committed with the next request](bug-05-statements-of-a-failed-request.md) | Fixed, except for some tasks that outlive a handler |
 | 6 | [An acknowledged `INSERT ... RETURNING` was rolled back](bug-06-insert-without-its-sync.md) | Fixed |
-| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, partly by refusals |
+| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, partly by refusals; a late read gets the wrong error |
 | 8 | [A hedge or a retry competed with its own request's locks](bug-08-locks-of-the-own-request.md) | Fixed |
 | 9 | [Deferred triggers ran without their block's settings](bug-09-deferred-triggers.md) | Fixed |
 | 10 | [A repeated value of `unique_fields` was acknowledged](bug-10-unique-values.md) | Fixed, except through ledger nodes of 0.1.0 |

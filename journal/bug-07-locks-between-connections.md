@@ -60,3 +60,9 @@ waits for every block on its tables, so a single thread that overlaps those now 
 
 **Cost.** A handler that overlaps blocks in one thread waits up to three times 100 ms. Each overlapping write takes two to five round trips. An explicit block that follows
 a committed one reads `pg_locks` once. A query beside a block that has written takes two to four, and one on a second backend adds 1.5 s once for each invocation.
+
+## A late read gets a function error
+
+The model tester for histories found that a read beside an open block, if it starts in the last 0.5 s before the deadline, gets `Function.SqlTransactionFailed` instead of a
+response or 503. A wait of 4.65 s for another transaction's row lock is enough, and 13 of 64,470 attempts under faults had that error. Nothing commits. The build before the second backend
+acknowledged these requests. By reading, `block_statement` counts the refusal as the function's fault before the second backend is tried. No fix has been tried, and no test shows it yet.
