@@ -18,4 +18,8 @@ all keys was rejected: one key ID would then disturb every other key's uploads.
 
 To disturb a request, a client has to send the whole share, 100 MiB or 409 MiB for invocations, during that request's upload, and the request's key must hold the most of it. Bearer tokens, which the command line uses, are checked before the body.
 
-**Cost.** Signed payloads that are still arriving get 409 MiB instead of 800 MiB, which is 68 of the largest size at once. Each frame of a signed body takes one more lock.
+That fixed share was a regression, which the model tester for the fix measured: of 100 concurrent signed payloads of 6 MB, 25 to 39 got 429 on an otherwise idle gateway. Unverified payloads may now take
+four fifths, like one function. An authenticated payload, upload or response that does not fit evicts them down to two fifths, so it has as much memory as with the fixed share
+(`unverified_bodies_use_free_memory_until_a_response_needs_it`). Only raising the share was rejected: one key ID would then reduce a function's memory from 491 to 164 MiB.
+
+**Cost.** Each frame of a signed body takes one more lock. A response that evicts waits for the memory, for at most 100 ms.

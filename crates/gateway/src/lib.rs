@@ -46,8 +46,9 @@ use crate::versions::VersionDirectory;
 /// Enough for 5,000 requests a second to wait for their whole timeout.
 const MAX_REQUEST_COUNT: usize = 40_000;
 const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
-/// For the signed invocations whose payloads are still arriving. An access key ID suffices to send one.
-const MAX_UNVERIFIED_PAYLOAD_BYTES: usize = MAX_BUFFERED_BYTES * 2 / 5;
+/// For the signed invocations whose payloads are still arriving. An access key ID suffices to send one,
+/// so an authenticated request can evict those beyond this.
+const GUARANTEED_UNVERIFIED_PAYLOAD_BYTES: usize = MAX_BUFFERED_BYTES * 2 / 5;
 const MAX_UNVERIFIED_BYTES: usize = 128 * 1024 * 1024;
 /// How long a gateway that stops may take to record its last failed logins.
 const FINAL_WRITE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
@@ -153,7 +154,7 @@ pub async fn run_gateway(
         admission: Admission::new(
             MAX_REQUEST_COUNT,
             MAX_BUFFERED_BYTES,
-            MAX_UNVERIFIED_PAYLOAD_BYTES,
+            GUARANTEED_UNVERIFIED_PAYLOAD_BYTES,
         ),
         unverified_uploads: Admission::new(
             MAX_REQUEST_COUNT,

@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use clonesafe_faults::is_injected;
-use futures::future::OptionFuture;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -29,6 +28,8 @@ const UNVERIFIED_NAME: &str = "/";
 const MIN_SHARED_FRAME_BYTES: usize = 512 * 1024;
 /// A socket accepts a response of this size at once, so the gateway does not hold it.
 const SMALL_RESPONSE_BYTES: usize = 16 * 1024;
+/// Bounds what an eviction adds to the time of a response.
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A function may hold this multiple of what remains free, so it cannot exclude the others. The
 /// first gets at most four fifths of a resource, and the next four fifths of the rest.
 const SHARE_FACTOR: usize = 4;
@@ -46,7 +47,7 @@ type Amounts = [usize; 3];
 
 struct Usage {
     free: Amounts,
-    max_unverified_bytes: usize,
+    guaranteed_unverified_bytes: usize,
     /// Has no entry for a function that holds nothing.
     by_function: HashMap<Arc<str>, Amounts>,
 }
@@ -68,15 +69,6 @@ impl AdmissionPermit {
             "function {} is at its max_concurrent_requests of {max_count} on this gateway",
             self.function_name
         )))
-    }
-
-    fn acquire_bytes(&mut self, byte_count: usize) -> Result<(), String> {
-        let max_bytes = match &*self.function_name {
-            UNVERIFIED_NAME => self.usage.lock().max_unverified_bytes,
-            _ => usize::MAX,
-        };
-        let is_acquired = self.acquire_resource(Resource::Bytes, byte_count, max_bytes);
-        (is_acquired.then_some(())).ok_or_else(|| describe_limit("buffered bytes"))
     }
 
     /// Returns false if the function would hold more than its share or `max_amount`.
@@ -137,16 +129,17 @@ impl AsRef<[u8]> for CountedBytes {
 pub struct Admission(Arc<Mutex<Usage>>, IncompleteBodies);
 
 impl Admission {
-    /// Unverified bodies get at most `max_unverified_bytes` of `max_buffered_bytes`.
+    /// Unverified bodies hold more than `guaranteed_unverified_bytes` of `max_buffered_bytes` only
+    /// until an authenticated request needs that memory.
     pub fn new(
         max_request_count: usize,
         max_buffered_bytes: usize,
-        max_unverified_bytes: usize,
+        guaranteed_unverified_bytes: usize,
     ) -> Self {
         Self(
             Arc::new(Mutex::new(Usage {
                 free: [max_request_count, max_buffered_bytes, usize::MAX],
-                max_unverified_bytes,
+                guaranteed_unverified_bytes,
                 by_function: HashMap::new(),
             })),
             IncompleteBodies::default(),
@@ -161,7 +154,7 @@ impl Admission {
         max_bytes: usize,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
         let permit = self.create_permit(function_name);
-        read_body(permit, body, max_bytes, PAYLOAD_TIMEOUT, None).await
+        read_body(self, permit, body, max_bytes, PAYLOAD_TIMEOUT, None).await
     }
 
     /// [`Self::read_payload`] for a management request.
@@ -171,7 +164,7 @@ impl Admission {
         max_bytes: usize,
     ) -> Result<(Bytes, AdmissionPermit), ApiError> {
         let permit = self.create_permit(MANAGEMENT_NAME);
-        read_body(permit, body, max_bytes, UPLOAD_TIMEOUT, None).await
+        read_body(self, permit, body, max_bytes, UPLOAD_TIMEOUT, None).await
     }
 
     /// Reads the body of a request whose signature with `access_key_id` is not verified yet.
@@ -186,20 +179,50 @@ impl Admission {
         let permit = self.create_permit(UNVERIFIED_NAME);
         tokio::select! {
             biased;
-            result = read_body(permit, body, max_bytes, body_timeout, Some(&incomplete)) => result,
+            result = read_body(self, permit, body, max_bytes, body_timeout, Some(&incomplete)) => result,
             () = incomplete.wait_for_eviction() => Err(ApiError::Refused(describe_limit("buffered bytes"))),
         }
     }
 
     /// Counts `content` as buffered until it has been sent.
-    pub fn admit_response(&self, function_name: &str, content: Bytes) -> Result<Bytes, ApiError> {
+    pub async fn admit_response(
+        &self,
+        function_name: &str,
+        content: Bytes,
+    ) -> Result<Bytes, ApiError> {
         if content.len() <= SMALL_RESPONSE_BYTES {
             return Ok(content);
         }
         let mut _permit = self.create_permit(function_name);
-        // A handler may have run, so this cannot be a refusal.
-        (_permit.acquire_bytes(content.len())).map_err(ApiError::OutcomeUnknown)?;
+        let acquisition = self.acquire_bytes(&mut _permit, content.len(), None);
+        if timeout(EVICTION_TIMEOUT, acquisition).await != Ok(true) {
+            // A handler may have run, so this cannot be a refusal.
+            return Err(ApiError::OutcomeUnknown(describe_limit("buffered bytes")));
+        }
         Ok(Bytes::from_owner(CountedBytes { content, _permit }))
+    }
+
+    /// Returns false if `byte_count` bytes do not fit, and no unverified body may be evicted for them.
+    /// `incomplete` is the unverified body that needs them, if any.
+    async fn acquire_bytes(
+        &self,
+        permit: &mut AdmissionPermit,
+        byte_count: usize,
+        incomplete: Option<&IncompleteBody<'_>>,
+    ) -> bool {
+        while !permit.acquire_resource(Resource::Bytes, byte_count, usize::MAX) {
+            let may_evict = incomplete.is_some() || self.has_excess_unverified_bytes();
+            if !(may_evict && self.1.evict_oldest(incomplete).await) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn has_excess_unverified_bytes(&self) -> bool {
+        let usage = self.0.lock();
+        let held = usage.by_function.get(UNVERIFIED_NAME);
+        held.is_some_and(|held| held[Resource::Bytes as usize] > usage.guaranteed_unverified_bytes)
     }
 
     fn create_permit(&self, function_name: &str) -> AdmissionPermit {
@@ -212,6 +235,7 @@ impl Admission {
 }
 
 async fn read_body(
+    admission: &Admission,
     mut permit: AdmissionPermit,
     body: Body,
     max_bytes: usize,
@@ -220,7 +244,7 @@ async fn read_body(
 ) -> Result<(Bytes, AdmissionPermit), ApiError> {
     let bytes = timeout(
         body_timeout,
-        collect_frames(&mut permit, body, max_bytes, incomplete),
+        collect_frames(admission, &mut permit, body, max_bytes, incomplete),
     )
     .await
     .map_err(|_| {
@@ -236,6 +260,7 @@ async fn read_body(
 
 /// Counts bytes as they arrive, so that a slow client reserves no memory in advance.
 async fn collect_frames(
+    admission: &Admission,
     permit: &mut AdmissionPermit,
     mut body: Body,
     max_bytes: usize,
@@ -253,11 +278,11 @@ async fn collect_frames(
         if content.len() + data.len() > max_bytes {
             return Err(ApiError::TooLarge { max_bytes });
         }
-        while let Err(cause) = permit.acquire_bytes(data.len()) {
-            let eviction = OptionFuture::from(incomplete.map(IncompleteBody::evict_oldest));
-            if eviction.await != Some(true) {
-                return Err(ApiError::Refused(cause));
-            }
+        if !admission
+            .acquire_bytes(permit, data.len(), incomplete)
+            .await
+        {
+            return Err(ApiError::Refused(describe_limit("buffered bytes")));
         }
         if let Some(incomplete) = incomplete {
             incomplete.add_bytes(data.len());
@@ -379,17 +404,48 @@ mod tests {
         );
     }
 
-    #[test]
-    fn large_response_counts_until_it_is_dropped() {
+    #[tokio::test(start_paused = true)]
+    async fn unverified_bodies_use_free_memory_until_a_response_needs_it() {
+        let admission = Admission::new(10_000, 100_000, 40_000);
+        let read_body = |_| {
+            admission.read_unverified_body("key", create_incomplete_body(), 100, UPLOAD_TIMEOUT)
+        };
+        let get_unverified_bytes =
+            || admission.0.lock().by_function[UNVERIFIED_NAME][Resource::Bytes as usize];
+        tokio::join!(join_all((0..800).map(read_body)), async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert_eq!(
+                get_unverified_bytes(),
+                80_000,
+                "a body was refused although memory was free"
+            );
+            for (size, is_success_expected) in [(50_000, true), (70_000, false)] {
+                let result = admission.admit_response("a", vec![0; size].into()).await;
+                assert_eq!(
+                    result.is_ok(),
+                    is_success_expected,
+                    "wrong admission of {size} bytes"
+                );
+            }
+            assert_eq!(
+                get_unverified_bytes(),
+                40_000,
+                "the wrong number of bodies was evicted"
+            );
+        });
+    }
+
+    #[tokio::test]
+    async fn large_response_counts_until_it_is_dropped() {
         let admission = Admission::new(1, 100_000, 0);
         let admit_response = |size| admission.admit_response("a", vec![0; size].into());
-        let unsent = admit_response(100_000).unwrap();
+        let unsent = admit_response(100_000).await.unwrap();
         assert!(matches!(
-            admit_response(50_000),
+            admit_response(50_000).await,
             Err(ApiError::OutcomeUnknown(_))
         ));
-        assert!(admit_response(100).is_ok());
+        assert!(admit_response(100).await.is_ok());
         drop(unsent);
-        assert!(admit_response(50_000).is_ok());
+        assert!(admit_response(50_000).await.is_ok());
     }
 }

@@ -52,6 +52,28 @@ impl IncompleteBodies {
             eviction,
         }
     }
+
+    /// Returns once the oldest body of the key with the most bytes has released its memory. Returns
+    /// false if there is none, or if it has the key of `requester` and is not older.
+    pub async fn evict_oldest(&self, requester: Option<&IncompleteBody<'_>>) -> bool {
+        let Some(sender) = self.remove_oldest(requester) else {
+            return false;
+        };
+        sender.send_replace(());
+        sender.closed().await;
+        true
+    }
+
+    fn remove_oldest(&self, requester: Option<&IncompleteBody<'_>>) -> Option<watch::Sender<()>> {
+        let mut by_key_id = self.by_key_id.lock();
+        let (key_id, bodies) =
+            (by_key_id.iter_mut()).max_by_key(|(_, bodies)| bodies.byte_count)?;
+        let index = *bodies.by_index.first_key_value()?.0;
+        if requester.is_some_and(|body| *key_id == body.key_id && index >= body.index) {
+            return None;
+        }
+        bodies.remove_body(index)
+    }
 }
 
 impl IncompleteBody<'_> {
@@ -66,28 +88,6 @@ impl IncompleteBody<'_> {
         let entry = bodies.by_index.entry(self.index);
         entry.or_insert_with(|| (0, self.sender.clone())).0 += byte_count;
         bodies.byte_count += byte_count;
-    }
-
-    /// Returns once the oldest body of the key with the most bytes has released its memory. Returns
-    /// false if that is this body's key, and it has no older body.
-    pub async fn evict_oldest(&self) -> bool {
-        let Some(sender) = self.remove_oldest() else {
-            return false;
-        };
-        sender.send_replace(());
-        sender.closed().await;
-        true
-    }
-
-    fn remove_oldest(&self) -> Option<watch::Sender<()>> {
-        let mut by_key_id = self.bodies.by_key_id.lock();
-        let (key_id, bodies) =
-            (by_key_id.iter_mut()).max_by_key(|(_, bodies)| bodies.byte_count)?;
-        let index = *bodies.by_index.first_key_value()?.0;
-        if *key_id == self.key_id && index >= self.index {
-            return None;
-        }
-        bodies.remove_body(index)
     }
 }
 

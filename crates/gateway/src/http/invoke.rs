@@ -348,7 +348,7 @@ async fn run_invocation(
         Outcome::Acknowledged(mut acknowledgement) => {
             observation.timings = take(&mut acknowledgement.timings);
             let stored = &mut acknowledgement.response;
-            stored.body = admit_response(take(&mut stored.body))?;
+            stored.body = admit_response(take(&mut stored.body)).await?;
             (
                 stored.version_id,
                 take(&mut acknowledgement.log_tail),
@@ -359,7 +359,7 @@ async fn run_invocation(
             document,
             is_replayed,
         } => {
-            let response = build_response(admit_response(document.body)?, is_replayed);
+            let response = build_response(admit_response(document.body).await?, is_replayed);
             (
                 document.version_id,
                 document.log_tail,
