@@ -22,9 +22,10 @@ only if no value fits. Three gaps of the same kind are closed with it:
 - The command line's own waits, as for a health check, did not count. It sends its age in a header.
 - A secret's order was checked before its commit. The commit now checks the ticket.
 
-Start times are exact to one kernel tick plus the network's delay; no order is defined below that. A command through a gateway of the first release has no start time, so a delayed one can undo it during an upgrade.
+Start times are exact to one kernel tick plus the network's delay; no order is defined below that. A command through a gateway of the first release has no start time, so a delayed one can undo it during an upgrade
+(`known_issue_delayed_command_undoes_one_through_a_released_gateway`). Only that gateway could know the time, and refusing its commands would break a rolling upgrade.
 
-The first version refused every overtaken `PUT` or `DELETE`, and so 5 of 36 equal concurrent revocations. Changes of hosts, credentials, tokens and the retention period are therefore refused only after a delay
+The first version refused every overtaken `PUT` or `DELETE`, and so 5 of 36 equal concurrent revocations. Changes of credentials, tokens and the retention period are therefore refused only after a delay
 of 1 s, as before, and an overtaken `pause` succeeds if the function is paused.
 
 **Commands with different paths, and commands without a ticket check in their commit,** were still unordered.
@@ -37,7 +38,10 @@ of 1 s, as before, and an overtaken `pause` succeeds if the function is paused.
 
 The table `last_commands` has the start time of the last command that applied to each resource. Tickets would not do: one ticket sequence for a function and its secrets
 lets parallel `secrets set` commands refuse each other, and a ticket does not show whether its command applied, which is what refused the equal revocations. In its commit, a host's revocation yields only to
-a later removal, since it is final in either order. One that is over 1 s old at its ticket still gets 409, as before.
+a later removal, since it is final in either order.
+
+The model tester for that fix paused a gateway for 1.5 s with a `hosts revoke`, and drained the host through another: the revocation got 409, because its ticket was refused before the commit could
+order it. A host's state now takes no ticket. `overtaken_host_state_does_not_apply` had missed this by replacing the ticket procedure, and now runs with the real one.
 
 **Options that failed.** Ordering all commands by their start times would make a rollback depend on the database's clock across a failover. Comparing image IDs on the
 host leaves a window until the host learns of the publication.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::{QueryRejection, RawPathParamsRejection};
 use axum::extract::{Query, RawPathParams, Request, State};
-use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -56,7 +55,12 @@ pub(super) async fn list_events(
 }
 
 pub(super) async fn log_change(
-    State((gateway, action, logging)): State<(Arc<Gateway>, &'static str, Logging)>,
+    State((gateway, action, logging, needs_path_ticket)): State<(
+        Arc<Gateway>,
+        &'static str,
+        Logging,
+        bool,
+    )>,
     Extension(caller): Extension<Caller>,
     Extension(start_time): Extension<CommandStart>,
     path: Result<RawPathParams, RawPathParamsRejection>,
@@ -103,13 +107,13 @@ pub(super) async fn log_change(
             return Err(ApiError::Unavailable(message));
         }
     }
-    let order = match parts.method {
-        Method::PUT | Method::DELETE => check_order(&gateway, parts.uri.path(), start_time)
+    let order = match needs_path_ticket {
+        true => check_order(&gateway, parts.uri.path(), start_time)
             .await
             .map(|ticket| {
                 parts.extensions.insert(ticket);
             }),
-        _ => Ok(()),
+        false => Ok(()),
     };
     let response = match order {
         Ok(()) => next.run(Request::from_parts(parts, body)).await,

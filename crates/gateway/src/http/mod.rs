@@ -69,7 +69,12 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
             handler = handler.route_layer(from_fn_with_state(state, reauthorize_request));
         }
         if !matches!(route.logging, Logging::Off) {
-            let state = (Arc::clone(&gateway), route.operation_id, route.logging);
+            let state = (
+                Arc::clone(&gateway),
+                route.operation_id,
+                route.logging,
+                route.needs_path_ticket,
+            );
             handler = handler.route_layer(from_fn_with_state(state, events::log_change));
         }
         if route.access != Access::Public {

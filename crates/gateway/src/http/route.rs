@@ -57,6 +57,8 @@ pub(super) struct Route {
     pub operation_id: &'static str,
     pub handler: MethodRouter<Arc<Gateway>>,
     pub logging: Logging,
+    /// Whether a request needs a ticket among the requests for its path.
+    pub needs_path_ticket: bool,
     /// For a management route.
     pub max_body_bytes: usize,
     pub create_query_schema: Option<CreateSchema>,
@@ -85,6 +87,7 @@ impl Route {
             } else {
                 Logging::Path
             },
+            needs_path_ticket: matches!(method, Method::PUT | Method::DELETE),
             method,
             path,
             access,
@@ -160,6 +163,12 @@ impl Route {
 
     pub fn with_logged_request<T: JsonSchema + Serialize + DeserializeOwned>(self) -> Self {
         self.with_request::<T>().with_logged_fields::<T>()
+    }
+
+    /// For a handler whose commit decides which later commands take precedence.
+    pub fn disable_path_ticket(mut self) -> Self {
+        self.needs_path_ticket = false;
+        self
     }
 
     pub fn disable_logging(mut self) -> Self {

@@ -101,7 +101,8 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("PUT /v1/retention", Cluster(Admin), retention::set_retention)
             .with_logged_request::<Retention>().with_response::<Retention>(),
         Route::new("PUT /v1/hosts/{host}/state", Cluster(Admin), hosts::set_host_state)
-            .with_logged_request::<HostStateRequest>().with_empty_response(StatusCode::OK),
+            .with_logged_request::<HostStateRequest>().with_empty_response(StatusCode::OK)
+            .disable_path_ticket(),
         Route::new("GET /v1/join-tokens", Cluster(Admin), hosts::list_join_tokens)
             .with_response::<Vec<JoinTokenStatus>>(),
         Route::new("POST /v1/join-tokens", Cluster(Admin), hosts::create_join_token)

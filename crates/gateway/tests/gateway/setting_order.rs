@@ -103,7 +103,7 @@ async fn overtaken_retention_period_does_not_apply() -> TestResult {
 
 #[tokio::test]
 async fn overtaken_host_state_does_not_apply() -> TestResult {
-    let cluster = start_cluster_without_ticket_refusals().await?;
+    let cluster = Cluster::start_nodes(1).await?;
     let join_sql = "INSERT INTO clonesafe.host_keys
             (public_key, host_id, token_id, authority_version, certificate_expires_at)
         VALUES (uuid_send(gen_random_uuid()), 'host-0', 'token', 1, now()) ON CONFLICT DO NOTHING";
