@@ -47,6 +47,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FIRST_REQUEST_DELAY: Duration = Duration::from_secs(1);
 /// The resolution of a receipt time, with `CONFIG_HZ=100`.
 const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
+const MAX_AGE_READ_COUNT: usize = 3;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Requests end by their own deadlines. This bounds deployments and slow clients.
@@ -67,9 +68,27 @@ pub(super) struct CommandStart(pub Instant);
 
 impl ReceiptTime {
     fn read_from_socket(socket_fd: RawFd) -> Self {
-        let age = read_receipt_age(socket_fd).ok();
-        let age = age.filter(|_| !is_injected("ignore_receipt_time"));
-        Self(Instant::now() - age.unwrap_or_default())
+        Self::compute_from_age(|| {
+            let age = read_receipt_age(socket_fd).ok();
+            let age = age.filter(|_| !is_injected("ignore_receipt_time"));
+            age.unwrap_or_default()
+        })
+    }
+
+    /// A thread that loses its CPU after `read_age` computes a time that is late by that wait, which
+    /// would extend the request's deadline. Such a reading is repeated.
+    fn compute_from_age(mut read_age: impl FnMut() -> Duration) -> Self {
+        let mut receipt_time = Instant::now();
+        for _ in 0..MAX_AGE_READ_COUNT {
+            let start_time = Instant::now();
+            let age = read_age();
+            let end_time = Instant::now();
+            receipt_time = receipt_time.min(end_time - age);
+            if end_time - start_time <= MAX_KERNEL_TICK {
+                break;
+            }
+        }
+        Self(receipt_time)
     }
 
     /// Is never before the receipt, so a command never precedes one that had ended before it.
@@ -231,5 +250,28 @@ impl Connection {
         // Closing a socket with unread input resets the connection, and a client that is still sending
         // a refused body would see that instead of the response.
         let _ = timeout(LINGER_TIMEOUT, copy(&mut stream, &mut sink())).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stall_after_the_reading_of_its_age_does_not_postpone_a_receipt() {
+        let expected_time = Instant::now();
+        advance(Duration::from_secs(2)).await;
+        let mut stall = Some(Duration::from_secs(1));
+        let ReceiptTime(time) = ReceiptTime::compute_from_age(|| {
+            let age = expected_time.elapsed();
+            // The first poll advances the clock.
+            let _ = stall.take().map(|stall| advance(stall).now_or_never());
+            age
+        });
+        assert_eq!(stall, None, "the age was not read");
+        assert_eq!(time, expected_time, "the stall postponed the receipt");
     }
 }
