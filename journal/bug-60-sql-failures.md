@@ -19,6 +19,9 @@ The session cannot prevent it, because every way to change a setting is undone w
 | Send the rollback together with the statements | The protocol has no conditional statement, so it would undo successful ones too. |
 | Set a short timeout before each savepoint, which an error then restores | A node that is merely busy would lose valid transactions after each handled error. |
 | Let other nodes terminate expired backends | They do not know the deadline, and a step of the server's clock would make them end valid transactions. |
-| `transaction_timeout`, which does not restart | It needs PostgreSQL 17, and is the option left to try there. |
+
+**A failed attempt with `transaction_timeout`**, which PostgreSQL 17 has and which does not restart with each statement. On 17.10, a transaction set it to 2 s, took a lock, and failed a statement in a savepoint.
+It still held the lock after 3 s, and its session was alive after 4 s, so the timer does not survive the error that it was meant for. It would also have hidden a function's own, shorter value:
+500 ms ended a transaction by itself, but not after 7.5 s had been set. No option is left to try.
 
 **Cost.** One more statement in each request to a backend, and one more round trip after an error.
