@@ -61,8 +61,23 @@ waits for every block on its tables, so a single thread that overlaps those now 
 **Cost.** A handler that overlaps blocks in one thread waits up to three times 100 ms. Each overlapping write takes two to five round trips. An explicit block that follows
 a committed one reads `pg_locks` once. A query beside a block that has written takes two to four, and one on a second backend adds 1.5 s once for each invocation.
 
-## A late read gets a function error
+## A late read got a function error
 
-The model tester for histories found that a read beside an open block, if it starts in the last 0.5 s before the deadline, gets `Function.SqlTransactionFailed` instead of a
-response or 503. A wait of 4.65 s for another transaction's row lock is enough, and 13 of 64,470 attempts under faults had that error. Nothing commits. The build before the second backend
-acknowledged these requests. By reading, `block_statement` counts the refusal as the function's fault before the second backend is tried. No fix has been tried, and no test shows it yet.
+**Found by** the model tester for histories: 13 of 64,470 attempts under faults.
+
+**Symptom.** A read beside an open block that started in the last 0.5 s before the deadline got `Function.SqlTransactionFailed` instead of a
+response or 503. A wait of 4.65 s for another transaction's row lock was enough. Nothing committed.
+
+**Cause.** `block_statement` blamed the function whenever the deadline was near, even if the statement had not waited at all. Reading found the same mistake in four more places:
+
+- The waits of a fetch, of a `COMMIT` and for unknown settings are fractions of the remaining time, so a late one expired at once.
+- A statement's first second of waiting passed while the other block's statement waited for a lock. It then overlapped that block, whose rollback was refused.
+- A second backend on another server, or with a lock timeout, made the query wait until it was refused.
+- A deadlock, a lock timeout or XX000 in a deferred trigger was final if a statement followed that `COMMIT`. In the invocation's last block it was retried.
+
+**Fix.** `transaction/waits.rs` records the last interval in which a statement was idle. A refusal is the function's fault only if each expired wait ended with such an interval. The statement's start time alone would not do:
+the delay can come after it. Both paths of a deferred trigger now share one list of transient SQLSTATE classes.
+
+**Tests.** `sql::transient_failures` and `transaction::waits`. The case of the second backend has no test.
+
+**Cost.** A handler that always overlaps its blocks just before its deadline, or has a `handler_timeout` under about 3 s, gets 503 instead of the function error. The host logs the cause.

@@ -53,3 +53,10 @@ pub fn create_command(text: impl Into<Bytes>) -> SqlStatement {
         ..SqlStatement::default()
     }
 }
+
+/// Returns whether `code` is a connection exception, rollback, lack of resources, lock timeout,
+/// operator intervention, system error or internal error.
+pub fn is_transient_sqlstate(code: &str) -> bool {
+    let prefixes = ["08", "40", "53", "55P03", "57", "58", "XX"];
+    prefixes.iter().any(|prefix| code.starts_with(prefix))
+}

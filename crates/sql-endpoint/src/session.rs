@@ -607,7 +607,8 @@ impl Session {
 }
 
 /// Unlocks `transaction`, and returns when one of its blocks ends or at `deadline`.
-async fn wait_for_block_end(transaction: OwnedMutexGuard<Transaction>, deadline: Instant) {
+async fn wait_for_block_end(mut transaction: OwnedMutexGuard<Transaction>, deadline: Instant) {
+    transaction.record_wait(deadline);
     let mut block_end = transaction.block_end_signal.subscribe();
     drop(transaction);
     let _ = timeout_at(deadline, block_end.changed()).await;

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io;
 
+use clonesafe_protocol::postgres::is_transient_sqlstate;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::Message;
 
@@ -45,11 +46,8 @@ impl ServerError {
             && !matches!(self.code.as_str(), "53400" | "57014" | "XX000")
     }
 
-    /// Connection exception, rollback, lack of resources, lock timeout, operator intervention,
-    /// system error, internal error.
     pub(crate) fn is_transient(&self) -> bool {
-        let prefixes = ["08", "40", "53", "55P03", "57", "58", "XX"];
-        self.is_fatal || prefixes.iter().any(|prefix| self.code.starts_with(prefix))
+        self.is_fatal || is_transient_sqlstate(&self.code)
     }
 }
 

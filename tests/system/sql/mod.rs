@@ -20,6 +20,7 @@ mod programs;
 mod request_lock;
 mod session_state;
 mod transactions;
+mod transient_failures;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

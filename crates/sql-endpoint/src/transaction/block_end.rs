@@ -14,6 +14,7 @@ use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use tokio::time::Instant;
 
 use super::usage::{USAGE_SQL, Usage};
+use super::waits::MIN_CONCLUSIVE_WAIT;
 use super::{Caller, ISOLATED_ID, Transaction};
 use crate::effects::{Effects, Kind};
 use crate::error::GuestError;
@@ -97,7 +98,7 @@ impl Transaction {
         }
         let message = "a block has committed with a deferred trigger that writes, which cannot run \
             while another connection's open block has deferred constraints or its locks; do not overlap such blocks";
-        Err(self.fail_invocation(message, true))
+        Err(self.refuse_overlap(message))
     }
 
     /// Runs the deferred triggers of the caller's block if another one is open. Returns until when its
@@ -106,6 +107,7 @@ impl Transaction {
         &mut self,
         caller: &Caller<'_>,
     ) -> Result<Option<Instant>, GuestError> {
+        self.locks.waits.record_attempt(Instant::now());
         let id = caller.id;
         let has_written = |transaction: &Self| {
             transaction
@@ -141,13 +143,16 @@ impl Transaction {
             if is_shared || !self.try_triggers(caller, has_setter).await? {
                 // The other block may belong to the same thread, so the triggers then wait for its end instead.
                 let end = self.limit_wait(caller, compute_commit_wait);
-                if (is_writing && !is_shared || has_setter) && Instant::now() < end {
-                    return self.block_statement(caller).map(|_| Some(end));
+                if is_writing && !is_shared || has_setter {
+                    if Instant::now() < end {
+                        return self.block_statement(caller).map(|_| Some(end));
+                    }
+                    (self.locks.waits).record_expiry(caller.started_at, end, MIN_CONCLUSIVE_WAIT);
                 }
                 if has_setter {
                     let message = "a deferred trigger that can change a session setting cannot run at its \
                         COMMIT, because another connection's block is open; do not overlap such blocks";
-                    return Err(self.fail_invocation(message, true));
+                    return Err(self.refuse_overlap(message));
                 }
                 self.block_ends.has_writing_trigger |= is_writing;
                 return Ok(None);
@@ -264,7 +269,7 @@ impl Transaction {
             {
                 let message = "transaction blocks with different settings have left deferred triggers \
                     that could not run at their COMMIT, because another block was open; do not overlap such blocks";
-                return Err(self.fail_invocation(message, true));
+                return Err(self.refuse_overlap(message));
             }
         }
         Ok(())

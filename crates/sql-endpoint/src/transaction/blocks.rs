@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use super::Caller;
 use super::row_check::RowLock;
 use super::usage::{ADVISORY_ID, Overlap, TableId, Usage};
+use super::waits::Waits;
 use crate::budget::Charge;
 use crate::effects::{CursorUse, Effects, Kind, MAX_NAME_COUNT, TargetRows};
 use crate::frames::ConnectionId;
@@ -103,6 +104,7 @@ pub(super) struct Locks {
     /// Whether the catalog has a view or a policy that locks or writes, once that was needed.
     pub(super) has_locking_relations: Option<bool>,
     pub(super) has_expired_long_grace: bool,
+    pub(super) waits: Waits,
     last_active_at: Option<Instant>,
     expired_grace_counts: [usize; 2],
     /// The last connection that has begun to wait for the other blocks, and until when.
@@ -338,11 +340,14 @@ impl Locks {
             (false, false) => EXPLICIT_GRACE_PERIOD,
             (false, true) => MAX_GRACE_PERIOD,
         };
-        let end = (self.last_active_at? + period).min(caller.started_at + MAX_GRACE_PERIOD);
+        let idle_end = self.last_active_at? + period;
+        let end = idle_end.min(caller.started_at + MAX_GRACE_PERIOD);
         if now < end {
             self.last_wait = Some((caller.id, end));
             return Some(end);
         }
+        // The other block was active throughout, as in a wait for another transaction's lock.
+        self.waits.is_overlap_transient |= end < idle_end;
         self.expired_grace_counts[index] += 1;
         for block in self.blocks.values_mut() {
             block.has_expired_grace[index..].fill(true);

@@ -11,11 +11,12 @@ mod setting_values;
 mod standalone;
 mod temporary_tables;
 mod usage;
+mod waits;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clonesafe_protocol::postgres::create_command;
+use clonesafe_protocol::postgres::{create_command, is_transient_sqlstate};
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{SqlFailure, SqlResponse, SqlStatement};
 use tokio::sync::{Mutex, watch};
@@ -143,6 +144,7 @@ impl Transaction {
         caller: &Caller<'_>,
         statement: &SqlStatement,
     ) -> Result<Attempt, GuestError> {
+        self.locks.waits.record_attempt(Instant::now());
         match self.try_statement(caller, statement).await? {
             Attempt::Blocked(time) => self.bypass_blocks(caller, statement, time).await,
             attempt => Ok(attempt),
@@ -328,6 +330,11 @@ impl Transaction {
         Ok(Attempt::Finished(output))
     }
 
+    /// Records that a blocked statement waits until `end`, unless a block ends earlier.
+    pub(crate) fn record_wait(&mut self, end: Instant) {
+        self.locks.waits.record_wait(Instant::now()..end);
+    }
+
     /// The backend is not interrupted, so a cancelled statement is rolled back when it has ended.
     pub(crate) fn check_cancellation(caller: &Caller) -> Result<(), GuestError> {
         match caller.worker.membership.take_cancel_request(caller.id) {
@@ -482,7 +489,7 @@ impl Transaction {
                 let message = "a connection rolled back after another one had written or taken a \
                     lock during its transaction block; all connections of an invocation share one transaction, so \
                     do not overlap such blocks";
-                return Err(self.fail_invocation(message, true));
+                return Err(self.refuse_overlap(message));
             }
         }
         self.frames.release_frames(owner, kept_count);
@@ -516,12 +523,17 @@ impl Transaction {
         }))
     }
 
+    /// Fails the invocation because another connection's block was open.
+    fn refuse_overlap(&mut self, message: &str) -> GuestError {
+        self.fail_invocation(message, !self.locks.waits.is_overlap_transient)
+    }
+
     fn fail_with_response(&mut self, message: &str, response: &SqlResponse) -> GuestError {
         let error = get_error(response);
         let code = find_error_code(&error.0).unwrap_or_default();
         self.fail_invocation(
             &format!("{message} with SQLSTATE {code}"),
-            code != QUERY_CANCELED,
+            !is_transient_sqlstate(code),
         )
     }
 

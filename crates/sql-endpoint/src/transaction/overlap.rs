@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::blocks::{FailedStatement, Locks};
 use super::row_check::Selection;
 use super::usage::{TableId, USAGE_SQL, Usage};
+use super::waits::MIN_CONCLUSIVE_WAIT;
 use super::{Caller, Transaction};
 use crate::effects::CursorUse;
 use crate::error::{GuestError, find_error_code};
@@ -57,7 +58,10 @@ impl Transaction {
     pub(super) fn find_long_grace_end(&mut self, caller: &Caller) -> Option<Instant> {
         let end = self.limit_wait(caller, |remaining| MAX_LONG_GRACE_PERIOD.min(remaining / 4));
         let locks = &mut self.locks;
-        locks.has_expired_long_grace |= Instant::now() >= end;
+        if !locks.has_expired_long_grace && Instant::now() >= end {
+            locks.has_expired_long_grace = true;
+            (locks.waits).record_expiry(caller.started_at, end, MIN_CONCLUSIVE_WAIT);
+        }
         let is_awaited = locks.blocks.contains_key(&caller.id)
             && locks
                 .list_foreign_blocks(caller.id)
@@ -208,7 +212,7 @@ impl Transaction {
         }
         let message = "a cursor that locks, writes or calls a function has read a table that the open transaction \
             block of another of the handler's connections holds; end that block first";
-        Err(self.fail_invocation(message, true))
+        Err(self.refuse_overlap(message))
     }
 
     /// Takes a snapshot, and returns the table `target_name` with its partitions.
@@ -291,9 +295,10 @@ impl Transaction {
         }
         let deadline = self.remote.begin.handler_deadline - LOCK_TIMEOUT_MARGIN;
         if Instant::now() >= deadline {
+            (self.locks.waits).record_expiry(caller.started_at, deadline, MAX_LONG_GRACE_PERIOD);
             let message = "a statement waited until handler_timeout for rows or locks that the open transaction \
                 block of another of the handler's connections may hold; end that block first, or use its connection";
-            return Err(self.fail_invocation(message, true));
+            return Err(self.refuse_overlap(message));
         }
         Ok(deadline)
     }
@@ -331,7 +336,7 @@ impl Transaction {
                 let message = "a statement failed because of a write that another connection then \
                     rolled back; all connections of an invocation share one transaction, so do not \
                     overlap such blocks";
-                return Err(self.fail_invocation(message, true));
+                return Err(self.refuse_overlap(message));
             }
         }
         Ok(())

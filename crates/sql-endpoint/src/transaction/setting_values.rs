@@ -15,6 +15,9 @@ use crate::settings::{Scope, Settings};
 /// Returns the row `setters` of `list_statement_changes`.
 const SETTERS_SQL: &str = "SELECT pg_catalog.concat('setters ', pg_catalog.encode(\
     pg_catalog.convert_to(clonesafe_api.describe_setters(NULL)::pg_catalog.text, 'UTF8'), 'hex'))";
+const UNKNOWN_SETTING_MESSAGE: &str = "a function may have changed a setting whose name or scope cannot be determined, and its \
+    connection has needed it after a COMMIT or after another connection; let that function set a constant \
+    name in one scope, or call set_config without a schema name and without a SET search_path clause";
 
 impl Transaction {
     /// The outputs after the one at `index` are those of `queries`.
@@ -69,7 +72,7 @@ impl Transaction {
     pub(super) fn check_unlisted_settings(&mut self, caller: &Caller) -> Result<(), GuestError> {
         match caller.settings.can_follow(&self.applied_settings) {
             true => Ok(()),
-            false => Err(self.fail_unknown_setting()),
+            false => Err(self.refuse_overlap(UNKNOWN_SETTING_MESSAGE)),
         }
     }
 
@@ -107,13 +110,6 @@ impl Transaction {
                 return Ok(());
             }
         }
-        Err(self.fail_unknown_setting())
-    }
-
-    fn fail_unknown_setting(&mut self) -> GuestError {
-        let message = "a function may have changed a setting whose name or scope cannot be determined, and its \
-            connection has needed it after a COMMIT or after another connection; let that function set a constant \
-            name in one scope, or call set_config without a schema name and without a SET search_path clause";
-        self.fail_invocation(message, true)
+        Err(self.fail_invocation(UNKNOWN_SETTING_MESSAGE, true))
     }
 }

@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use clonesafe_protocol::postgres::create_command;
+use clonesafe_protocol::postgres::{create_command, is_transient_sqlstate};
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{SqlResponse, SqlRollback, SqlStatement};
 use tokio::time::Instant;
 
 use super::{Attempt, Caller, StatementOutput, Transaction};
-use crate::error::GuestError;
+use crate::error::{GuestError, find_error_code};
 use crate::literals::{format_ids, list_values, quote_text};
 use crate::remote::Begin;
 use crate::setting_changes::SettingQueries;
@@ -78,7 +78,7 @@ impl Transaction {
             return Ok(Attempt::Blocked(retry_time));
         };
         let check = create_command(format!(
-            "SELECT clonesafe_api.may_have_read_tables({}) OR {SERVER_ID_SQL} OPERATOR(pg_catalog.<>) {server_id}",
+            "SELECT clonesafe_api.may_have_read_tables({}) WHERE {SERVER_ID_SQL} OPERATOR(pg_catalog.=) {server_id}",
             format_ids(&table_ids)
         ));
         let is_complete = |response: &SqlResponse| {
@@ -104,7 +104,15 @@ impl Transaction {
             {
                 Self::check_cancellation(caller).map(|()| Attempt::Finished(output))
             }
-            _ => Ok(Attempt::Blocked(retry_time)),
+            result => {
+                self.locks.waits.is_overlap_transient |= match result {
+                    // The check has no row on another server.
+                    Ok((_, response)) => (response.outputs.last())
+                        .is_some_and(|output| list_values(output).next().is_none()),
+                    Err(error) => find_error_code(&error.0).is_some_and(is_transient_sqlstate),
+                };
+                Ok(Attempt::Blocked(retry_time))
+            }
         }
     }
 
