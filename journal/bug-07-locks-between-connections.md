@@ -50,8 +50,9 @@ The rollback of a block that had only read failed the invocation once another co
 The first version took that from the functions' sources, and a model tester got a rolled-back debit committed through a `SECURITY DEFINER` call into a private schema. The server must now show that the savepoint has no transaction ID.
 Another one showed that a committed row was skipped if an `EXCEPTION` clause had given it an ID of its own, or if a default of the open block had updated it. Such a query now waits, and the table's statistics must show no update. The first tester also found that triggers, generated columns and policies move rows out of a condition, and that asyncpg's `pg_advisory_unlock_all()` counted as a lock and ended the other tasks' waits.
 
-A model tester showed that 24 invocations, each with a backend, waited for a second one until their timeout. One that gets none is now aborted, which frees its own. That costs availability if such invocations keep all of a function's backends busy:
-48 closed-loop clients got about 60 acknowledgements and 47 answers of 503 in 9 s, instead of 234 and none. A reserved backend for these queries was not tried.
+A model tester showed that 24 invocations, each with a backend, waited for a second one until their timeout. One that gets none is now aborted, which frees its own. The freed backend went to a new invocation, though:
+48 closed-loop clients got about 60 acknowledgements and 47 answers of 503 in 9 s, instead of 234 and none. `SqlBegin` now marks a second backend. Its waiter comes first, and the function's share keeps one permit for such waiters
+until the function is idle (`permits::tests`). The same load then got 213 acknowledgements and one 503. A permanent reserve would take a backend from every function, and one beyond the share would break its bound. An older ledger node ignores the field.
 
 **Limits.** One transaction has no snapshot with a committed block's rows and without an open one's. So one thread gets an error for a join or a function that needs both, or for a write that reads the open block's table, even on other rows. `sql::known_issues` shows it. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
 waits for every block on its tables, so a single thread that overlaps those now gets an error.

@@ -15,7 +15,7 @@ use clonesafe_protocol::rpc::{
     CommitItem, CommitResult, CommitStatus, RequestKey, SqlBegin, SqlCall, SqlFailure, SqlReply,
     SqlRequest, SqlResponse, SqlStatement,
 };
-use clonesafe_sql::{BackendPool, CommitVerdict, SqlError, Transaction};
+use clonesafe_sql::{BackendPool, CommitVerdict, Priority, SqlError, Transaction};
 use clonesafe_transport::{Role, authorize_peer, serve_calls};
 use futures::future::ready;
 use futures::stream::{BoxStream, StreamExt};
@@ -129,8 +129,12 @@ impl SqlService {
         }
         let function_name = &begin.function_name;
         let handler_timeout = Duration::from_millis(begin.handler_timeout_ms.into());
+        let priority = match begin.is_second_backend {
+            true => Priority::SecondBackend,
+            false => Priority::FirstBackend,
+        };
         let result = tokio::select! {
-            result = self.pool.begin_transaction(function_name, deadline, handler_timeout),
+            result = self.pool.begin_with_priority(function_name, deadline, handler_timeout, priority),
                 if is_valid_function_name(function_name) => result,
             () = reply.closed() => return None,
         };

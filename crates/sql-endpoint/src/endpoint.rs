@@ -180,6 +180,7 @@ impl SqlEndpoint {
             request_id: request_id.to_owned(),
             deadline,
             handler_deadline,
+            is_second_backend: false,
         };
         let transaction = None;
         *self.state.invocation.lock() = Some(Invocation { begin, transaction });

@@ -16,6 +16,7 @@ pub(crate) struct Begin {
     pub(crate) request_id: String,
     pub(crate) deadline: Instant,
     pub(crate) handler_deadline: Instant,
+    pub(crate) is_second_backend: bool,
 }
 
 /// Its first request begins it. Dropping it rolls it back.
@@ -78,6 +79,7 @@ impl RemoteTransaction {
             timeout_ms: get_remaining_ms(self.begin.deadline),
             handler_timeout_ms: get_remaining_ms(self.begin.handler_deadline),
             request_id: self.begin.request_id.clone(),
+            is_second_backend: self.begin.is_second_backend,
         }
     }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backend::Backend;
 use crate::queue::{Permit, PermitQueue};
-use crate::{SqlError, Transaction};
+use crate::{Priority, SqlError, Transaction};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RESET_TIMEOUT: Duration = Duration::from_secs(8);
@@ -57,9 +57,26 @@ impl BackendPool {
         deadline: Instant,
         handler_timeout: Duration,
     ) -> Result<Transaction, SqlError> {
+        self.begin_with_priority(
+            function_name,
+            deadline,
+            handler_timeout,
+            Priority::FirstBackend,
+        )
+        .await
+    }
+
+    /// Like [`Self::begin_transaction`], which has the `priority` of a first backend.
+    pub async fn begin_with_priority(
+        self: &Arc<Self>,
+        function_name: &str,
+        deadline: Instant,
+        handler_timeout: Duration,
+        priority: Priority,
+    ) -> Result<Transaction, SqlError> {
         let permit = self
             .queue
-            .acquire_permit(function_name, deadline, handler_timeout)
+            .acquire_permit(function_name, deadline, handler_timeout, priority)
             .await?;
         let mut backend = self.take_idle_backend(function_name);
         if let Some(backend) = backend.take_if(Backend::is_usable) {

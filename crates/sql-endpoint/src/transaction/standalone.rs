@@ -35,7 +35,7 @@ impl Transaction {
         statement: SqlStatement,
     ) -> Result<StatementOutput, GuestError> {
         let deadline = Instant::now() + STANDALONE_TIMEOUT;
-        let mut transaction = Self::create_read_only(caller, deadline, deadline);
+        let mut transaction = Self::create_read_only(caller, deadline, deadline, false);
         let (mut output, _) = transaction.run_read_only(caller, statement, None).await?;
         output.settings.remove_unknown_values();
         Ok(output)
@@ -86,7 +86,7 @@ impl Transaction {
         };
         let handler_deadline = Instant::now() + SECOND_BACKEND_TIMEOUT;
         let deadline = self.remote.begin.handler_deadline;
-        let mut second = Self::create_read_only(caller, deadline, handler_deadline);
+        let mut second = Self::create_read_only(caller, deadline, handler_deadline, true);
         match second
             .run_read_only(caller, statement.clone(), Some(check))
             .await
@@ -116,11 +116,17 @@ impl Transaction {
         }
     }
 
-    fn create_read_only(caller: &Caller, deadline: Instant, handler_deadline: Instant) -> Self {
+    fn create_read_only(
+        caller: &Caller,
+        deadline: Instant,
+        handler_deadline: Instant,
+        is_second_backend: bool,
+    ) -> Self {
         let begin = Begin {
             request_id: String::new(),
             deadline,
             handler_deadline,
+            is_second_backend,
         };
         Self::new(caller.worker, begin)
     }
