@@ -20,9 +20,25 @@ election tolerates, and lost 20 of 20 rows beside one old disk. The agent now as
 The model tester of the repair found that this check skipped all WAL with a later timeline, so a damaged first segment of a new one blocked an election. It now reads that segment if the
 checkpoint is in it (`member_with_a_damaged_first_segment_of_a_new_timeline_blocks_no_election`). The 10 s were first counted as 200 probes, which took 113 s on a saturated machine.
 If the fork is in a later segment, it reads the old timeline up to that segment and the new one from there (`new_primary_with_a_truncated_first_segment_blocks_no_election`).
-WAL of a timeline between those two is not checked, so damage there can still block an election until the member is emptied.
+After two failovers without a checkpoint, damage on the timeline between those two still blocked the election until the member was emptied. The check now follows the history through every
+timeline (`wal_gaps::missing_segment_of_an_intermediate_timeline_blocks_no_election`). It runs only if the server fails or its recovery stalls, and its finding gives up no WAL.
 
 A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
+
+## Open: a gap in the longest WAL needs the operator
+
+The model tester of the repair noticed that an election waits if the member with the most WAL has a damaged record that neither peer has replayed, where an earlier release
+let it vote as an empty one (`retained_wal::known_issue_gap_in_unacknowledged_wal_blocks_the_election`). Two executions leave the same three disks, with both peers ending before the gap:
+
+1. Both standbys stopped there. No later commit was acknowledged, so an election would lose nothing.
+2. One standby went on and acknowledged later commits, and then returned with an old disk.
+
+The primary's WAL does not record acknowledgements, and a record of its own could miss the last ones. So any rule that elects in the first execution also does in the second, and loses those
+commits (`member_whose_replay_ends_before_its_last_record_blocks_the_election` counts them after the operator has emptied the member). While the election waits, the newer
+disk can return and nothing is lost (`commits_beyond_a_gap_survive_if_the_newer_disk_returns_while_the_election_waits`).
+
+The second execution has two damaged disks, so the guarantee for one does not need this wait. It was kept, because a mistake in the repair's own copying looks like a gap too, and two such
+mistakes had lost commits beside one old disk. It does not cover every pair of damaged disks: a gap in the last two segments hides the records after it, and the member votes with the WAL before it.
 
 ## WAL that is damaged before it is sent
 

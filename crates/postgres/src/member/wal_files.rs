@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -11,11 +12,12 @@ use super::control_data::ControlData;
 use super::file_sizes::run_in_data_directory;
 use super::process_group::ProcessGroup;
 use super::timeline::{format_lsn, read_history};
-use crate::election::Position;
+use crate::election::{History, Position};
 use crate::error::{IoContext, PostgresError, Result};
 
 pub(super) const PAGE_BYTES: u64 = 8192;
-/// The offsets of `xlp_pageaddr` and `xlp_rem_len` in a page's header.
+/// The offsets of `xlp_tli`, `xlp_pageaddr` and `xlp_rem_len` in a page's header.
+const PAGE_TIMELINE_OFFSET: u64 = 4;
 pub(super) const PAGE_ADDRESS_OFFSET: u64 = 8;
 pub(super) const REMAINING_LENGTH_OFFSET: u64 = 16;
 /// Timeline and segment number in hexadecimal.
@@ -120,8 +122,20 @@ impl WalFiles {
         run_in_data_directory(context, list_lsns).await
     }
 
+    /// Removes from `lsns` the segments that an earlier timeline wrote beyond the fork, and that were
+    /// recycled for `timeline` under the same number. Only its first segment starts with older WAL.
+    pub(super) fn exclude_abandoned_segments(&self, timeline: u32, lsns: &mut Vec<u64>) {
+        lsns.sort_unstable();
+        while let [_, .., last_lsn] = lsns[..]
+            && (self.read_bytes(timeline, last_lsn + PAGE_TIMELINE_OFFSET))
+                .is_ok_and(|bytes| u32::from_ne_bytes(bytes) < timeline)
+        {
+            lsns.pop();
+        }
+    }
+
     /// Returns the error in the WAL without which the data cannot become consistent. There is no
-    /// result for a backup, or for the timelines between the checkpoint's and the newest one.
+    /// result for a backup.
     pub(super) async fn find_damage(
         &self,
         context: &Context,
@@ -145,24 +159,23 @@ impl WalFiles {
         let newest = self.list_segments()?.pop_last();
         let ranges = match newest.filter(|(newest, _)| *newest > timeline) {
             Some((newest, names)) if !names.contains(&self.format_name(newest, redo_lsn)) => {
-                let Some(&(parent, fork_lsn)) = read_history(context, newest)?.first() else {
+                let history = read_history(context, newest)?;
+                let Some(&(_, fork_lsn)) = history.first() else {
                     return Ok(None);
                 };
                 let name = self.format_name(newest, fork_lsn);
                 if !names.contains(&name) {
                     return Ok(Some(format!("pg_wal/{name} is missing")));
                 }
-                let segment_lsn = fork_lsn - fork_lsn % self.segment_bytes;
-                [
-                    describe_range(timeline, redo_lsn, segment_lsn.min(end_lsn))
-                        .filter(|_| parent == timeline),
-                    describe_range(newest, segment_lsn, end_lsn).filter(|_| end_lsn > fork_lsn),
-                ]
+                let ranges = self.split_by_timeline(redo_lsn..end_lsn, timeline, newest, &history);
+                (ranges.into_iter())
+                    .map(|(timeline, lsns)| describe_range(timeline, lsns.start, lsns.end))
+                    .collect()
             }
             newest => {
                 let timeline = newest.map_or(timeline, |(newest, _)| newest);
                 let last_lsn = checkpoint_lsn + self.segment_bytes;
-                [
+                vec![
                     Some((timeline, checkpoint_lsn, last_lsn, "--limit=1".to_owned())),
                     describe_range(timeline, redo_lsn, end_lsn),
                 ]
@@ -190,6 +203,33 @@ impl WalFiles {
             };
         }
         Ok(None)
+    }
+
+    /// Returns the part of `lsns` that replay reads from each timeline's files, from `first_timeline`
+    /// to `newest_timeline`, which has `history`. A part can be empty.
+    fn split_by_timeline(
+        &self,
+        lsns: Range<u64>,
+        first_timeline: u32,
+        newest_timeline: u32,
+        history: &History,
+    ) -> Vec<(u32, Range<u64>)> {
+        let (mut parts, mut timeline, mut end_lsn) = (Vec::new(), newest_timeline, lsns.end);
+        for &(parent, fork_lsn) in history {
+            let segment_lsn = fork_lsn - fork_lsn % self.segment_bytes;
+            if lsns.end > fork_lsn {
+                parts.push((timeline, segment_lsn.max(lsns.start)..end_lsn));
+            }
+            (timeline, end_lsn) = (parent, segment_lsn.min(end_lsn));
+            if timeline == first_timeline {
+                parts.push((timeline, lsns.start..end_lsn));
+            }
+            if timeline <= first_timeline {
+                break;
+            }
+        }
+        parts.reverse();
+        parts
     }
 
     /// Returns the segments' names by timeline.
@@ -272,6 +312,25 @@ mod tests {
             names,
             ["00000003000000010000011A", "000000030000000100000023"]
         );
+    }
+
+    #[test]
+    fn segment_with_a_fork_is_read_from_the_later_timeline() {
+        let files = WalFiles {
+            directory: PathBuf::new(),
+            segment_bytes: 100,
+        };
+        let history = vec![(5, 650), (4, 620), (2, 350), (1, 50)];
+        let ancestors = [(2, 120..300), (4, 300..600), (5, 600..600)];
+        for (lsns, expected) in [
+            (120..700, [&ancestors[..], &[(7, 600..700)]].concat()),
+            (120..640, ancestors.to_vec()),
+            (300..500, vec![(2, 300..300), (4, 300..500)]),
+            (120..340, vec![(2, 120..300)]),
+        ] {
+            let parts = files.split_by_timeline(lsns.clone(), 2, 7, &history);
+            assert_eq!(parts, expected, "{lsns:?}");
+        }
     }
 
     #[test]

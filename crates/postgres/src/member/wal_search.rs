@@ -38,8 +38,8 @@ impl WalCursor {
     }
 
     /// Returns the further records that match `filter`, a pattern followed by options of `pg_waldump`,
-    /// or `None` if some of that WAL was removed. Unless `is_forced`, it reads only timelines that have
-    /// a further segment. A record can be returned repeatedly.
+    /// or `None` if PostgreSQL has removed some of that WAL. Unless `is_forced`, it reads only
+    /// timelines that have a further segment. A record can be returned repeatedly.
     pub(super) async fn search_records(
         &mut self,
         context: &Context,
@@ -48,7 +48,8 @@ impl WalCursor {
         is_forced: bool,
     ) -> Result<Option<String>> {
         let (mut descriptions, mut last_lsns) = (String::new(), self.last_lsns.clone());
-        for (timeline, lsns) in wal_files.list_written_segments(context).await? {
+        for (timeline, mut lsns) in wal_files.list_written_segments(context).await? {
+            wal_files.exclude_abandoned_segments(timeline, &mut lsns);
             let start_lsn = self.get_start_lsn(timeline, wal_files.segment_bytes);
             let lsns = lsns.iter().filter(|lsn| **lsn >= start_lsn);
             let Some((first_lsn, last_lsn)) = lsns.clone().min().zip(lsns.max()) else {
@@ -75,10 +76,11 @@ impl WalCursor {
             });
         }
         // PostgreSQL removes the oldest segments first, so this also covers the time of the reads.
+        // A gap after an older segment is damage, and must not end the checks.
         let newest_timeline = self.last_lsns.keys().max().copied().unwrap_or(0);
         let start_lsn = self.get_start_lsn(newest_timeline, wal_files.segment_bytes);
         let timelines = wal_files.list_written_segments(context).await?;
-        let is_complete = timelines.values().flatten().any(|lsn| *lsn == start_lsn);
+        let is_complete = timelines.values().flatten().any(|lsn| *lsn <= start_lsn);
         self.last_lsns = last_lsns;
         Ok(is_complete.then_some(descriptions))
     }

@@ -23,5 +23,6 @@ mod retained_wal;
 mod rewind;
 mod safety;
 mod unrecognized_data;
+mod wal_gaps;
 mod write_errors;
 mod writer;

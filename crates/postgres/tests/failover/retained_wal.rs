@@ -6,7 +6,7 @@ use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::cluster::{Cluster, POLLER, find_primary};
+use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
 use crate::damaged_files::{invert_byte, locate_lsn, query_text, wait_for_size_records};
 use crate::damaged_pages::RECORD_FILE;
 use crate::writer::{Writer, start_writing};
@@ -118,24 +118,77 @@ async fn damaged_member_whose_wal_continues_no_peer_blocks_the_election() {
     writer.wait_for_writes().await;
 }
 
-#[tokio::test]
-async fn member_whose_replay_ends_before_its_last_record_blocks_the_election() {
-    let (mut cluster, writer, [primary, old, behind], path) = start_with_one_standby().await;
-    writer.wait_for_writes().await;
+/// Damages a record of the primary that three further segments follow. Each `write_rows` adds WAL.
+async fn damage_wal_record(cluster: &Cluster, primary: usize, write_rows: impl AsyncFn()) {
+    write_rows().await;
     let client = cluster.connect_member(primary).await;
-    let query = "SELECT pg_logical_emit_message(true, '', '')::text";
+    let query = "SELECT pg_logical_emit_message(false, '', '')::text";
     let (wal_path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
     for _ in 0..3 {
-        writer.wait_for_writes().await;
+        write_rows().await;
         client
             .batch_execute("SELECT pg_switch_wal()")
             .await
             .unwrap();
     }
-    writer.wait_for_writes().await;
+    write_rows().await;
     invert_byte(cluster.get_directory(primary).join(wal_path), offset + 4);
-    restart_with_damage(&mut cluster, [primary, old, behind], &path);
+}
+
+/// Returns once the election waits, because the only WAL with the last commits has a gap.
+async fn block_election_beside_an_old_disk() -> (Cluster, Writer, [usize; MEMBER_COUNT]) {
+    let (mut cluster, writer, indexes @ [primary, ..], path) = start_with_one_standby().await;
+    damage_wal_record(&cluster, primary, async || writer.wait_for_writes().await).await;
+    restart_with_damage(&mut cluster, indexes, &path);
     cluster.wait_for_reason(primary, "replay ends before").await;
+    (cluster, writer, indexes)
+}
+
+#[tokio::test]
+async fn member_whose_replay_ends_before_its_last_record_blocks_the_election() {
+    let (mut cluster, writer, [primary, ..]) = block_election_beside_an_old_disk().await;
     cluster.replace_disk(primary);
     writer.wait_for_writes().await;
+    let lost_count = writer.count_lost_rows(&cluster).await;
+    assert!(lost_count > 0, "the election waited for no commit");
+}
+
+#[tokio::test]
+async fn commits_beyond_a_gap_survive_if_the_newer_disk_returns_while_the_election_waits() {
+    let (mut cluster, writer, [primary, old, _]) = block_election_beside_an_old_disk().await;
+    cluster.kill_member(old);
+    let directory = cluster.get_directory(old);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(directory.with_extension("lost"), directory).unwrap();
+    cluster.start_member(old);
+    cluster.replace_disk(primary);
+    writer.assert_recovery(&cluster).await;
+}
+
+/// The members cannot tell these disks from those of `block_election_beside_an_old_disk`.
+#[tokio::test]
+#[should_panic(expected = "the election waits for the operator")]
+async fn known_issue_gap_in_unacknowledged_wal_blocks_the_election() {
+    let (mut cluster, _writer, [primary, first, second]) = start_writing("").await;
+    let path = record_table(&cluster, primary).await;
+    let client = cluster.connect_member(primary).await;
+    for index in [first, second] {
+        cluster.signal_agent(index, Signal::STOP);
+    }
+    for index in [first, second] {
+        cluster.kill_member(index);
+    }
+    let statement = "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, '', '')";
+    let write_rows = async || client.batch_execute(statement).await.unwrap();
+    damage_wal_record(&cluster, primary, write_rows).await;
+    cluster.kill_member(primary);
+    fs::write(cluster.get_directory(primary).join("data").join(path), "").unwrap();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    let is_waiting = |statuses: &Statuses| {
+        let reason = statuses[primary].as_ref()?.waiting_reason.as_ref();
+        let is_waiting = reason.is_some_and(|reason| reason.contains("replay ends before"));
+        (is_waiting || find_primary(statuses).is_some()).then_some(is_waiting)
+    };
+    let is_waiting = cluster.wait_for_statuses("an outcome", is_waiting).await;
+    assert!(!is_waiting, "the election waits for the operator");
 }
