@@ -56,8 +56,11 @@ member stopped, so the copy is as new as one of the primary.
 
 A model tester made index-only scans return deleted rows with an old `_vm` file. Its bits are cleared without a new LSN, so it has no version. The agent compares it with
 the table's pages, which it reads anyway: a bit is stale if the page lacks its own flag, and neither page has changed since the checkpoint's start. It then restarts the server
-and removes the map, which is always safe. A copy was rejected, because a bug of PostgreSQL can give all three members the same stale bit. An old all-frozen bit on a page that is still
-all-visible is not found. It changes no result, but lets a vacuum skip freezing that page.
+and removes the map, which is always safe. A copy was rejected, because a bug of PostgreSQL can give all three members the same stale bit.
+
+An old all-frozen bit on a page that is all-visible again was first taken for harmless. But every vacuum then skips that page, and after 2^31 further transactions its rows' `xmin` lies in the
+future, so index scans miss them. The agent now also removes a map that calls a page with an unfrozen row all-frozen (`visibility_map_that_calls_a_new_row_frozen_is_removed`, which asks
+`pg_check_frozen`; no test runs the wraparound). The ID of a row lock is not compared, because it hides no row.
 
 A multixact page's version is its number of nonzero bytes. A checkpoint reads the next multixact after its redo LSN, so replay can still zero a page before that one, and only the
 previous checkpoint's value counts as durable. PostgreSQL 19 has another layout, which was not available for a test. Tablespaces work on separate machines, so they are checked like `base/`.
@@ -104,7 +107,7 @@ A member of 488863d has no record until its first start on this version.
 ## Open: a primary overwrites a page that it has just lost
 
 A running primary that writes to a zeroed or truncated page before the agent has seen it logs a new page, which replaces the good one on both
-standbys (`known_issue_primary_overwrites_a_page_that_it_has_just_lost`). These attempts ran on a primary and a standby of PostgreSQL 15:
+standbys (`known_issue_primary_overwrites_a_page_that_it_has_just_lost`, `known_issue_primary_extends_a_file_that_was_just_truncated`). These attempts ran on a primary and a standby of PostgreSQL 15:
 
 | Attempt | Result |
 |---|---|

@@ -16,6 +16,7 @@ use super::control_data::ControlData;
 use super::file_sizes::{
     COMMIT_LOG_DIRECTORY, MULTIXACT_MEMBER_DIRECTORY, MULTIXACT_OFFSET_DIRECTORY, skip_missing,
 };
+use super::visibility_map::has_unfrozen_row;
 
 pub(super) const PAGE_BYTES: u64 = 8192;
 /// A relation continues in another file after 1 GiB.
@@ -53,6 +54,8 @@ pub(super) enum Page {
         /// No crash or replay leaves the page with a lower version.
         durable_version: u64,
         is_all_visible: bool,
+        /// Whether an all-visible page has a row that a vacuum must still freeze.
+        has_unfrozen_row: bool,
         /// A hash index writes an unused page at its new end before it flushes that WAL record.
         may_precede_wal: bool,
     },
@@ -145,9 +148,11 @@ pub(super) fn parse_relation_page(
     let version = Some(high << 32 | low).filter(|lsn| *lsn > MAX_UNLOGGED_LSN);
     let durable_version = version.filter(|lsn| *lsn <= control_data.redo_lsn);
     let flags = u16::from_ne_bytes([bytes[FLAGS_OFFSET], bytes[FLAGS_OFFSET + 1]]);
+    let is_all_visible = flags & ALL_VISIBLE_FLAG != 0;
     Page::Readable {
         may_precede_wal: is_unused_hash_page(bytes),
-        is_all_visible: flags & ALL_VISIBLE_FLAG != 0,
+        is_all_visible,
+        has_unfrozen_row: is_all_visible && has_unfrozen_row(bytes),
         version: version.unwrap_or(0),
         durable_version: durable_version.unwrap_or(0),
     }
@@ -174,6 +179,7 @@ fn parse_commit_log_page(bytes: &[u8], page_number: u64, oldest_active_xid: Opti
         version,
         durable_version,
         is_all_visible: false,
+        has_unfrozen_row: false,
         may_precede_wal: false,
     }
 }
@@ -198,6 +204,7 @@ fn parse_multixact_page(
         version,
         durable_version,
         is_all_visible: false,
+        has_unfrozen_row: false,
         may_precede_wal: false,
     }
 }
@@ -238,6 +245,7 @@ mod tests {
                 version,
                 durable_version,
                 is_all_visible: false,
+                has_unfrozen_row: false,
                 may_precede_wal: false,
             };
             let page = parse_multixact_page(&[1; 8192], page_number, group, durable_end);
@@ -262,6 +270,7 @@ mod tests {
                 version: 2,
                 durable_version,
                 is_all_visible: false,
+                has_unfrozen_row: false,
                 may_precede_wal: false,
             };
             let page = parse_commit_log_page(&bytes, page_number, oldest_active_xid);

@@ -62,6 +62,48 @@ async fn old_visibility_map_is_removed_from_a_stopped_and_from_a_running_member(
     }
 }
 
+/// No vacuum would freeze the row, which index scans then miss after 2^31 further transactions.
+#[tokio::test]
+async fn visibility_map_that_calls_a_new_row_frozen_is_removed() {
+    assert_removal_of_frozen_bit("INSERT INTO balance VALUES (0)").await;
+}
+
+#[tokio::test]
+async fn visibility_map_that_calls_an_aborted_deletion_frozen_is_removed() {
+    assert_removal_of_frozen_bit("BEGIN; DELETE FROM balance; ROLLBACK").await;
+}
+
+/// Gives a standby the map from before `statement`, once the page is all-visible again.
+async fn assert_removal_of_frozen_bit(statement: &str) {
+    let (mut scenario, [primary, standby, _]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let map_path = format!("{}_vm", scenario.get_table_file(standby).display());
+    let old_contents = fs::read(&map_path).unwrap();
+    for statement in ["CREATE EXTENSION pg_visibility", statement] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let is_visible = async || {
+        client.batch_execute("VACUUM balance").await.unwrap();
+        let query = "SELECT all_visible::text FROM pg_visibility_map('balance', 0)";
+        query_text(&client, query).await == "true"
+    };
+    POLLER.wait_until("the all-visible bit", is_visible).await;
+    scenario.wait_for_records().await;
+    assert_no_damage(&scenario.cluster);
+
+    scenario.cluster.kill_member(standby);
+    fs::write(map_path, old_contents).unwrap();
+    scenario.cluster.start_member(standby);
+    scenario.assert_amount_on_all_members("1").await;
+    let client = scenario.cluster.connect_member(standby).await;
+    let query = "SELECT count(*)::text FROM pg_check_frozen('balance')";
+    let row_count = query_text(&client, query).await;
+    assert_eq!(
+        row_count, "0",
+        "a page with an unfrozen row counts as frozen"
+    );
+}
+
 #[tokio::test]
 async fn member_with_a_zeroed_multixact_page_is_rebuilt() {
     let (mut scenario, [primary, first, second]) = Scenario::start().await;

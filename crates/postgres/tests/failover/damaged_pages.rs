@@ -408,9 +408,7 @@ async fn files_of_aborted_transactions_are_no_damage() {
 }
 
 /// PostgreSQL takes a page of zeros for an unused one, and logs its first row as a new page.
-#[tokio::test]
-#[should_panic(expected = "has another amount")]
-async fn known_issue_primary_overwrites_a_page_that_it_has_just_lost() {
+async fn insert_into_lost_page(damage_file: fn(PathBuf)) {
     let (scenario, [primary, ..]) = Scenario::start().await;
     let client = scenario.cluster.connect_member(primary).await;
     // The agents stay paused, as between two rounds. Filling the buffers evicts the table's page.
@@ -423,9 +421,21 @@ async fn known_issue_primary_overwrites_a_page_that_it_has_just_lost() {
             LOOP PERFORM pg_prewarm('filler'); END LOOP;
         END $$";
     client.batch_execute(eviction).await.unwrap();
-    zero_first_page(scenario.get_table_file(primary));
+    damage_file(scenario.get_table_file(primary));
     let statement = "INSERT INTO balance VALUES (10)";
     client.batch_execute(statement).await.unwrap();
     (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::CONT));
     scenario.assert_amount_on_all_members("11").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "has another amount")]
+async fn known_issue_primary_overwrites_a_page_that_it_has_just_lost() {
+    insert_into_lost_page(zero_first_page).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "has another amount")]
+async fn known_issue_primary_extends_a_file_that_was_just_truncated() {
+    insert_into_lost_page(|path| fs::write(path, "").unwrap()).await;
 }
