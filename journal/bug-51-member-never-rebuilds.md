@@ -25,4 +25,5 @@ Discarding the data under the same condition was rejected: the peer could return
 
 A failing member with more WAL than both others still blocked the election, because nothing shows whether an old disk once acknowledged that WAL. It now
 [replays its WAL on a copy of a peer](bug-23-truncated-table-file.md#wrong-findings-of-damage), once (`member_with_the_most_wal_replays_it_on_a_copy_if_its_server_fails`).
-If the server fails on that copy too, the cause is in the machine or in the WAL itself, and only the operator can repair the one or give up the other.
+If the server fails on that copy too, the cause is in the machine or in the WAL itself, and only the operator can repair the one or give up the other
+(`known_issue_election_waits_for_a_member_whose_server_fails_on_the_copy_too`).

@@ -9,7 +9,7 @@ show that no acknowledged commit is missing. Trusting a restarted member loses c
 So the outage was kept.
 
 After a power loss, a member that still replays after 5 s now [votes by its WAL files](bug-51-member-never-rebuilds.md). The election still waits for the replay
-of a member with the most WAL, and commits for that of one more.
+of a member with the most WAL, which can have the only copy of a commit (`known_issue_election_waits_for_the_replay_of_the_member_with_the_most_wal`), and commits for that of one more.
 
 A standby now suspects a primary that has spent 60% of about the last 10 s in silences of over 0.3 s, while the other standby has not. Suspicion only starts an
 election, so this cannot lose a commit. An earlier design reacted within 2.5 s and to silences of 50 ms, which needed faster statuses and risks failovers on a busy

@@ -1,12 +1,16 @@
 //! An election of all three members, one of whose servers gives no position.
 
 use std::fs;
+use std::time::Duration;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, POLLER, connect_database, find_primary};
 use crate::writer::start_writing;
+
+/// Longer than the 5 s after which a member votes by its WAL files, and the election that follows.
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(12);
 
 /// Restarts all members, and gives the member `index` the `settings`.
 fn restart_with_settings(cluster: &mut Cluster, index: usize, settings: &str) {
@@ -52,4 +56,58 @@ async fn member_with_the_most_wal_replays_it_on_a_copy_if_its_server_fails() {
     let client = cluster.connect_member(first).await;
     let result = client.batch_execute("TABLE unreplicated").await;
     assert!(result.is_ok(), "the member's WAL was lost: {result:?}");
+}
+
+async fn wait_for_server(cluster: &Cluster, index: usize) {
+    let url = cluster.config.format_member_url(index);
+    let is_available = async || connect_database(&url).await.is_ok();
+    POLLER.wait_until("the server", is_available).await;
+}
+
+async fn assert_election(cluster: &Cluster) {
+    let election = cluster.wait_for_statuses("a primary", find_primary);
+    let result = tokio::time::timeout(OBSERVATION_PERIOD, election).await;
+    assert!(result.is_ok(), "no primary was elected");
+}
+
+/// No other member has the last acknowledged commits.
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_election_waits_for_the_replay_of_the_member_with_the_most_wal() {
+    let (mut cluster, writer, [primary, slow, behind]) = start_writing("").await;
+    writer.accept_unreplayed_commits();
+    writer.wait_for_writes().await;
+    cluster.kill_member(behind);
+    cluster.signal_child(slow, "startup", Signal::STOP);
+    writer.wait_for_writes().await;
+    cluster.kill_all_members();
+    fs::remove_dir_all(cluster.get_directory(primary)).unwrap();
+    restart_with_settings(&mut cluster, slow, "recovery_min_apply_delay = '1h'");
+    wait_for_server(&cluster, slow).await;
+    assert_election(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_election_waits_for_a_member_whose_server_fails_on_the_copy_too() {
+    let (mut cluster, _writer, [primary, first, second]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    cluster.kill_member(first);
+    cluster.kill_member(second);
+    let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated ()";
+    client.batch_execute(statement).await.unwrap();
+    cluster.kill_member(primary);
+    // A running server ignores the setting, and a copy of its data has it.
+    for index in [first, second, primary] {
+        if index != primary {
+            cluster.start_member(index);
+            wait_for_server(&cluster, index).await;
+        }
+        let directory = cluster.get_directory(index);
+        fs::write(directory.join("data/postgresql.auto.conf"), "unknown = 1").unwrap();
+    }
+    cluster.start_member(primary);
+    let path = cluster.get_directory(primary).join("data.damaged-1");
+    POLLER.wait_until("the copy", async || path.exists()).await;
+    assert_election(&cluster).await;
 }
