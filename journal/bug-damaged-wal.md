@@ -23,6 +23,10 @@ If the fork is in a later segment, it reads the old timeline up to that segment 
 After two failovers without a checkpoint, damage on the timeline between those two still blocked the election until the member was emptied. The check now follows the history through every
 timeline (`wal_gaps::missing_segment_of_an_intermediate_timeline_blocks_no_election`). It runs only if the server fails or its recovery stalls, and its finding gives up no WAL.
 
+The model tester for the clients found a regression of that check. If the record at the redo LSN crossed into the fork's segment, the old timeline's range had no complete record, and `pg_waldump`'s
+error counted as damage. After a power loss and a start of over 5 s, both intact survivors waited for the operator. A range whose first record is incomplete is now skipped
+(`timeline_whose_first_record_ends_in_the_next_ones_segment_is_not_read`). Ignoring that error instead would miss a damaged first record.
+
 A member whose server fails for an unknown reason [votes by its WAL files](bug-51-member-never-rebuilds.md).
 
 ## Open: a gap in the longest WAL needs the operator

@@ -206,7 +206,7 @@ impl WalFiles {
     }
 
     /// Returns the part of `lsns` that replay reads from each timeline's files, from `first_timeline`
-    /// to `newest_timeline`, which has `history`. A part can be empty.
+    /// to `newest_timeline`, which has `history`. Parts without a complete record are omitted.
     fn split_by_timeline(
         &self,
         lsns: Range<u64>,
@@ -214,21 +214,30 @@ impl WalFiles {
         newest_timeline: u32,
         history: &History,
     ) -> Vec<(u32, Range<u64>)> {
-        let (mut parts, mut timeline, mut end_lsn) = (Vec::new(), newest_timeline, lsns.end);
+        let mut parts = Vec::new();
+        // A record starts at `record_lsn`. If that one is incomplete, `pg_waldump` reports no valid record.
+        let mut add_part = |timeline, record_lsn: u64, part: Range<u64>| {
+            let position = Position {
+                timeline,
+                flushed_lsn: part.end,
+                replayed_lsn: record_lsn.max(lsns.start),
+            };
+            if !self.has_replayed_all_records(position).unwrap_or(false) {
+                parts.insert(0, (timeline, part.start.max(lsns.start)..part.end));
+            }
+        };
+        let (mut timeline, mut end_lsn) = (newest_timeline, lsns.end);
         for &(parent, fork_lsn) in history {
             let segment_lsn = fork_lsn - fork_lsn % self.segment_bytes;
-            if lsns.end > fork_lsn {
-                parts.push((timeline, segment_lsn.max(lsns.start)..end_lsn));
-            }
+            add_part(timeline, fork_lsn, segment_lsn..end_lsn);
             (timeline, end_lsn) = (parent, segment_lsn.min(end_lsn));
             if timeline == first_timeline {
-                parts.push((timeline, lsns.start..end_lsn));
+                add_part(timeline, lsns.start, lsns.start..end_lsn);
             }
             if timeline <= first_timeline {
                 break;
             }
         }
-        parts.reverse();
         parts
     }
 
@@ -317,19 +326,41 @@ mod tests {
     #[test]
     fn segment_with_a_fork_is_read_from_the_later_timeline() {
         let files = WalFiles {
-            directory: PathBuf::new(),
+            directory: PathBuf::from("/nonexistent"),
             segment_bytes: 100,
         };
         let history = vec![(5, 650), (4, 620), (2, 350), (1, 50)];
-        let ancestors = [(2, 120..300), (4, 300..600), (5, 600..600)];
+        let ancestors = [(2, 120..300), (4, 300..600)];
         for (lsns, expected) in [
             (120..700, [&ancestors[..], &[(7, 600..700)]].concat()),
             (120..640, ancestors.to_vec()),
-            (300..500, vec![(2, 300..300), (4, 300..500)]),
+            (320..500, vec![(4, 320..500)]),
             (120..340, vec![(2, 120..300)]),
         ] {
             let parts = files.split_by_timeline(lsns.clone(), 2, 7, &history);
             assert_eq!(parts, expected, "{lsns:?}");
+        }
+    }
+
+    #[test]
+    fn timeline_whose_first_record_ends_in_the_next_ones_segment_is_not_read() {
+        const SEGMENT_BYTES: u64 = 1 << 20;
+        let directory = tempfile::tempdir().unwrap();
+        let files = WalFiles {
+            directory: directory.path().to_owned(),
+            segment_bytes: SEGMENT_BYTES,
+        };
+        let [redo_lsn, fork_lsn] = [1, 2].map(|number| number * SEGMENT_BYTES - 48);
+        let history = vec![(3, fork_lsn + 200), (2, fork_lsn)];
+        for (record_length, expected) in [(48_u32, vec![2, 3, 4]), (49, vec![4])] {
+            for (timeline, lsn) in [(2, redo_lsn), (3, fork_lsn)] {
+                let file = File::create(files.get_path(&files.format_name(timeline, lsn))).unwrap();
+                let bytes = record_length.to_ne_bytes();
+                file.write_all_at(&bytes, lsn % SEGMENT_BYTES).unwrap();
+            }
+            let parts = files.split_by_timeline(redo_lsn..fork_lsn + 400, 2, 4, &history);
+            let timelines: Vec<u32> = parts.into_iter().map(|part| part.0).collect();
+            assert_eq!(timelines, expected, "a record of {record_length} bytes");
         }
     }
 
