@@ -65,7 +65,7 @@ pub(super) struct FileCheck {
 }
 
 impl FileCheck {
-    /// Reads every page of a stopped server. Also describes the damage, if there is any, except for
+    /// Reads every page of a stopped server, unless the data is a new copy. Also describes the damage, if there is any, except for
     /// `emptied_files` and, if the data `has_crashed` as a primary, further ones.
     pub(super) async fn check_stopped_server(
         context: &Context,
@@ -80,7 +80,8 @@ impl FileCheck {
             redo_lsn: control_data.redo_lsn,
             ..Record::default()
         });
-        if wal_files.is_backup(&control_data) {
+        let is_backup = wal_files.is_backup(&control_data);
+        if is_backup {
             // Replay starts before the control file's checkpoint, so no version is durable yet.
             (control_data.redo_lsn, control_data.oldest_active_xid) = (0, None);
             control_data.next_multixact = None;
@@ -103,6 +104,11 @@ impl FileCheck {
             is_server_started: false,
             has_torn_pages: false,
         };
+        // No page could be compared, and the primary could remove the WAL that the copy needs meanwhile.
+        if is_backup && !has_record {
+            check.has_torn_pages = true;
+            return Ok((check, None));
+        }
         // Only a page that is gone needs the result, but a later search would delay an election.
         if has_record && let Err(error) = check.update_removals(context, true).await {
             tracing::warn!(%error, "cannot search the WAL");

@@ -22,6 +22,7 @@ mod restore;
 mod retained_wal;
 mod rewind;
 mod safety;
+mod start_check;
 mod unrecognized_data;
 mod wal_gaps;
 mod write_errors;
