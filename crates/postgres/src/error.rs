@@ -36,9 +36,18 @@ pub enum PostgresError {
     IncompleteRecovery(String),
     #[error(
         "the base backup does not match its manifest ({cause}); copy it again or restore another \
-         one, or delete {path} to accept that it may lack committed data"
+         one, or rename {path} to {marker_path} to accept that it may lack committed data"
     )]
-    DamagedBackup { path: PathBuf, cause: String },
+    DamagedBackup {
+        path: PathBuf,
+        marker_path: PathBuf,
+        cause: String,
+    },
+    #[error(
+        "the base backup lacks {path}, so its copy may be incomplete; copy it again with that file, \
+         or create {marker_path} to accept that it may lack committed data"
+    )]
+    MissingManifest { path: PathBuf, marker_path: PathBuf },
     #[error("{program} failed: {output}")]
     ProgramFailed { program: String, output: String },
     #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]

@@ -17,18 +17,58 @@ fn run_command(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?} failed");
 }
 
-/// Puts a base backup of a new server into `directory`, and returns the path of a table's file.
-async fn restore_backup(directory: &Path) -> PathBuf {
+fn create_parent_directory() -> TempDir {
+    let parent = TempDir::new().unwrap();
+    fs::set_permissions(parent.path(), Permissions::from_mode(0o755)).unwrap();
+    parent
+}
+
+fn assert_refusal(directory: &Path, expected_text: &str) {
+    let start_result = PrivateServer::prepare(directory, 5432, ServerSize::Small).map(drop);
+    for result in [start_result, accept_data_loss(directory)] {
+        let message = result.expect_err("the backup was accepted").to_string();
+        assert!(
+            message.contains(expected_text),
+            "the error lacks {expected_text:?}: {message}"
+        );
+    }
+}
+
+/// Puts a base backup of a new server into `directory`, and returns the path of a table's file. The table
+/// is in a new tablespace at `tablespace_path`, if there is one.
+async fn restore_backup(
+    directory: &Path,
+    options: &[&str],
+    tablespace_path: Option<&Path>,
+) -> PathBuf {
     let server = TemporaryServer::start().await.unwrap();
     let (client, connection) = tokio_postgres::connect(server.get_url(), NoTls)
         .await
         .unwrap();
     tokio::spawn(connection);
+    let row = client.query_one("SHOW data_directory", &[]).await.unwrap();
+    let original_path = PathBuf::from(row.get::<_, &str>(0));
+    let change_owner = |path: &Path| {
+        run_command(
+            Command::new("chown")
+                .args(["-R", "--reference"])
+                .args([&original_path, path]),
+        );
+    };
+    if let Some(path) = tablespace_path {
+        fs::create_dir(path).unwrap();
+        change_owner(path);
+        let statement = format!("CREATE TABLESPACE second LOCATION '{}'", path.display());
+        client.batch_execute(&statement).await.unwrap();
+        client
+            .batch_execute("SET default_tablespace = second")
+            .await
+            .unwrap();
+    }
     let script = "CREATE TABLE payments AS SELECT generate_series(1, 1000)";
     client.batch_execute(script).await.unwrap();
-    let sql = "SELECT current_setting('data_directory'), pg_relation_filepath('payments')";
+    let sql = "SELECT pg_relation_filepath('payments')";
     let row = client.query_one(sql, &[]).await.unwrap();
-    let original_path = PathBuf::from(row.get::<_, &str>(0));
     let program_directory = find_postgres_directory(&original_path).unwrap();
     run_command(
         Command::new(program_directory.join("pg_basebackup"))
@@ -39,27 +79,23 @@ async fn restore_backup(directory: &Path) -> PathBuf {
                 server.get_url(),
                 "--pgdata",
             ])
-            .arg(directory.join("data")),
+            .arg(directory.join("data"))
+            .args(options),
     );
     fs::copy(
         original_path.with_file_name("password"),
         directory.join("password"),
     )
     .unwrap();
-    run_command(
-        Command::new("chown")
-            .args(["-R", "--reference"])
-            .args([&original_path, directory]),
-    );
-    directory.join("data").join(row.get::<_, &str>(1))
+    change_owner(directory);
+    directory.join("data").join(row.get::<_, &str>(0))
 }
 
 #[tokio::test]
 async fn damaged_table_file_is_refused_and_edited_settings_are_not() {
-    let parent = TempDir::new().unwrap();
-    fs::set_permissions(parent.path(), Permissions::from_mode(0o755)).unwrap();
+    let parent = create_parent_directory();
     let directory = parent.path().join("postgres");
-    let table_path = restore_backup(&directory).await;
+    let table_path = restore_backup(&directory, &[], None).await;
     let prepare_server = || PrivateServer::prepare(&directory, 5432, ServerSize::Small).map(drop);
 
     let content = fs::read(&table_path).unwrap();
@@ -86,4 +122,54 @@ async fn damaged_table_file_is_refused_and_edited_settings_are_not() {
     // An interrupted start can change files before it renames `backup_label`.
     fs::write(data_directory.join("global/pg_internal.init"), "").unwrap();
     prepare_server().expect("a verified backup was refused");
+}
+
+#[tokio::test]
+async fn damaged_tablespace_of_a_backup_in_tar_format_is_refused() {
+    let parent = create_parent_directory();
+    let directory = parent.path().join("postgres");
+    let tablespace_path = parent.path().join(r"table\ space");
+    let options = ["--format=tar", "--manifest-force-encode"];
+    let table_path = restore_backup(&directory, &options, Some(&tablespace_path)).await;
+    // The tablespace's archive stays in its location, as a file that the manifest does not list.
+    let script = r#"tar -xf base.tar && tar -xf pg_wal.tar -C pg_wal && mv [0-9]*.tar "$0" &&
+        cd "$0" && rm -r PG_* && tar -xf *.tar"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).arg(&tablespace_path);
+    run_command(command.current_dir(directory.join("data")));
+    let relative_path = table_path.strip_prefix(directory.join("data/pg_tblspc"));
+    let table_path =
+        tablespace_path.join(PathBuf::from_iter(relative_path.unwrap().iter().skip(1)));
+
+    let content = fs::read(&table_path).unwrap();
+    fs::write(&table_path, &content[..8192]).unwrap();
+    assert_refusal(
+        &directory,
+        table_path.file_name().unwrap().to_str().unwrap(),
+    );
+    fs::write(&table_path, content).unwrap();
+    PrivateServer::prepare(&directory, 5432, ServerSize::Small)
+        .expect("an intact backup was refused");
+}
+
+#[tokio::test]
+async fn backup_without_its_manifest_is_refused_until_it_is_accepted() {
+    let parent = create_parent_directory();
+    let directory = parent.path().join("postgres");
+    restore_backup(&directory, &[], None).await;
+    fs::remove_file(directory.join("data/backup_manifest")).unwrap();
+    let marker_name = "data/pgsql_tmp_backup_accepted";
+    assert_refusal(&directory, marker_name);
+    fs::write(directory.join(marker_name), "").unwrap();
+    accept_data_loss(&directory).expect("an accepted backup was refused");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the backup was accepted")]
+async fn known_issue_backup_with_another_label_and_no_manifest_is_not_checked() {
+    let parent = create_parent_directory();
+    let directory = parent.path().join("postgres");
+    let table_path = restore_backup(&directory, &["--label=tool", "--no-manifest"], None).await;
+    fs::write(table_path, "").unwrap();
+    assert_refusal(&directory, "manifest");
 }

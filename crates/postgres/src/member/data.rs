@@ -66,6 +66,8 @@ pub(super) async fn copy_data(context: &Context, source_index: usize) -> Result<
     tracing::info!(source_index, "copying the data from another member");
     let mut command = context.create_client_command("pg_basebackup", source_index);
     command.args(["--checkpoint=fast", "--no-manifest", "--no-password"]);
+    // A backup with the default label is refused without a manifest.
+    command.arg("--label=clonesafe member copy");
     fill_staging_directory(context, "pg_basebackup", command).await
 }
 
