@@ -11,13 +11,15 @@
 | A read error of 1 s ended the recovery, and 80 of 100 payments were paid again. Refused data also passed once the missing segment was supplied. | After the recovery, both look like an archive that has grown, as it does under a trial restore. | A binary search records the archive's end before the recovery, and a refusal records the later WAL that it has found. The data must reach that LSN. |
 | The tester of that fix started the outage during the search, and also lost a last segment of one page. | A failed probe ended the search, and a recovery can end exactly at a page's LSN. | The search runs twice, with the fetch of a known file after each. The recorded LSN is past the segment's start, unless its first record can be incomplete: the next tester got a false refusal for a crashed server's last segment. |
 | One failed call for the newest history file selected an earlier timeline. | The file counted as absent. | The next 32 timelines are probed a second time, and a listed file that cannot be fetched refuses the restore. |
+| So did a history file that was lost, or for which every call failed. | The same. | Before the recovery, the archive's last segment and its successor are probed on those 32 timelines. One without a history file refuses the restore. |
+| Damage within the archive's last page ended the recovery without an error. | No later page showed more WAL. | A later record with a valid checksum does too. A segment that the server has completed ends with such a record. |
 | After `max_connections` was raised, `up` paused its recovery for good, and a restored member exited at each start. | A hot standby needs its primary's limits, and a member's value is fixed. | `up` recovers with `hot_standby` off, and `accept-data-loss` with the members' value. |
 
 A later file alone is no evidence: operators copy the last segments from `pg_wal`, where one ends in an incomplete record and the next have recycled pages.
 
 **Tests.** `failover::archive_end`.
 
-**Cost.** About 125 calls of `restore_command` after a recovery, instead of 65, and two for each doubling of the archive's length before it.
+**Cost.** About 125 calls of `restore_command` after a recovery, instead of 65, and before it 64 and two for each doubling of the archive's length.
 `up` accepts no connection during a recovery, unless `recovery_target_action` is set.
 
 ## What remains
@@ -26,6 +28,8 @@ A later file alone is no evidence: operators copy the last segments from `pg_wal
   larger bound costs a call for each, which is about a second for a bucket. Requiring a recovery target would prove the end, but nobody knows the last archived
   LSN after the loss of the database. `known_issue_long_gap_before_one_segment_is_undetected_without_a_listing` and
   `known_issue_timeline_beyond_the_search_is_undetected_without_a_listing` show it.
-- **Damage with no valid page after it** has the same bytes as a segment that was copied before its end, which must be accepted
-  (`last_segment_that_was_copied_before_its_end_is_restored`).
-- **Two failures with a status of at most 125 during the search for timelines** hide one, if the archive cannot be listed: by PostgreSQL's contract, that status says that the file is absent.
+- **Damage with no valid record after it** has the same bytes as a segment that was copied before its end, which must be accepted
+  (`last_segment_that_was_copied_before_its_end_is_restored`, and `known_issue_damage_with_no_valid_record_after_it_is_undetected`).
+- **Failures with a status of at most 125 for a timeline's history file and for its segments** hide it, if the archive cannot be listed. By PostgreSQL's contract, that status says that
+  the file is absent, so every answer equals that of an archive without the timeline (`known_issue_failures_for_every_file_of_a_timeline_hide_it_without_a_listing`).
+  The history file alone is enough if the timeline is over 32 after the last known one, or if its segments end before that one's.

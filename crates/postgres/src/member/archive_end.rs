@@ -22,6 +22,8 @@ const DENSE_PROBE_COUNT: u64 = 64;
 const MAX_PROBE_OFFSET: u64 = 1 << 16;
 /// The size of the header of a segment's first page.
 const MAX_HEADER_BYTES: u64 = 40;
+/// The size of a record's header, which ends with its checksum.
+const RECORD_HEADER_BYTES: usize = 24;
 /// Has an LSN that the archive is known to reach. Because of its prefix, `pg_basebackup` omits it.
 const REQUIRED_LSN_FILE: &str = "data/global/pgsql_tmp_clonesafe_archive_end";
 
@@ -77,6 +79,27 @@ impl RecoveryPosition {
                     .is_some_and(|length| u64::from(length) < PAGE_BYTES - MAX_HEADER_BYTES)
         });
         pages.map(|(_, page_lsn)| move_past_start(page_lsn)).max()
+    }
+
+    /// Returns the LSN of an intact record that follows the one at `self.lsn`, even in a damaged page. A
+    /// segment that was copied before its end has none, and a recycled one's records link to earlier LSNs.
+    fn find_later_record(&self, number: u64, content: &[u8]) -> Option<u64> {
+        let parse_record = |(offset, lsn): (usize, u64)| {
+            let bytes = &content[offset..];
+            let previous_lsn = u64::from_ne_bytes(*bytes.get(8..)?.first_chunk()?);
+            (self.lsn..lsn).contains(&previous_lsn).then_some(())?;
+            let length = u32::from_ne_bytes(*bytes.first_chunk()?);
+            // A page's header would interrupt a longer record.
+            (u64::from(length) <= PAGE_BYTES).then_some(())?;
+            let record = bytes.get(..length as usize)?;
+            let (header, body) = record.split_at_checked(RECORD_HEADER_BYTES)?;
+            let (fields, checksum) = header.split_last_chunk()?;
+            let expected_checksum = crc_fast::crc32_iscsi(&[body, fields].concat());
+            (u32::from_ne_bytes(*checksum) == expected_checksum).then_some(lsn)
+        };
+        let first_lsn = number * self.control_data.wal_segment_bytes;
+        let offsets = (0..content.len()).step_by(8);
+        offsets.zip((first_lsn..).step_by(8)).find_map(parse_record)
     }
 }
 
@@ -139,7 +162,8 @@ impl ArchiveRecovery {
 
     /// Records how far the archive reaches before a recovery, by a binary search that can end at a gap.
     /// Afterwards, a segment that `restore_command` failed to fetch looks like one that was added since.
-    pub(super) fn record_archive_end(&self, start: &RecoveryPosition) -> Result<()> {
+    /// Returns the number of the last segment that it has found.
+    pub(super) fn record_archive_end(&self, start: &RecoveryPosition) -> Result<u64> {
         let mut number = start.get_segment_number(start.lsn);
         let known_name = match start.target_timeline {
             timeline if timeline > start.control_data.checkpoint_timeline => {
@@ -164,7 +188,7 @@ impl ArchiveRecovery {
                 )));
             }
         }
-        self.write_required_lsn(required_lsn)
+        self.write_required_lsn(required_lsn).map(|()| number)
     }
 
     fn write_required_lsn(&self, lsn: u64) -> Result<()> {
@@ -204,8 +228,14 @@ impl ArchiveRecovery {
         };
         numbers.extend(self.list_archive()?.iter().filter_map(parse_number));
         for number in numbers {
-            if let Some(lsn) = self.fetch_later_page(end, number)? {
-                return Ok(Some(lsn));
+            let content = self
+                .fetch_file(&end.format_name(number))?
+                .unwrap_or_default();
+            let later_lsn = end.find_later_page(number, &content).or_else(|| {
+                (number <= first_number + 1).then(|| end.find_later_record(number, &content))?
+            });
+            if later_lsn.is_some() {
+                return Ok(later_lsn);
             }
         }
         Ok(None)

@@ -134,13 +134,47 @@ impl ArchiveRecovery {
         let is_selected = setting == "latest" && later_timeline.is_some();
         let (target_timeline, history) =
             later_timeline.unwrap_or((control_data.checkpoint_timeline, History::new()));
-        self.record_archive_end(&RecoveryPosition {
+        let start = RecoveryPosition {
             lsn: control_data.redo_lsn,
             target_timeline,
             history,
             control_data,
-        })?;
+        };
+        let last_number = self.record_archive_end(&start)?;
+        if setting == "latest" && !self.has_target()? {
+            self.check_later_segments(&start, last_number)?;
+        }
         Ok(is_selected.then_some(target_timeline))
+    }
+
+    /// Refuses an archive that continues after the segment `last_number` on a timeline whose history file
+    /// is lost, or which `restore_command` keeps failing to fetch.
+    fn check_later_segments(&self, start: &RecoveryPosition, last_number: u64) -> Result<()> {
+        let known_timeline = start.target_timeline;
+        let timeline_count = self.get_max_skipped_count().min(CONFIRMED_TIMELINE_COUNT);
+        let timelines = known_timeline + 1..=known_timeline + timeline_count;
+        let format_names = |timeline| {
+            [last_number, last_number + 1]
+                .map(|number| format_segment_name(timeline, number, &start.control_data))
+        };
+        let names = Vec::from_iter(timelines.flat_map(format_names));
+        let Some(index) = self.fetch_files(&names)?.iter().position(Option::is_some) else {
+            return Ok(());
+        };
+        Err(PostgresError::IncompleteRecovery(format!(
+            "the archive has {}, but restore_command did not find {}.history; try again once it finds \
+             that file, or set recovery_target_timeline = '{known_timeline}' to do without that timeline",
+            names[index],
+            &names[index][..8]
+        )))
+    }
+
+    fn get_max_skipped_count(&self) -> u32 {
+        // Only a member has this file, and only a member's archive skips timelines.
+        match self.directory.join("data/postgresql.base.conf").exists() {
+            true => MAX_SKIPPED_TIMELINE_COUNT,
+            false => 1,
+        }
     }
 
     /// To PostgreSQL, an archive that it cannot read is one that ends with the backup.
@@ -180,11 +214,10 @@ impl ArchiveRecovery {
     /// Returns the archive's newest timeline and its history, if that is above the data's timeline.
     fn find_later_timeline(&self, control_data: &ControlData) -> Result<Option<(u32, History)>> {
         tracing::info!("searching the WAL archive for its newest timeline");
-        // Only a member has this file, and only a member's archive skips timelines.
-        let is_member = self.directory.join("data/postgresql.base.conf").exists();
-        let (max_skipped_count, names) = match is_member {
-            true => (MAX_SKIPPED_TIMELINE_COUNT, self.list_archive()?),
-            false => (1, Vec::new()),
+        let max_skipped_count = self.get_max_skipped_count();
+        let names = match max_skipped_count {
+            1 => Vec::new(),
+            _ => self.list_archive()?,
         };
         let parse_timeline =
             |name: &String| u32::from_str_radix(name.split_once(".history")?.0, 16).ok();

@@ -110,6 +110,13 @@ impl Backup {
         file.write_all_at(&vec![0; length], offset).unwrap();
     }
 
+    /// Returns the offset at which the commit record of the segment `index` ends.
+    fn find_commit_end(&self, index: usize) -> u64 {
+        let (_, low_half) = self.segments[index].1.split_once('/').unwrap();
+        let segment_bytes = self.get_segment_path(index).metadata().unwrap().len();
+        u64::from_str_radix(low_half, 16).unwrap() % segment_bytes
+    }
+
     /// Makes the archive that of a member, which has switched to `timeline` in the segment `index`.
     fn switch_timeline(&self, index: usize, timeline: u32) {
         fs::write(self.get_path("backup/postgresql.base.conf"), "").unwrap();
@@ -214,6 +221,35 @@ async fn last_segment_that_was_copied_before_its_end_is_restored() {
 }
 
 #[tokio::test]
+async fn damage_in_the_last_page_is_refused() {
+    let backup = Backup::create_backup(2).await;
+    backup.zero_bytes(1, backup.find_commit_end(1) - 200, 8);
+    assert_refusal(backup.restore_backup(OPAQUE_COMMAND).await, "is damaged");
+}
+
+#[tokio::test]
+async fn damaged_header_of_the_last_page_is_refused() {
+    let backup = Backup::create_backup(2).await;
+    backup.zero_bytes(1, backup.find_commit_end(1) / 8192 * 8192, 24);
+    assert_refusal(backup.restore_backup(OPAQUE_COMMAND).await, "is damaged");
+}
+
+#[tokio::test]
+async fn timeline_whose_history_file_is_never_fetched_is_refused() {
+    // In the first case, the failed primary has archived its own copy of the switch's segment.
+    for has_old_segment in [true, false] {
+        let backup = Backup::create_backup(3).await;
+        let content = fs::read(backup.get_segment_path(2)).unwrap();
+        backup.switch_timeline(2, 3);
+        if has_old_segment {
+            fs::write(backup.get_segment_path(2), content).unwrap();
+        }
+        let command = format!("test %f != 00000003.history && {OPAQUE_COMMAND}");
+        assert_refusal(backup.restore_backup(&command).await, "00000003.history");
+    }
+}
+
+#[tokio::test]
 async fn long_gap_in_a_directory_is_refused() {
     let backup = Backup::create_backup(68).await;
     backup.remove_segments(1..67);
@@ -279,7 +315,8 @@ async fn last_segment_of_one_page_is_required() {
 #[tokio::test]
 async fn last_segment_whose_first_record_is_incomplete_is_restored() {
     let backup = Backup::create_backup(2).await;
-    backup.zero_bytes(1, 8192, 500_000);
+    // No other record starts within an incomplete one.
+    backup.zero_bytes(1, 64, 500_000);
     let file = File::options().write(true).open(backup.get_segment_path(1));
     let record_length = 20_000_u32.to_ne_bytes();
     file.unwrap().write_all_at(&record_length, 40).unwrap();
@@ -340,4 +377,21 @@ async fn known_issue_timeline_beyond_the_search_is_undetected_without_a_listing(
     backup.switch_timeline(1, LAST_PROBED_TIMELINE + 1);
     let row_count = backup.restore_backup(OPAQUE_COMMAND).await.unwrap();
     assert_eq!(row_count, 3, "the last timeline was not restored");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore was not refused")]
+async fn known_issue_damage_with_no_valid_record_after_it_is_undetected() {
+    let backup = Backup::create_backup(2).await;
+    backup.zero_bytes(1, backup.find_commit_end(1) - 200, 16_384);
+    assert_refusal(backup.restore_backup(DIRECTORY_COMMAND).await, "is damaged");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore was not refused")]
+async fn known_issue_failures_for_every_file_of_a_timeline_hide_it_without_a_listing() {
+    let backup = Backup::create_backup(3).await;
+    backup.switch_timeline(1, 3);
+    let command = format!("case %f in 00000003*) exit 1;; esac; {OPAQUE_COMMAND}");
+    assert_refusal(backup.restore_backup(&command).await, "00000003");
 }
