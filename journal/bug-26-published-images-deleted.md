@@ -43,10 +43,15 @@ while the original is down. `up` makes the call for a store in its own directory
 
 No evidence can replace the claim for the backup's objects. Take a live cluster that is down for an hour, beside a trial, and a cluster that is gone for good, beside its
 restore. The database, the store and every message are the same in both, and erasure is a loss in one. `known_issue_restored_database_erases_nothing_before_its_claim` shows the delay.
-Objects that the restored database has written itself could go at once. That needs a column with each name's history, since the time in a name is no proof under a wrong clock, and was not built.
+
+Objects that the restored database has written itself go at once. Their names end with a hash of the restore's time, the database's name and its server's start time, and a collector without the claim erases only
+names with its own hash (`restored_database_erases_only_its_own_objects_before_its_claim`). It erases none once a later restore owns the store. The time in a name would be no proof under a wrong clock.
+The restore's time alone would survive a restart or failover, but also a copy of that database, which could then erase its original's objects. So after a restart or failover these objects wait for the claim too.
 
 The tester of this fix restored an early backup on the current store, claimed it, and then restored a later one. The first restore had revoked an old version and erased the objects
 that it shared with the current one. Such a version's remaining objects now stay for a day. `up`'s own call of `accept_restore` had also voided the operator's claim, and now keeps it.
+The model tester for the operator's tools found that it also kept the claim of an earlier restore, which every later backup has, so a trial that skipped step 3 erased 79 live objects. It now keeps a claim only
+if `accept_restore` ran after the first start on this data (`up_claims_a_linked_store_only_if_the_operator_has`).
 
 The manual's `cp -a` exited 1 when a temporary file vanished. Expired files vanish too, so no naming helps; the manual now uses `tar`, whose status tells that from an error.
 

@@ -1,5 +1,6 @@
 //! Restores whose store is from another moment than their database.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -209,19 +210,22 @@ async fn up_claims_a_linked_store_only_if_the_operator_has() {
     std::os::unix::fs::symlink(&store, directory.join("store")).unwrap();
     let query = "SELECT count(*) FROM clonesafe.image_store, clonesafe.history
         WHERE claimed_restore_us = restored_at_us";
-    for expected_count in [0, 1] {
-        fs::write(directory.join("restore-pending"), "").unwrap();
+    let marker_path = directory.join("restore-pending");
+    // The last start finds the claim of an earlier restore, which every later backup has.
+    for (is_claimed_in_step_3, expected_count) in [(false, 0), (true, 1), (false, 0)] {
+        fs::write(&marker_path, "").unwrap();
+        if is_claimed_in_step_3 {
+            accept_restore(&cluster).await;
+            let client = cluster.connect_database().await;
+            let statement = "CALL clonesafe.claim_image_store()";
+            client.batch_execute(statement).await.unwrap();
+        }
         cluster.restart_nodes().await;
         assert_eq!(
             cluster.query_count(query).await,
             expected_count,
             "the claim is wrong"
         );
-        let client = cluster.connect_database().await;
-        client
-            .batch_execute("CALL clonesafe.claim_image_store()")
-            .await
-            .unwrap();
     }
 }
 
@@ -266,6 +270,37 @@ async fn copy_without_accept_restore_erases_nothing_in_the_store_of_its_original
 }
 
 #[tokio::test]
+async fn restored_database_erases_only_its_own_objects_before_its_claim() {
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "app").await;
+    let original_objects = BTreeSet::from_iter(list_objects(&cluster));
+    accept_restore(&cluster).await;
+    wait_until("the gateway has seen the restore", async || {
+        cluster.read_log("gateway-0").contains("claim_image_store")
+    })
+    .await;
+    deploy_function(&cluster, "app").await;
+    assert!(
+        list_objects(&cluster).len() > original_objects.len(),
+        "the deploy has stored no object"
+    );
+    let output = cluster.run_client(&["delete", "app"]).await;
+    output.assert_success();
+    wait_until("exactly the original's objects remain", async || {
+        BTreeSet::from_iter(list_objects(&cluster)) == original_objects
+    })
+    .await;
+
+    // The restored database is the original of the next restore.
+    deploy_function(&cluster, "app").await;
+    accept_restore(&cluster).await;
+    assert!(
+        !is_deletion_erased(&cluster).await,
+        "an object of an earlier restore was erased"
+    );
+}
+
+#[tokio::test]
 #[should_panic(expected = "an event ID was used again")]
 async fn known_issue_copy_without_accept_restore_repeats_event_ids() {
     let mut cluster = Cluster::start_default().await;
@@ -295,5 +330,45 @@ async fn known_issue_restored_database_erases_nothing_before_its_claim() {
     assert!(
         is_deletion_erased(&cluster).await,
         "the deleted version was not erased"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a version number was used again")]
+async fn known_issue_copy_without_accept_restore_repeats_version_numbers() {
+    let mut cluster = Cluster::start_default().await;
+    let deploy_version = async |cluster: &Cluster| {
+        deploy_function(cluster, "app").await;
+        let query = "SELECT max(version_number)::bigint FROM clonesafe.function_versions";
+        cluster.query_count(query).await
+    };
+    let mut lost_number = 0;
+    return_to_copy(&mut cluster, async |cluster| {
+        lost_number = deploy_version(cluster).await
+    })
+    .await;
+    assert!(
+        deploy_version(&cluster).await > lost_number,
+        "a version number was used again"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the copy writes to the original's archive")]
+async fn known_issue_copy_of_a_stopped_directory_keeps_archiving() {
+    let mut cluster = Cluster::start_default().await;
+    let client = cluster.connect_database().await;
+    for setting in ["archive_mode = on", "archive_command = 'true'"] {
+        client
+            .batch_execute(&format!("ALTER SYSTEM SET {setting}"))
+            .await
+            .unwrap();
+    }
+    return_to_copy(&mut cluster, async |_| {}).await;
+    let query = "SELECT count(*) WHERE current_setting('archive_mode') <> 'off'";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "the copy writes to the original's archive"
     );
 }

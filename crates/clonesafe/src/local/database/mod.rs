@@ -5,7 +5,7 @@ mod single;
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clonesafe_database::Database;
@@ -168,8 +168,15 @@ pub async fn accept_pending_restore(
     let path = directory.get_path(RESTORE_MARKER);
     if path.exists() {
         tracing::info!("accepting the restore of the database");
-        // A claim holds for one call of `accept_restore`, and the operator's came before this one.
-        let is_claimed = database.load_store_identity().await?.is_claimed;
+        // A claim holds for one call of `accept_restore`. If that call precedes the first start on this
+        // data, the claim is the original's. Otherwise it is the operator's, and also covers the next call.
+        let identity = database.load_store_identity().await?;
+        let start_time = path.metadata().and_then(|file| file.modified());
+        let start_time = start_time.with_context(|| format!("cannot read {}", path.display()))?;
+        let restore_time =
+            UNIX_EPOCH + Duration::from_micros(identity.restored_at_us.cast_unsigned());
+        let is_claimed =
+            identity.is_claimed && (start_time..=SystemTime::now()).contains(&restore_time);
         database.accept_restore().await?;
         if is_claimed || (!has_bucket && has_own_store(directory)) {
             database.claim_store().await?;
