@@ -105,9 +105,8 @@ async fn nodes_that_restart_refuse_an_old_disk_and_a_backup_is_accepted() {
     wait_until("the restarted node refuses the database", is_refused).await;
 }
 
-#[tokio::test]
-async fn cluster_on_other_ports_does_not_contact_its_earlier_addresses() {
-    let mut cluster = Cluster::start_default().await;
+/// Restarts `cluster` with its lease node on another port, and returns a listener on the earlier one.
+pub async fn move_lease_node(cluster: &mut Cluster) -> TcpListener {
     let address = cluster.get_node("lease-0").address.unwrap();
     cluster.stop_nodes();
     // This is the live node to a copy of the data directory.
@@ -118,6 +117,13 @@ async fn cluster_on_other_ports_does_not_contact_its_earlier_addresses() {
     ports.remove("lease-0");
     fs::write(ports_path, serde_json::to_vec(&ports).unwrap()).unwrap();
     cluster.restart_nodes().await;
+    listener
+}
+
+#[tokio::test]
+async fn cluster_on_other_ports_does_not_contact_its_earlier_addresses() {
+    let mut cluster = Cluster::start_default().await;
+    let listener = move_lease_node(&mut cluster).await;
     listener.set_nonblocking(true).unwrap();
     assert!(
         listener.accept().is_err(),

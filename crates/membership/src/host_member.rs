@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tonic::{Code, Status};
 
 use crate::identity_file::{open_file, record_join_addresses, save_file};
+use crate::view::list_addresses;
 use crate::{ClusterView, JoinToken, MembershipError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,6 +27,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The first calls are more frequent, because the services may be starting too.
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_CALL_INTERVAL: Duration = Duration::from_secs(2);
+/// Limits the delay of each restart of a host whose `join_addresses` are out of date.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct HostMemberConfig {
     /// The HOST:PORT of the Membership service of one or more gateways.
@@ -48,7 +51,7 @@ pub struct HostMember {
 }
 
 impl HostMember {
-    /// Returns once the host has a certificate. With a saved, valid one it makes no call, so a
+    /// Returns once the host has a certificate. With a saved, valid one it needs no answer, so a
     /// host restarts while no gateway is reachable.
     pub async fn start(config: HostMemberConfig) -> Result<Self, MembershipError> {
         for address in &config.join_addresses {
@@ -65,6 +68,11 @@ impl HostMember {
                 path: config.identity_path,
             });
         }
+        // A file of an earlier release does not tell whether `join_addresses` have changed.
+        let confirmation_timeout = match saved.join_addresses.is_empty() {
+            true => CALL_TIMEOUT,
+            false => CONFIRMATION_TIMEOUT,
+        };
         let is_saved = !record_join_addresses(&mut saved, &config.join_addresses);
         let mut member = Self {
             view: ClusterView::new(NodeIdentity::new(Role::Host, &saved.host_id, key)?),
@@ -79,9 +87,49 @@ impl HostMember {
                 member.join_cluster(cause).await?;
                 member.save_identity().await?;
             }
-            None => member.apply_saved_state()?,
+            None => {
+                member.apply_saved_state()?;
+                member.confirm_saved_addresses(confirmation_timeout).await?;
+            }
         }
         Ok(member)
+    }
+
+    /// A join address that the saved state does not list can lead to a copy of the cluster. So if it
+    /// answers within `timeout`, its nodes replace the saved ones before the host has used any.
+    async fn confirm_saved_addresses(&mut self, timeout: Duration) -> Result<(), MembershipError> {
+        let join_addresses = &self.config.join_addresses;
+        let Some(state) = (self.saved.state.as_ref()).filter(|state| !state.addresses.is_empty())
+        else {
+            return Ok(());
+        };
+        let saved_addresses = list_addresses(state, Service::Membership);
+        if join_addresses.is_empty()
+            || join_addresses
+                .iter()
+                .any(|address| saved_addresses.contains(address))
+        {
+            return Ok(());
+        }
+        let gateways = ReplicaSet::new(&self.view.identity, Role::Gateway, join_addresses)?;
+        let gateways = gateways.with_hedge_delay(HEDGE_DELAY);
+        let mut backoff = Backoff::new(MIN_CALL_INTERVAL, HEDGE_DELAY);
+        let request = async {
+            loop {
+                match self.request_update(&gateways).await {
+                    Ok(update) => return update,
+                    Err(_) => backoff.wait_for_retry().await,
+                }
+            }
+        };
+        let Ok(update) = tokio::time::timeout(timeout, request).await else {
+            tracing::warn!(
+                ?timeout,
+                "no gateway at --join has answered; using the saved addresses"
+            );
+            return Ok(());
+        };
+        self.apply_update(update)
     }
 
     /// Renews the certificate and follows the cluster, until the cluster refuses the host.

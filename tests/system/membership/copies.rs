@@ -1,19 +1,25 @@
 //! A copy of a cluster's database or of a host's identity does not lead to the original's nodes.
 
+use std::collections::BTreeMap;
+use std::fs;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use clonesafe_database::{Database, Keys};
 use clonesafe_membership::{HostMember, HostMemberConfig, Registry};
-use clonesafe_postgres::TemporaryServer;
+use clonesafe_postgres::{PrivateServer, ServerSize, TemporaryServer, find_postgres_directory};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::Service;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
 use clonesafe_protocol::rpc::{RegisterHostRequest, RenewHostRequest};
-use clonesafe_transport::Role;
+use clonesafe_transport::{ReservedPort, Role};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio_postgres::{Client, NoTls};
 
 use super::list_hosts;
-use crate::harness::{Cluster, wait_until};
+use crate::database_directory::move_lease_node;
+use crate::harness::{Cluster, find_repository_path, run_command, wait_until};
 
 const RENEWAL_STATEMENTS: [&str; 2] = [
     "INSERT INTO clonesafe.service_addresses VALUES (2, 'lease:1', 1, now())
@@ -67,6 +73,76 @@ async fn node_uses_only_addresses_that_were_renewed_on_a_server_that_it_has_used
     assert_eq!(counts, [1, 1], "renewed addresses are not used");
 }
 
+async fn connect_client(url: &str) -> Client {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+#[tokio::test]
+async fn node_uses_no_address_that_a_promoted_replica_of_the_released_schema_has_replayed() {
+    let original = TemporaryServer::start().await.unwrap();
+    let client = connect_client(original.get_url()).await;
+    let mut script = "CREATE SCHEMA clonesafe; CREATE TABLE clonesafe.migrations (
+        version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now());"
+        .to_owned();
+    let entries = fs::read_dir(find_repository_path("crates/database/migrations")).unwrap();
+    let scripts = BTreeMap::from_iter(entries.flatten().map(|entry| {
+        let name = entry.file_name().into_string().unwrap();
+        (
+            name.split_once('_').unwrap().0.parse::<u32>().unwrap(),
+            entry.path(),
+        )
+    }));
+    for (version, path) in scripts.range(..=11) {
+        script += &fs::read_to_string(path).unwrap();
+        script += &format!("INSERT INTO clonesafe.migrations VALUES ({version});");
+    }
+    client.batch_execute(&script).await.unwrap();
+
+    let row = client.query_one("SHOW data_directory", &[]).await.unwrap();
+    let original_path = PathBuf::from(row.get::<_, &str>(0));
+    let directory = tempfile::tempdir().unwrap();
+    let script = r#""$0" --dbname "$1" --pgdata data --checkpoint fast --no-sync --write-recovery-conf &&
+        cp "$2/../password" . && chown -R --reference "$2" ."#;
+    let program = find_postgres_directory(&original_path)
+        .unwrap()
+        .join("pg_basebackup");
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", script])
+        .arg(program)
+        .arg(original.get_url());
+    command.arg(&original_path).current_dir(&directory);
+    run_command(command).await.assert_success();
+    let port = ReservedPort::pick().unwrap();
+    let replica = PrivateServer::prepare(
+        directory.path(),
+        port.get_address().port(),
+        ServerSize::Small,
+    )
+    .unwrap();
+    let mut postmaster = replica.create_command().unwrap().spawn().unwrap();
+    replica.wait_until_ready(TIMEOUT).await.unwrap();
+
+    client
+        .batch_execute(&RENEWAL_STATEMENTS.join(";"))
+        .await
+        .unwrap();
+    let client = connect_client(replica.get_url()).await;
+    wait_until("the replica has the addresses", async || {
+        let rows = client.query("TABLE clonesafe.hosts", &[]).await;
+        !rows.unwrap().is_empty()
+    })
+    .await;
+    client.batch_execute("SELECT pg_promote()").await.unwrap();
+    let node = Database::connect_pool(replica.get_url(), 1).await.unwrap();
+    let counts = count_addresses(&node, &RootKeys::generate()).await;
+    kill_process(Pid::from_child(&postmaster), Signal::QUIT).unwrap();
+    postmaster.wait().unwrap();
+    assert_eq!(counts, [0, 0], "a new node uses inherited addresses");
+}
+
 /// Returns whether a host that starts from `identity_path` reaches a lease node without any gateway.
 async fn has_lease_address(identity_path: &Path, join_address: &str) -> bool {
     let member = HostMember::start(HostMemberConfig {
@@ -102,9 +178,49 @@ async fn host_that_joins_other_gateways_forgets_the_nodes_in_its_identity_file()
     );
 }
 
+/// Joins a host through a DNS name of the gateway. Returns the identity file's path and that address.
+async fn join_through_dns_name(cluster: &Cluster) -> (PathBuf, String) {
+    let token = cluster.create_join_token().await;
+    let address = token.join_addresses[0].replace("127.0.0.1", "localhost");
+    let path = cluster.get_path().join("identity");
+    let member = HostMember::start(HostMemberConfig {
+        join_addresses: vec![address.clone()],
+        join_token: Some(token.token.parse().unwrap()),
+        identity_path: path.clone(),
+        name: None,
+        default_name: "copied".to_owned(),
+    });
+    member.await.unwrap();
+    (path, address)
+}
+
 #[tokio::test]
-async fn host_that_joined_after_the_backup_can_be_revoked() {
+async fn host_uses_the_nodes_of_the_gateway_to_which_its_unchanged_join_address_leads() {
+    let mut cluster = Cluster::start_default().await;
+    let (path, join_address) = join_through_dns_name(&cluster).await;
+    let _live_node = move_lease_node(&mut cluster).await;
+    wait_until("the host starts with the new lease node", async || {
+        has_lease_address(&path, &join_address).await
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a trial's host has reached the live lease node")]
+async fn known_issue_host_uses_the_live_nodes_while_its_unchanged_join_address_does_not_answer() {
     let cluster = Cluster::start_default().await;
+    let (path, join_address) = join_through_dns_name(&cluster).await;
+    cluster.signal_node("gateway-0", Signal::STOP);
+    let is_reached = has_lease_address(&path, &join_address).await;
+    cluster.signal_node("gateway-0", Signal::CONT);
+    assert!(
+        !is_reached,
+        "a trial's host has reached the live lease node"
+    );
+}
+
+/// Revokes a host whose key the restored database lacks, and expects that key on the revocation list.
+async fn revoke_later_host(cluster: &Cluster) {
     let database = cluster.connect_database().await;
     let statement = "CALL clonesafe.accept_restore()";
     database.batch_execute(statement).await.unwrap();
@@ -120,10 +236,33 @@ async fn host_that_joined_after_the_backup_can_be_revoked() {
         client.clone().register_host(request).await.is_ok()
     };
     wait_until("the host has a lease", &register_host).await;
-    let hosts = list_hosts(&cluster).await;
+    let hosts = list_hosts(cluster).await;
     let is_listed = hosts.iter().any(|host| host.name == "later");
     assert!(is_listed, "the host is not listed");
     let output = cluster.run_client(&["hosts", "revoke", "later"]).await;
     output.assert_success();
     assert!(!register_host().await, "the revoked host has a lease");
+    let query = "SELECT count(*) FROM clonesafe.host_keys
+        WHERE host_id = 'later' AND token_id = '' AND state IN ('revoked', 'removed')";
+    assert_eq!(
+        cluster.query_count(query).await,
+        1,
+        "the host's key is not revoked"
+    );
+}
+
+#[tokio::test]
+async fn host_that_joined_after_the_backup_can_be_revoked() {
+    revoke_later_host(&Cluster::start_default().await).await;
+}
+
+#[tokio::test]
+async fn revocation_covers_the_key_with_which_a_host_has_joined_again_since_the_backup() {
+    let cluster = Cluster::start_default().await;
+    let statement = "INSERT INTO clonesafe.host_keys
+            (public_key, host_id, token_id, authority_version, certificate_expires_at)
+        VALUES (sha256('earlier key'), 'later', 'token', 1, now() + '1 day')";
+    let database = cluster.connect_database().await;
+    database.batch_execute(statement).await.unwrap();
+    revoke_later_host(&cluster).await;
 }
