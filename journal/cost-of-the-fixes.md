@@ -43,7 +43,7 @@ two slow bursts had little steal, so a regression there is not excluded.
 ## After the third set of fixes
 
 That set syncs each commit marker to disk before the acknowledgement, and follows a statement's indirect code for settings. The first five rows come from one machine, with 3 to 19 s of
-steal in each run. The others come from a second one, where each run of 0.1.0 had 92, 505 and 417 s, and each run with the fixes 2, 502 and 175 s. The last correction to cached plans is not included.
+steal in each run. The others come from a second one, with 1 to 11 s, and only they include the last correction to cached plans.
 
 | Measure | 0.1.0 | With the fixes | Medians |
 |---|---|---|---|
@@ -52,12 +52,13 @@ steal in each run. The others come from a second one, where each run of 0.1.0 ha
 | `burst`: client p99, ms | 23; 88; 35 | 43; 57; 59 | +62%; the ranges overlap |
 | `burst`: `resume` p99, ms | 9; 45; 15 | 17; 20; 23 | +37%; the ranges overlap |
 | `sustained-all`: resumes/s | 7,696; 6,842; 7,650 | 6,213; 6,626; 7,098 | -13% |
-| `warm-ha`: commits/s with p99 under 25 ms | 8,673; 1,636; 3,793 | 3,667; none, even at 774; 1,161 | Not comparable |
-| `warm-ha`: closed-loop commits/s | 14,123; 7,661; 7,881 | 13,459; not reported; 6,399 | Not comparable |
-| `sql`: warm requests/s | 5,041; 2,148; 1,798 | 3,099; 1,221; 3,111 | Not comparable |
-| `sql`: warm p50, ms | 7.8; 11.5; 12.2 | 12.5; 20.3; 10.9 | Not comparable |
+| `warm-ha`: commits/s with p99 under 25 ms | 12,104; 15,967; 15,627 | 2,788; 2,546; 3,439 | -82% |
+| `warm-ha`: closed-loop commits/s | 23,187; 22,100; 21,629 | 14,163; 12,932; 11,637 | -41% |
+| `sql`: warm requests/s | 5,485; 4,860; 4,986 | 3,164; 3,112; 3,079 | -38% |
+| `sql`: warm p50, ms | 6.0; 8.1; 7.5 | 11.2; 11.7; 12.6 | +57% |
 
-Only the first pair on the second machine says much: 58% fewer commits under 25 ms and 39% fewer SQL requests, although 0.1.0 had more steal. The marker's sync was not timed alone.
+The marker's sync was not timed alone. On a third machine, with up to 505 s of steal in a run, the rates under 25 ms were 8,673, 1,636 and 3,793 for 0.1.0, and
+3,667, none and 1,161 with the fixes.
 
 Four more runs of the second set had a burst's p99 of 43 to 45 ms, against 22, 26, 56 and 4,661 ms for 0.1.0, the last under 52 s of steal. Its warm-up run had 159 ms.
 Those runs deploy the 2 GiB example four times, and took 54 s longer in the median, so a deploy takes about 13 s more. The likely causes are the searches of its memory, and that its two
