@@ -83,6 +83,8 @@ pub(super) struct Agent<'a> {
     start_failure_count: u32,
     /// Whether the server has not run since its data was replaced, so another copy would not help.
     has_new_data: bool,
+    /// The primary from which the data was copied just before this incarnation.
+    copied_primary: Option<Incarnation>,
     /// A reachable member whose data belongs to another database or history.
     foreign_index: Option<usize>,
     /// Whether all members are empty, although one has had data.
@@ -137,6 +139,7 @@ impl<'a> Agent<'a> {
             had_unreadable_page: false,
             start_failure_count: 0,
             has_new_data: false,
+            copied_primary: None,
             foreign_index: None,
             is_data_missing: false,
             peers: Statuses::default(),
@@ -443,6 +446,15 @@ impl<'a> Agent<'a> {
             self.data_problem = unreadable_page.map(|page| {
                 format!("{page} is unreadable; the data is replaced once both other members work")
             });
+            if self.probe.is_recovery_stalled() {
+                let problem = "recovery makes no progress, and the server accepts no connection";
+                self.data_problem = Some(problem.to_owned());
+                // After a checkpoint beside a transaction with over 64 subtransactions, a server
+                // accepts connections only once it has further WAL, like rewound data.
+                if let Some(source) = self.copied_primary.take() {
+                    self.elector.record_rewind(source);
+                }
+            }
             if self.probe.is_repair_incomplete {
                 self.data_problem = Some(
                     "replay ends before this member's last WAL record, which may be an acknowledged \
@@ -582,7 +594,7 @@ impl<'a> Agent<'a> {
     async fn end_incarnation(&mut self, action: Result<Action>) -> Result<()> {
         self.elector.start_incarnation();
         self.publish_report();
-        self.file_monitor = None;
+        (self.file_monitor, self.copied_primary) = (None, None);
         if let Some(postmaster) = &mut self.postmaster {
             let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
             postmaster
@@ -619,13 +631,12 @@ impl<'a> Agent<'a> {
             _ => return Ok(()),
         };
         let rebuild = async {
-            let is_rewound = data::try_rewind(context, source.member_index, timeline).await;
-            if !is_rewound {
-                self.copy_data(source).await?;
+            match data::try_rewind(context, source.member_index, timeline).await {
+                true => Ok((true, source)),
+                false => Result::Ok((false, self.copy_data(source).await?)),
             }
-            Result::Ok(is_rewound)
         };
-        let is_rewound = tokio::select! {
+        let (is_rewound, origin) = tokio::select! {
             result = rebuild => result?,
             () = async { while self.confirm_incarnation(source).await {} } => return Ok(()),
         };
@@ -642,13 +653,19 @@ impl<'a> Agent<'a> {
             self.sync_failure_lsn = None;
             if is_rewound {
                 self.elector.record_rewind(source);
+            } else if !is_repair {
+                let status = self.peers[origin.member_index].as_ref();
+                let is_primary =
+                    status.is_some_and(|peer| matches!(peer.role, Role::Primary { .. }));
+                self.copied_primary = is_primary.then_some(origin);
             }
         }
         Ok(())
     }
 
     /// Stages a copy of `source` or, if that has an unreadable page or fails, of its standby.
-    async fn copy_data(&self, source: Incarnation) -> Result<()> {
+    /// Returns the member that was copied.
+    async fn copy_data(&self, source: Incarnation) -> Result<Incarnation> {
         let primary = self.peers[source.member_index].as_ref();
         let standby = self.peers.iter().flatten().find(|peer| {
             peer.role == Role::Standby { is_caught_up: true }
@@ -656,12 +673,13 @@ impl<'a> Agent<'a> {
                 && !peer.has_unreadable_page
         });
         let Some(standby) = standby.map(|standby| standby.incarnation) else {
-            return data::copy_data(self.context, source.member_index).await;
+            data::copy_data(self.context, source.member_index).await?;
+            return Ok(source);
         };
         // `pg_basebackup` does not verify a page whose damaged header has a high LSN.
         if !primary.is_some_and(|primary| primary.has_unreadable_page) {
             match data::copy_data(self.context, source.member_index).await {
-                Ok(()) => return Ok(()),
+                Ok(()) => return Ok(source),
                 Err(error) => tracing::warn!(%error, "cannot copy the primary"),
             }
         }
@@ -671,7 +689,7 @@ impl<'a> Agent<'a> {
             () = async { while self.confirm_incarnation(standby).await {} } => None,
         };
         if result.is_some() && self.confirm_incarnation(standby).await {
-            return Ok(());
+            return Ok(standby);
         }
         Err(PostgresError::ProgramFailed {
             program: "pg_basebackup".to_owned(),

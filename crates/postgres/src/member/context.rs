@@ -27,6 +27,8 @@ pub(super) const MEMBERS_FILE: &str = "run/members.crt";
 pub(super) const PASSWORD_FILE: &str = "run/password";
 /// The password in libpq's format.
 pub(super) const PASSFILE: &str = "run/passfile";
+/// Overrides a database's or role's default of `serializable`, with which a standby refuses every query.
+pub(super) const SESSION_OPTIONS: &str = r"-c default_transaction_isolation=read\ committed";
 
 pub(super) struct Context {
     pub(super) config: ReplicationConfig,
@@ -135,6 +137,7 @@ impl Context {
             ("PGSSLMODE", "verify-ca".to_owned()),
             ("PGSSLROOTCERT", self.format_path(MEMBERS_FILE)),
             ("PGCONNECT_TIMEOUT", "5".to_owned()),
+            ("PGOPTIONS", SESSION_OPTIONS.to_owned()),
         ]);
         command
     }

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::types::PgLsn;
-use tokio_postgres::{Client, NoTls, Row, Statement};
+use tokio_postgres::{Client, Config, NoTls, Row, Statement};
 
-use super::context::{Context, DATA_DIRECTORY};
+use super::context::{Context, DATA_DIRECTORY, SESSION_OPTIONS};
 use super::control_data::read_control_data;
 use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
@@ -108,6 +108,11 @@ impl Probe {
         is_stalled
     }
 
+    /// Returns whether recovery stays at one segment, and the server has accepted no connection.
+    pub(super) fn is_recovery_stalled(&self) -> bool {
+        !self.has_connected && self.stalled_probe_count >= STALLED_RECOVERY_PROBE_COUNT
+    }
+
     /// Makes the next probes terminate the WAL receiver, and report no position until it is gone.
     pub(super) fn request_detachment(&mut self) {
         self.detachment = Detachment::Requested;
@@ -165,7 +170,8 @@ impl Probe {
     ) -> Option<ServerState> {
         if self.connection.is_none() {
             let url = context.config.format_member_url(context.member_index);
-            let (client, connection) = tokio_postgres::connect(&url, NoTls).await.ok()?;
+            let mut config: Config = url.parse().ok()?;
+            let (client, connection) = config.options(SESSION_OPTIONS).connect(NoTls).await.ok()?;
             tokio::spawn(connection);
             let statement = client.prepare(PROBE_QUERY).await.ok()?;
             self.connection = Some((client, statement));

@@ -17,6 +17,7 @@ mod outages;
 mod processes;
 mod rebuild;
 mod recovery;
+mod refused_connections;
 mod replay_stalls;
 mod restore;
 mod retained_wal;

@@ -64,7 +64,7 @@ async fn wait_for_server(cluster: &Cluster, index: usize) {
     POLLER.wait_until("the server", is_available).await;
 }
 
-async fn assert_election(cluster: &Cluster) {
+pub async fn assert_election(cluster: &Cluster) {
     let election = cluster.wait_for_statuses("a primary", find_primary);
     let result = tokio::time::timeout(OBSERVATION_PERIOD, election).await;
     assert!(result.is_ok(), "no primary was elected");

@@ -148,7 +148,7 @@ impl Elector {
         self.status.has_unreadable_page = false;
     }
 
-    /// Records that the next server starts on data that was rewound to the history of `source`.
+    /// Records that this incarnation's data was rewound to, or copied from, the primary `source`.
     pub(crate) fn record_rewind(&mut self, source: Incarnation) {
         self.rewind_source = Some(source);
     }

@@ -1,0 +1,80 @@
+//! Intact standbys whose servers refuse the agent's connections or queries.
+
+use std::fs;
+
+use clonesafe_postgres::MEMBER_COUNT;
+use tokio_postgres::Client;
+
+use crate::cluster::{Cluster, POLLER};
+use crate::missing_position::assert_election;
+use crate::writer::start_writing;
+
+/// Returns a connection whose open transaction has more subtransactions than a snapshot can list.
+async fn overflow_subtransactions(cluster: &Cluster, primary: usize) -> Client {
+    let client = cluster.connect_member(primary).await;
+    let inserts = "SAVEPOINT step; INSERT INTO batch VALUES (1); RELEASE step;".repeat(70);
+    let statement = format!("BEGIN; CREATE TABLE batch (id int); {inserts}");
+    client.batch_execute(&statement).await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn copy_that_accepts_no_connection_streams_until_it_does() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
+    let client = overflow_subtransactions(&cluster, primary).await;
+    cluster.replace_disk(standby);
+    let log_offset = cluster.read_log(standby).len();
+    let is_streaming =
+        async || cluster.read_log(standby)[log_offset..].contains("started streaming");
+    POLLER.wait_until("the copy's stream", is_streaming).await;
+    for statement in ["COMMIT", "CHECKPOINT"] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_blocks_the_election()
+{
+    let (mut cluster, _writer, [primary, first, second]) = start_writing("").await;
+    let _transaction = overflow_subtransactions(&cluster, primary).await;
+    let client = cluster.connect_member(primary).await;
+    cluster.kill_member(first);
+    cluster.kill_member(second);
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    cluster.kill_all_members();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    cluster
+        .wait_for_reason(primary, "accepts no connection")
+        .await;
+    assert_election(&cluster).await;
+}
+
+#[tokio::test]
+async fn members_restart_with_a_serializable_default() {
+    let (mut cluster, _writer, [primary, ..]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    let statement = "ALTER DATABASE postgres SET default_transaction_isolation = serializable";
+    client.batch_execute(statement).await.unwrap();
+    cluster.kill_all_members();
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    cluster.wait_until_healthy().await;
+}
+
+/// PostgreSQL starts no standby with a lower limit than its primary had.
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_members_do_not_start_with_fewer_worker_processes() {
+    let (mut cluster, _writer, _) = start_writing("").await;
+    cluster.kill_all_members();
+    for index in 0..MEMBER_COUNT {
+        let path = cluster
+            .get_directory(index)
+            .join("data/postgresql.auto.conf");
+        fs::write(path, "max_worker_processes = 4").unwrap();
+        cluster.start_member(index);
+    }
+    cluster.wait_for_reason(0, "exits at each start").await;
+    assert_election(&cluster).await;
+}

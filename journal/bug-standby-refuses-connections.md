@@ -1,0 +1,24 @@
+# An intact member whose server refused the agent never returned
+
+**Found by** the model tester for the core. A member needs a position to vote or to follow a primary, and gets it from a query on its server, which always starts as a standby.
+Nothing was lost in any of these. The tests are in `failover::refused_connections`.
+
+| Trigger | Cause | Result |
+|---|---|---|
+| A disk is replaced while functions run over 64 writes for each request. The member made five copies in 120 s. | The checkpoint's list of running transactions has overflowed, so the server accepts no connection until it replays a later one. The member waited for a position before it streamed. | Fixed. After 5 s, a direct copy of the current primary streams without a position, as rewound data does (`copy_that_accepts_no_connection_streams_until_it_does`). |
+| The database's default isolation level is `serializable`. No restarted member returned. | A standby refuses every query at that level. | Fixed. The agent's sessions set their own level (`members_restart_with_a_serializable_default`). Patroni's do not, so the agent acts in its place, 5 s later. |
+| All members stop within about 15 s of a short checkpoint under the first row's load, or of the end of a longer such transaction. | The former primary has the most WAL and no later list. | Open. `status` now gives a reason (`known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_blocks_the_election`). |
+| `max_worker_processes` is lowered. | A standby needs at least its last primary's value. | Open (`known_issue_members_do_not_start_with_fewer_worker_processes`). Fixed values on the command line would override those that operators have raised, and stop their members instead. |
+
+The first fix is safe because a base backup of a primary has only that primary's WAL. It applies only while the same incarnation leads, and not to a repair or a copy of a standby.
+
+## Options for the open election
+
+None was implemented.
+
+| Option | Verdict |
+|---|---|
+| The member replays its WAL on a copy of a peer | The copy starts at the last checkpoint that the peer has replayed, which is normally the same one. |
+| A shutdown checkpoint in single-user mode | It writes to the old timeline. On an old disk, two members would then have different WAL under one timeline ID. |
+| It votes as an empty member | That loses commits beside one old disk. The operator can choose it, by emptying the directory. |
+| It takes its position from the WAL files, and is promoted without a connection | Left to try. It would lead without the checks that follow replay: the flushed LSN, pages that are newer than the WAL, and orphaned files, of which the last two need the catalog. |
