@@ -11,7 +11,7 @@
 | A read error of 1 s ended the recovery, and 80 of 100 payments were paid again. Refused data also passed once the missing segment was supplied. | After the recovery, both look like an archive that has grown, as it does under a trial restore. | A binary search records the archive's end before the recovery, and a refusal records the later WAL that it has found. The data must reach that LSN. |
 | The tester of that fix started the outage during the search, and also lost a last segment of one page. | A failed probe ended the search, and a recovery can end exactly at a page's LSN. | The search runs twice, with the fetch of a known file after each. The recorded LSN is past the segment's start, unless its first record can be incomplete: the next tester got a false refusal for a crashed server's last segment. |
 | One failed call for the newest history file selected an earlier timeline. | The file counted as absent. | The next 32 timelines are probed a second time, and a listed file that cannot be fetched refuses the restore. |
-| So did a history file that was lost, or for which every call failed. | The same. | Before the recovery, the archive's last segment and its successor are probed on those 32 timelines. One without a history file refuses the restore. |
+| So did a history file that was lost, or for which every call failed. | The same. | Before the recovery, the archive's last segment and its successor are probed on those 32 timelines, and so is the newest listed segment of a later timeline. One without a history file refuses the restore. |
 | Damage within the archive's last page ended the recovery without an error. | No later page showed more WAL. | A later record with a valid checksum does too. A segment that the server has completed ends with such a record. |
 | After `max_connections` was raised, `up` paused its recovery for good, and a restored member exited at each start. | A hot standby needs its primary's limits, and a member's value is fixed. | `up` recovers with `hot_standby` off, and `accept-data-loss` with the members' value. |
 
@@ -32,4 +32,4 @@ A later file alone is no evidence: operators copy the last segments from `pg_wal
   (`last_segment_that_was_copied_before_its_end_is_restored`, and `known_issue_damage_with_no_valid_record_after_it_is_undetected`).
 - **Failures with a status of at most 125 for a timeline's history file and for its segments** hide it, if the archive cannot be listed. By PostgreSQL's contract, that status says that
   the file is absent, so every answer equals that of an archive without the timeline (`known_issue_failures_for_every_file_of_a_timeline_hide_it_without_a_listing`).
-  The history file alone is enough if the timeline is over 32 after the last known one, or if its segments end before that one's.
+  The history file alone is enough there if the timeline is over 32 after the last known one, or if its segments end before that one's.

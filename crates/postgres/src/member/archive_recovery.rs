@@ -16,6 +16,7 @@ use super::context::DATA_DIRECTORY;
 use super::control_data::{ControlData, parse_control_data};
 use super::identity::is_seed;
 use super::timeline::parse_history;
+use super::wal_files::SEGMENT_NAME_LENGTH;
 use crate::account::Account;
 use crate::election::History;
 use crate::error::{IoContext, PostgresError, Result};
@@ -147,8 +148,8 @@ impl ArchiveRecovery {
         Ok(is_selected.then_some(target_timeline))
     }
 
-    /// Refuses an archive that continues after the segment `last_number` on a timeline whose history file
-    /// is lost, or which `restore_command` keeps failing to fetch.
+    /// Refuses an archive that continues on a timeline whose history file is lost, or which `restore_command`
+    /// keeps failing to fetch. Without a listing, it probes the segment `last_number` and its successor.
     fn check_later_segments(&self, start: &RecoveryPosition, last_number: u64) -> Result<()> {
         let known_timeline = start.target_timeline;
         let timeline_count = self.get_max_skipped_count().min(CONFIRMED_TIMELINE_COUNT);
@@ -157,7 +158,23 @@ impl ArchiveRecovery {
             [last_number, last_number + 1]
                 .map(|number| format_segment_name(timeline, number, &start.control_data))
         };
-        let names = Vec::from_iter(timelines.flat_map(format_names));
+        let mut names = Vec::from_iter(timelines.flat_map(format_names));
+        // Segments from before the backup can outlast their history file.
+        let first_number = start.lsn / start.control_data.wal_segment_bytes;
+        let first_name = format_segment_name(known_timeline, first_number, &start.control_data);
+        let find_later_name = |file_name: &String| {
+            let name = file_name.get(..SEGMENT_NAME_LENGTH)?;
+            u128::from_str_radix(name, 16).ok()?;
+            (name[..8] > first_name[..8] && name[8..] >= first_name[8..]).then(|| name.to_owned())
+        };
+        if timeline_count > 1 {
+            names.extend(
+                self.list_archive()?
+                    .iter()
+                    .filter_map(find_later_name)
+                    .max(),
+            );
+        }
         let Some(index) = self.fetch_files(&names)?.iter().position(Option::is_some) else {
             return Ok(());
         };

@@ -250,6 +250,17 @@ async fn timeline_whose_history_file_is_never_fetched_is_refused() {
 }
 
 #[tokio::test]
+async fn listed_segment_of_a_distant_timeline_without_a_history_file_is_refused() {
+    let backup = Backup::create_backup(3).await;
+    backup.switch_timeline(1, 0x40);
+    fs::remove_file(backup.get_path("archive/00000040.history")).unwrap();
+    assert_refusal(
+        backup.restore_backup(DIRECTORY_COMMAND).await,
+        "00000040.history",
+    );
+}
+
+#[tokio::test]
 async fn long_gap_in_a_directory_is_refused() {
     let backup = Backup::create_backup(68).await;
     backup.remove_segments(1..67);
