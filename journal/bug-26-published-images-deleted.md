@@ -51,7 +51,7 @@ The restore's time alone would survive a restart or failover, but also a copy of
 The tester of this fix restored an early backup on the current store, claimed it, and then restored a later one. The first restore had revoked an old version and erased the objects
 that it shared with the current one. Such a version's remaining objects now stay for a day. `up`'s own call of `accept_restore` had also voided the operator's claim, and now keeps it.
 The model tester for the operator's tools found that it also kept the claim of an earlier restore, which every later backup has, so a trial that skipped step 3 erased 79 live objects. It now keeps a claim only
-if `accept_restore` ran after the first start on this data (`up_claims_a_linked_store_only_if_the_operator_has`).
+if `accept_restore` ran after the first start on this data (`up_claims_a_linked_store_only_if_the_operator_has`). It also claims its own store after the restore of a stopped copy, which it had missed.
 
 The manual's `cp -a` exited 1 when a temporary file vanished. Expired files vanish too, so no naming helps; the manual now uses `tar`, whose status tells that from an error.
 

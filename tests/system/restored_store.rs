@@ -229,6 +229,20 @@ async fn up_claims_a_linked_store_only_if_the_operator_has() {
     }
 }
 
+#[tokio::test]
+async fn up_claims_its_own_store_after_the_restore_of_a_copy() {
+    let mut cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "app").await;
+    accept_restore(&cluster).await;
+    cluster.restart_nodes().await;
+    let query = "SELECT count(*) FROM clonesafe.image_store WHERE claimed_restore_us > 0";
+    assert_eq!(
+        cluster.query_count(query).await,
+        1,
+        "the store is not claimed"
+    );
+}
+
 /// Stops the cluster, runs `use_original` after a copy of its database, and starts it on that copy.
 async fn return_to_copy(cluster: &mut Cluster, use_original: impl AsyncFnOnce(&Cluster)) {
     cluster.stop_nodes();

@@ -178,10 +178,17 @@ pub async fn accept_pending_restore(
         let is_claimed =
             identity.is_claimed && (start_time..=SystemTime::now()).contains(&restore_time);
         database.accept_restore().await?;
-        if is_claimed || (!has_bucket && has_own_store(directory)) {
+        if is_claimed {
             database.claim_store().await?;
         }
         fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    // The operator can also have accepted a copy of a stopped directory, which has no marker.
+    if !has_bucket && has_own_store(directory) {
+        let identity = database.load_store_identity().await?;
+        if identity.is_restored && !identity.is_claimed {
+            database.claim_store().await?;
+        }
     }
     Ok(())
 }
