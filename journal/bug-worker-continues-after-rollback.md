@@ -28,6 +28,8 @@ It also notes which threads and tasks wait in a queue's `get` when a handler beg
 | Count Tokio's tasks | tokio-postgres spawns one for each connection, and sqlx one for each return to the pool, so every request would end its worker. |
 | Close a connection whose block is open at the request's end | One that has written is failed already, and bytes in flight stay with their request. One that has only read is the normal state of psycopg without autocommit. A job between two blocks has neither. |
 | Terminate whenever any other thread exists | Every function with a metrics thread would resume for each request. |
+| Treat a thread in `Event.wait` as an idle consumer, which must return to that call | Built as a prototype. No job that an event had started reached a later request. But a thread that waits once for its start and then loops needed 6 workers for 6 requests instead of 1, and the job of a thread that polls a list still reached later requests. |
+| Count a worker's threads in the host | Not built. Tokio starts the threads of its blocking pool on demand and keeps them, and a task is no thread. |
 
 **Test.** `sql::background_work` and `sql::session_state::worker_terminates_if_its_writes_are_rolled_back`.
 
@@ -37,5 +39,9 @@ It also notes which threads and tasks wait in a queue's `get` when a handler beg
 The host cannot detect it. Take one program whose first request leaves a job that writes during the second, and one whose second request hands the same job to the same thread and waits for it. Both send the same bytes on the
 same connections at the same times, and their threads are in the same system calls. Only the program knows which request caused the job. Tokio has no stable way to list tasks or to tell a driver's from a handler's.
 
+A consumer that is busy for over 1 s costs its worker although its job may send no SQL, as a model tester's batcher showed with 20 workers for 20 requests. Two jobs that sleep for 2 s, of which one then writes, are the same until that write.
+It arrives on a connection that the handler shares, and the kernel does not say which thread sent it. Pausing the consumer during later handlers would deadlock one that waits for its queue or its lock, and waiting
+for it would withhold the worker for longer than a resume takes. A task whose loop runs on another thread had no such second, and cost its worker even for a short job. It now has.
+
 For the same reason, a worker without a report cannot survive an error, so a handler that fails once in each new worker fails every request. The Rust SDK cannot send one: a driver's connection is a task, and a synchronous driver has a
-runtime of its own. `sql::background_work` has a test for each.
+runtime of its own. `sql::background_work` has a test for each, for a thread under `awslambdaric`, and for the busy consumer.

@@ -3,6 +3,7 @@
 use super::*;
 
 mod greenlets;
+mod jobs;
 
 /// A request with `starts` leaves work behind, which writes once a later request wakes it.
 const SOURCE: &str = r#"
@@ -117,6 +118,11 @@ async fn start_cluster_with_options(options: FunctionOptions<'_>) -> Cluster {
         "hedge = false\nhandler_timeout = '60s'\nclone_check.enabled = false\n{setting}\n[sql]"
     );
     let directory = cluster.write_python_function("leftover", &source, &settings);
+    if setting.starts_with("command") {
+        // A manifest cannot have both `command` and `handler`.
+        let manifest = format!("name = 'leftover'\nruntime = 'python'\n{settings}");
+        std::fs::write(directory.join("function.toml"), manifest).unwrap();
+    }
     if !requirement.is_empty() {
         std::fs::write(directory.join("requirements.txt"), requirement).unwrap();
     }
@@ -220,6 +226,62 @@ async fn job_for_an_earlier_consumer_does_not_write_in_the_next_request() {
 async fn known_issue_earlier_thread_that_an_event_wakes_writes_in_the_next_request() {
     let cluster = start_leftover_cluster(true).await;
     check_next_request(&cluster, json!({"starts": "order"})).await;
+}
+
+#[tokio::test]
+async fn worker_survives_a_short_job_for_a_task_on_another_thread() {
+    let statement = "thread_loop, thread_jobs = asyncio.new_event_loop(), asyncio.Queue()
+has_job = threading.Event()
+async def consume_jobs():
+    while True:
+        job = await thread_jobs.get()
+        has_job.set()
+        await asyncio.sleep(0.5)
+        job()
+def submit_job(job):
+    thread_loop.call_soon_threadsafe(thread_jobs.put_nowait, job)
+    has_job.wait()
+    has_job.clear()
+consumer = thread_loop.create_task(consume_jobs())
+thread_loop.run_until_complete(asyncio.sleep(0))
+threading.Thread(target=thread_loop.run_forever, daemon=True).start()
+STARTERS.update(job=lambda: submit_job(write_table), short_job=lambda: submit_job(is_done.set))";
+    let options = FunctionOptions {
+        statement,
+        ..Default::default()
+    };
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": "job"})).await;
+    wait_until("a worker survives a short job", async || {
+        check_next_request(&cluster, json!({"starts": "short_job"})).await
+    })
+    .await;
+}
+
+/// Until the job ends, the runtime cannot tell it from one that sends SQL.
+#[tokio::test]
+#[should_panic(expected = "the worker was terminated")]
+async fn known_issue_worker_survives_no_long_job_without_sql() {
+    let options = FunctionOptions {
+        has_consumer: true,
+        statement: "STARTERS['job'] = lambda: jobs.put(lambda: is_awake.wait() and is_done.set())",
+        ..Default::default()
+    };
+    let cluster = start_cluster_with_options(options).await;
+    let is_kept = check_next_request(&cluster, json!({"starts": "job"})).await;
+    assert!(is_kept, "the worker was terminated");
+}
+
+#[tokio::test]
+#[should_panic(expected = "an earlier request's work has written in a later request")]
+async fn known_issue_thread_of_an_unmodified_runtime_writes_in_the_next_request() {
+    let options = FunctionOptions {
+        requirement: "awslambdaric==4.2.3",
+        setting: "command = ['python3', '-m', 'awslambdaric', 'app.handler']",
+        ..Default::default()
+    };
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": "thread"})).await;
 }
 
 /// The host has the same evidence from every runtime that sends no report.

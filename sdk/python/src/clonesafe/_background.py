@@ -14,11 +14,12 @@ import weakref
 from typing import Any
 
 from ._consumers import list_busy_consumers
-from ._greenlets import list_greenlets, track_late_imports
+from ._greenlets import list_greenlets, start_pending_links, track_late_imports
+from ._jobs import list_jobs, track_running_futures
 
 _COMPLETION_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.001
-# Their threads and tasks run no statement of their own. A pool's jobs count as futures or tasks.
+# Their threads and tasks run no statement of their own. A pool's jobs are listed separately.
 _POOL_MODULES = ("anyio.", "concurrent.futures.thread", "psycopg_pool.", "sentry_sdk.", "tqdm.")
 _WAITER_MODULES = ("asyncio.locks", "asyncio.queues", "psycopg_pool.")
 # Some of their tasks or callbacks cannot be listed.
@@ -46,6 +47,7 @@ def track_work() -> None:
         future.add_done_callback(_futures.discard)
         return future
 
+    track_running_futures()
     _track_loops(asyncio.BaseEventLoop)
     asyncio.AbstractEventLoop.__init_subclass__ = classmethod(track_uvloop)  # type: ignore[method-assign,assignment]
     concurrent.futures.ThreadPoolExecutor.submit = submit_tracked  # type: ignore[method-assign]
@@ -63,13 +65,13 @@ def _track_loops(loop_type: Any) -> None:
 
 
 def list_work(package_name: str) -> set[object]:
-    """Return the unfinished threads, greenlets, futures, tasks and callbacks outside pools.
+    """Return the unfinished threads, greenlets, jobs, tasks and callbacks outside pools.
 
     A callback counts if it is defined in `package_name` or will start a coroutine. Libraries
     schedule others all the time.
     """
     work: set[object] = {future for future in list(_futures) if not future.done()}
-    work.update(list_greenlets())
+    work.update(list_greenlets(), list_jobs())
     for thread in threading.enumerate():
         target = getattr(thread, "_target", None) or type(thread)
         is_pool_thread = str(getattr(target, "__module__", "")).startswith(_POOL_MODULES)
@@ -105,9 +107,14 @@ def create_report(
     When the handler began, `earlier_work` existed and `consumers` were idle.
     """
     track_late_imports()
+    start_pending_links()
     work = list_work(package_name)
     if (work - earlier_work or consumers) and not has_failed:
         _wait_for_threads(work - earlier_work, consumers)
+        work = list_work(package_name)
+    elif work - earlier_work and not any(map(_is_pending_future, work - earlier_work)):
+        # A pool's thread delivers a result shortly before its job counts as finished.
+        _wait_for_jobs(work - earlier_work, time.monotonic() + _COMPLETION_TIMEOUT_S)
         work = list_work(package_name)
     if work - earlier_work or list_busy_consumers(consumers):
         return "Clonesafe-Background-Work: running\r\n"
@@ -123,13 +130,26 @@ def _wait_for_threads(work: set[object], consumers: dict[object, Any]) -> None:
     time.sleep(0)
     futures = [item for item in work if isinstance(item, concurrent.futures.Future)]
     concurrent.futures.wait(futures, _COMPLETION_TIMEOUT_S)
+    _wait_for_jobs(work, deadline)
     for item in work:
         if isinstance(item, threading.Thread) and not item.daemon and item.is_alive():
             item.join(deadline - time.monotonic())
-    while time.monotonic() < deadline and any(
-        isinstance(item, threading.Thread) for item in list_busy_consumers(consumers)
-    ):
+    while time.monotonic() < deadline and any(map(_is_running, list_busy_consumers(consumers))):
         time.sleep(_POLL_INTERVAL_S)
+
+
+def _wait_for_jobs(work: set[object], deadline: float) -> None:
+    while time.monotonic() < deadline and not work.isdisjoint(list_jobs()):
+        time.sleep(_POLL_INTERVAL_S)
+
+
+def _is_pending_future(item: object) -> bool:
+    return isinstance(item, concurrent.futures.Future) and not item.done()
+
+
+def _is_running(consumer: Any) -> bool:
+    """Return whether `consumer` is a thread, or a task whose loop runs on another thread."""
+    return isinstance(consumer, threading.Thread) or consumer.get_loop().is_running()
 
 
 def _list_open_loops() -> list[Any]:

@@ -38,6 +38,9 @@ def _find_awaited_queue(item: object) -> Any:
             return caller.f_locals["self"]
     elif isinstance(item, asyncio.Task):
         coroutine: Any = item.get_coro()
+        # On another thread, it may have removed a job without having left `get`.
+        if getattr(coroutine, "cr_running", False):
+            return None
         while task_frame := getattr(coroutine, "cr_frame", None):
             if task_frame.f_code is asyncio.Queue.get.__code__:
                 return task_frame.f_locals["self"]

@@ -7,18 +7,36 @@ const GEVENT: FunctionOptions = FunctionOptions {
     requirement: "gevent==26.9.0",
     prelude: "import gevent.monkey\ngevent.monkey.patch_all()",
     statement: "import gevent.pool
+import greenlet
+from gevent import spawn_raw
 def repeat(): gevent.spawn_later(0.001, repeat)
-repeat()
+def repeat_raw(): time.sleep(0.001), spawn_raw(repeat_raw)
+def repeat_link(_): time.sleep(0.001), gevent.spawn(int).link(repeat_link)
+repeat(), spawn_raw(repeat_raw), gevent.spawn(int).link(repeat_link)
+events = []
+greenlet.settrace(lambda event, greenlets: events.append(event))
+def join_linked_greenlet(callback):
+    source = gevent.Greenlet(int)
+    source.link(callback)
+    source.start()
+    source.join()
 def finish_work():
     started_kinds.clear()
     gevent.spawn_later(3600, write_table).kill()
     gevent.pool.Pool(2).map(time.sleep, [0.01] * 4)
     gevent.get_hub().threadpool.apply(int)
+    events.clear()
+    has_linked = threading.Event()
+    spawn_raw(int), join_linked_greenlet(lambda _: time.sleep(0) or has_linked.set())
+    has_linked.wait()
+    assert events, 'the tracer of the function was not called'
 STARTERS.update(
     spawn=lambda: gevent.spawn(write_table),
     delayed=lambda: gevent.spawn_later(0.1, write_table),
     nested=lambda: gevent.spawn(gevent.spawn, write_table).join(),
-    raw=lambda: gevent.spawn_raw(write_table),
+    raw=lambda: spawn_raw(write_table),
+    link=lambda: join_linked_greenlet(lambda _: write_table()),
+    link_spawn=lambda: join_linked_greenlet(lambda *_: gevent.spawn(write_table)),
     finished=finish_work,
 )",
     setting: "",
@@ -81,8 +99,50 @@ STARTERS['spawn'] = spawn_greenlet";
 }
 
 #[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_raw_greenlet_writes_in_the_next_request() {
+async fn raw_greenlet_does_not_write_in_the_next_request() {
     let cluster = start_cluster_with_options(GEVENT).await;
     check_next_request(&cluster, json!({"starts": "raw"})).await;
+}
+
+#[tokio::test]
+async fn link_callback_does_not_write_in_the_next_request() {
+    let cluster = start_cluster_with_options(GEVENT).await;
+    for kind in ["link", "link_spawn"] {
+        check_next_request(&cluster, json!({"starts": kind})).await;
+    }
+}
+
+/// Without monkey patching, the hub does not run between the handler's return and the report.
+#[tokio::test]
+async fn pending_link_callback_does_not_write_in_the_next_request() {
+    let statement = "import gevent, gevent.event
+is_awake, is_done = gevent.event.Event(), gevent.event.Event()
+def link_finished_greenlet():
+    source = gevent.spawn(int)
+    source.join()
+    source.link(lambda _: write_table())
+STARTERS['link'] = link_finished_greenlet";
+    let options = FunctionOptions {
+        prelude: "",
+        statement,
+        ..GEVENT
+    };
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": "link"})).await;
+}
+
+#[tokio::test]
+async fn raw_greenlet_of_a_handler_that_imports_eventlet_does_not_write_in_the_next_request() {
+    let statement = "def spawn_greenlet():
+    import eventlet
+    eventlet.spawn_n(write_table)
+    is_done.wait = eventlet.sleep
+STARTERS['spawn'] = spawn_greenlet";
+    let options = FunctionOptions {
+        prelude: "",
+        statement,
+        ..EVENTLET
+    };
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": "spawn"})).await;
 }
