@@ -93,4 +93,4 @@ Other code that computes the call's number can still be interrupted (`interrupte
 In format 1, a writable mapping that extends beyond the end of a deleted and closed file is taken for anonymous memory, and a discard zeroes it (`released_workers.rs`). No rule is right for it:
 0.1.0 stores such a mapping and an arena with the same written prefix as identical records, keeps no trace of a deleted file, and does not store the time of `/tmp` itself. Denying the call returns old data as zeros under snmalloc.
 Ending the worker is never wrong, but would end the workers of every such image whose allocator purges its arena, which serve correctly today. The call always failed under 0.1.0, so no program that worked there needs the file's bytes back.
-Those images keep the denial for the mappings above. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.
+Those images keep the denial for the mappings above, which the same file tests. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.

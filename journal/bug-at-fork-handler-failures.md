@@ -12,6 +12,6 @@ Failing on every exception would refuse OpenTelemetry, whose handlers, as we rec
 Failing only on `OSError` would miss a driver that raises its own type.
 
 Running all parent handlers would release a lock twice. The first version released a lock that was still held, and a model tester showed that a child handler's new thread can be the holder. Python keeps three separate lists, so only a bound method shows which handlers belong together.
-A pair of plain functions that pauses a thread **is still open**: use a before-checkpoint and an after-restore hook.
+A pair of plain functions that pauses a thread **is still open** (`known_issue_plain_function_leaves_threads_paused`). One parent function resumes a thread and another releases a lock that the child handler has released, and only running it shows which. Use a before-checkpoint and an after-restore hook.
 
 **Tests.** `tests/system/at_fork_handlers.rs`. **Cost.** A function whose child handler raises no longer deploys.

@@ -60,6 +60,21 @@ def handler(event, context): return {'is_set': is_running.is_set(), 'is_held': l
 }
 
 #[tokio::test]
+#[should_panic(expected = "the event that pauses the threads is still clear")]
+async fn known_issue_plain_function_leaves_threads_paused() {
+    const SOURCE: &str = "import os, threading
+is_running = threading.Event()
+os.register_at_fork(before=lambda: is_running.clear(), after_in_parent=lambda: is_running.set())
+is_running.set()
+def handler(event, context): return is_running.is_set()";
+    assert_eq!(
+        deploy_and_invoke(SOURCE).await,
+        true,
+        "the event that pauses the threads is still clear"
+    );
+}
+
+#[tokio::test]
 async fn thread_pool_of_multiprocessing_terminates_in_a_worker() {
     const SOURCE: &str = "import multiprocessing.pool, threading
 pool = multiprocessing.pool.ThreadPool(2)

@@ -45,6 +45,29 @@ async fn rust_generator_that_a_restore_cannot_reseed_is_refused() {
     assert!(repeats.contains("table/first"), "a key has changed");
 }
 
+async fn check_distinct_row(command: &str, settings: &str, row_name: &str) {
+    let builder = Cluster::create_builder().set_host_count(1);
+    let cluster = builder.start_cluster().await;
+    (try_deploy_rust(&cluster, command, settings).await).assert_success();
+    let repeats = list_repeating_rows(&cluster, "rust").await;
+    assert!(!repeats.contains(row_name), "{row_name} repeats");
+}
+
+#[tokio::test]
+#[should_panic(expected = "large_counter/first repeats")]
+async fn known_issue_chacha_generator_with_a_large_counter_and_no_output_repeats() {
+    let settings = "env.EXTRA_STATE = 'large_counter'";
+    check_distinct_row("true", settings, "large_counter/first").await;
+}
+
+/// Polars and Arrow, and `bson` and `xid` in a library, are also found only by their symbols.
+#[tokio::test]
+#[should_panic(expected = "thread_fastrand/first repeats")]
+async fn known_issue_generator_that_needs_a_symbol_repeats_in_a_stripped_file() {
+    // The executable also has `bson`, for which it would be refused.
+    check_distinct_row("strip", "reseeds_itself = true", "thread_fastrand/first").await;
+}
+
 #[tokio::test]
 async fn record_with_the_bytes_of_a_new_generator_is_kept_in_a_process_without_rust() {
     const SOURCE: &str = "import hashlib, mmap, os

@@ -70,6 +70,17 @@ async fn known_issue_released_image_zeroes_a_long_mapping_of_a_deleted_and_close
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "a discard of anonymous memory has failed")]
+async fn known_issue_released_image_denies_a_discard_of_a_fully_written_mapping() {
+    let statement = "regions['arena'].write(b'x' * 6 * LENGTH)";
+    let results = discard_in_released_image(statement).await;
+    assert_eq!(
+        results["arena"][0], 0,
+        "a discard of anonymous memory has failed"
+    );
+}
+
 /// The released command line bundles the released SDK.
 #[tokio::test]
 async fn function_with_the_released_python_sdk_deploys_and_is_distinct() {

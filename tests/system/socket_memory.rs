@@ -115,6 +115,18 @@ async fn sockets_of_a_worker_are_bounded_and_counted() {
     tokio::join!(check_bounds, check_shortage, check_negative_control);
 }
 
+/// Deploys `source` as the function `queues`, with 32 MiB and no cgroups.
+async fn start_polled_cluster(source: &str) -> Cluster {
+    let builder = Cluster::create_builder().set_host_count(1);
+    let cluster = builder.add_arguments(&["--no-cgroups"]).drop_privileges();
+    let cluster = cluster.start_cluster().await;
+    let settings = "memory_mib = 32\nhedge = false\nhandler_timeout = '60s'\n\
+                    max_invocations_per_worker = 1\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("queues", source, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    cluster
+}
+
 async fn check_polled_queues(family: &str) {
     const SOURCE: &str = "import socket, time
 listener = socket.create_server(('127.0.0.1', 0))
@@ -127,13 +139,7 @@ def handler(event, context):
     for pair in pairs:
         pair[0].send(bytes(event['length']), socket.MSG_DONTWAIT)
     time.sleep(2.5)";
-    let builder = Cluster::create_builder().set_host_count(1);
-    let cluster = builder.add_arguments(&["--no-cgroups"]).drop_privileges();
-    let cluster = cluster.start_cluster().await;
-    let settings = "memory_mib = 32\nhedge = false\nhandler_timeout = '60s'\n\
-                    max_invocations_per_worker = 1\nclone_check.enabled = false";
-    let directory = cluster.write_python_function("queues", SOURCE, settings);
-    cluster.deploy_directory(directory, &[]).await;
+    let cluster = start_polled_cluster(SOURCE).await;
     let client = cluster.get_client();
     let is_killed = || (cluster.read_log("host-0")).contains("its memory limit of 32 MiB");
     let create_payload = |length: u32| json!({"family": family, "length": length});
@@ -150,4 +156,27 @@ def handler(event, context):
 #[tokio::test]
 async fn queued_bytes_count_toward_the_polled_memory_limit() {
     tokio::join!(check_polled_queues("unix"), check_polled_queues("tcp"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "a worker has held more than its memory limit")]
+async fn known_issue_unaccepted_connections_do_not_count_toward_the_polled_memory_limit() {
+    const SOURCE: &str = "import socket, time
+def handler(event, context):
+    listeners, byte_count = [], 0
+    for index in range(400):
+        listeners.append(socket.create_server(f'/tmp/{index}', family=socket.AF_UNIX))
+        with socket.socket(socket.AF_UNIX) as client:
+            client.connect(f'/tmp/{index}')
+            byte_count += client.send(bytes(256 << 10), socket.MSG_DONTWAIT)
+    time.sleep(2.5)
+    return byte_count";
+    let cluster = start_polled_cluster(SOURCE).await;
+    let client = cluster.get_client();
+    let response = client.invoke_until_acknowledged("queues", "request", "{}");
+    let byte_count = response.await.parse_json().as_u64().unwrap();
+    assert!(
+        byte_count <= 32 << 20,
+        "a worker has held more than its memory limit: {byte_count} bytes"
+    );
 }

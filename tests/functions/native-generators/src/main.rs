@@ -153,6 +153,11 @@ fn create_unproven_state(name: &str) -> Option<Draw> {
             generator.set_word_pos(0);
             Some(store_generator!(generator))
         }
+        "large_counter" => {
+            let mut generator = rand_chacha_0_10::ChaCha20Rng::from_seed(rand_0_9::random());
+            generator.set_word_pos(0x0123_4567_89ab_cdef << 4);
+            Some(store_generator!(generator))
+        }
         "large_stream" => {
             let mut generator = ChaCha20Rng::from_os_rng();
             generator.set_stream(1000);
