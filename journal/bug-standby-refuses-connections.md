@@ -7,10 +7,13 @@ Nothing was lost in any of these. The tests are in `failover::refused_connection
 |---|---|---|
 | A disk is replaced while functions run over 64 writes for each request. The member made five copies in 120 s. | The checkpoint's list of running transactions has overflowed, so the server accepts no connection until it replays a later one. The member waited for a position before it streamed. | Fixed. After 5 s, a direct copy of the current primary streams without a position, as rewound data does (`copy_that_accepts_no_connection_streams_until_it_does`). |
 | The database's default isolation level is `serializable`. No restarted member returned. | A standby refuses every query at that level. | Fixed. The agent's sessions set their own level (`members_restart_with_a_serializable_default`). Patroni's do not, so the agent acts in its place, 5 s later. |
-| All members stop within about 15 s of a short checkpoint under the first row's load, or of the end of a longer such transaction. | The former primary has the most WAL and no later list. | Open. `status` now gives a reason (`known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_blocks_the_election`). |
+| All members are shut down under the first row's load, the standbys first. | Both standbys restart from such a checkpoint, and each waited for the other's vote before it voted by its WAL files. | Fixed. A member in recovery needs only a peer that has replayed its WAL (`two_standbys_that_accept_no_connection_vote_for_the_former_primary`). Both then copy the primary. |
+| All members lose power within about 15 s of a short checkpoint under the first row's load, or of the end of a longer such transaction. | The former primary has the most WAL and no later list. | Open. `status` now gives a reason (`known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_blocks_the_election`). |
 | `max_worker_processes` is lowered. | A standby needs at least its last primary's value. | Open (`known_issue_members_do_not_start_with_fewer_worker_processes`). Fixed values on the command line would override those that operators have raised, and stop their members instead. |
 
 The first fix is safe because a base backup of a primary has only that primary's WAL. It applies only while the same incarnation leads, and not to a repair or a copy of a standby.
+A vote by WAL files still counts only in a quorum of all three, and ranks below a peer that has that WAL, however many members cast one
+(`no_commit_is_lost_when_several_members_in_recovery_vote_by_their_wal_files` in the election's simulation).
 
 ## Options for the open election
 

@@ -57,6 +57,8 @@ struct Simulation {
     has_unreadable_pages: bool,
     /// If servers can fail at their start or hang, how many records their members overlook in the WAL files.
     overlooked_record_count: Option<usize>,
+    /// Whether a server without a position stays in recovery, instead of exiting.
+    has_stalled_recoveries: bool,
     /// If data can count as damaged, whether its member knows that it has WAL.
     retains_damaged_wal: Option<bool>,
     members: Vec<Member>,
@@ -171,6 +173,7 @@ impl Simulation {
             has_incomplete_rewinds: false,
             has_unreadable_pages: false,
             overlooked_record_count: None,
+            has_stalled_recoveries: false,
             retains_damaged_wal: None,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
@@ -202,11 +205,16 @@ impl Simulation {
                 lsn: disk.wal.len().saturating_sub(count).max(1) as u64,
             });
         member.elector.set_wal_end(wal_end);
-        let action = member.elector.run_step(
-            &member.probe_server(),
-            &member.peers,
-            Duration::from_millis(100),
-        );
+        let server = match member.probe_server() {
+            ServerState::Broken if self.has_stalled_recoveries => ServerState::Recovering {
+                segment: 0,
+                is_incomplete: false,
+            },
+            server => server,
+        };
+        let action = member
+            .elector
+            .run_step(&server, &member.peers, Duration::from_millis(100));
         member.replay_probe_count = member.replay_probe_count.saturating_sub(1);
         if member.elector.get_status().is_trusted && self.damaged_index == Some(index) {
             self.damaged_index = None;
@@ -489,7 +497,11 @@ fn no_commit_is_lost_when_members_with_unreadable_pages_are_replaced() {
 }
 
 fn run_with_broken_servers(seed: u64, overlooked_record_count: usize) -> Simulation {
-    let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+    let simulation = Simulation::new(seed, SAFEGUARDS, true);
+    run_without_positions(simulation, overlooked_record_count)
+}
+
+fn run_without_positions(mut simulation: Simulation, overlooked_record_count: usize) -> Simulation {
     simulation.overlooked_record_count = Some(overlooked_record_count);
     simulation.run_with_faults();
     (simulation.members.iter_mut()).for_each(|member| member.is_broken = false);
@@ -501,6 +513,19 @@ fn run_with_broken_servers(seed: u64, overlooked_record_count: usize) -> Simulat
 fn no_commit_is_lost_when_members_vote_by_their_wal_files_and_hanging_primaries_restart() {
     for seed in 0..SEED_COUNT {
         let mut simulation = run_with_broken_servers(seed, 0);
+        assert!(
+            simulation.run_without_faults() && !simulation.has_lost_commit,
+            "no recovery, or a lost commit, with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn no_commit_is_lost_when_several_members_in_recovery_vote_by_their_wal_files() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+        simulation.has_stalled_recoveries = true;
+        let mut simulation = run_without_positions(simulation, 0);
         assert!(
             simulation.run_without_faults() && !simulation.has_lost_commit,
             "no recovery, or a lost commit, with seed {seed}"

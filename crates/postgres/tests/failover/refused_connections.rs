@@ -6,6 +6,7 @@ use clonesafe_postgres::MEMBER_COUNT;
 use tokio_postgres::Client;
 
 use crate::cluster::{Cluster, POLLER};
+use crate::damaged_files::query_text;
 use crate::missing_position::assert_election;
 use crate::writer::start_writing;
 
@@ -30,6 +31,33 @@ async fn copy_that_accepts_no_connection_streams_until_it_does() {
     for statement in ["COMMIT", "CHECKPOINT"] {
         client.batch_execute(statement).await.unwrap();
     }
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn two_standbys_that_accept_no_connection_vote_for_the_former_primary() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let transaction = overflow_subtransactions(&cluster, primary).await;
+    let client = cluster.connect_member(primary).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    let query = "SELECT redo_lsn::text FROM pg_control_checkpoint()";
+    let redo_lsn = query_text(&client, query).await;
+    for index in [first, second] {
+        let client = cluster.connect_member(index).await;
+        let has_checkpoint = async || {
+            client.batch_execute("CHECKPOINT").await.unwrap();
+            query_text(&client, query).await == redo_lsn
+        };
+        POLLER.wait_until("the restartpoint", has_checkpoint).await;
+    }
+    cluster.kill_member(first);
+    cluster.kill_member(second);
+    // As at a shutdown, only the primary has a checkpoint without that transaction.
+    for statement in ["ROLLBACK", "CHECKPOINT"] {
+        transaction.batch_execute(statement).await.unwrap();
+    }
+    cluster.kill_member(primary);
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     writer.assert_recovery(&cluster).await;
 }
 

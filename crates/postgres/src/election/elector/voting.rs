@@ -18,9 +18,12 @@ impl Elector {
         let mut positions = peers.iter().filter_map(|peer| peer.get_position());
         // A damaged disk may have lost WAL, so it is the one lost disk that the quorum tolerates.
         let has_empty_peer = peers.iter().any(|peer| peer.role == Role::Empty);
+        // Two members can both be in recovery, and neither may wait for the other's vote.
+        let is_recovering = matches!(server, ServerState::Recovering { .. });
+        let voters = peers.iter().filter(|peer| is_recovering || can_vote(peer));
         if self.status.role == Role::Unavailable
             && !(*server == ServerState::Damaged && has_empty_peer)
-            && peers.iter().filter(|peer| can_vote(peer)).count() == MEMBER_COUNT - 1
+            && voters.count() == MEMBER_COUNT - 1
             && positions.any(|other| (other.timeline, other.replayed_lsn) >= (timeline, lsn))
         {
             let position = Position {
