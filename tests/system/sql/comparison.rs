@@ -393,37 +393,44 @@ async fn random_programs_on_separate_rows_have_the_results_of_a_server() {
     }
 }
 
-/// Returns how many of `programs` have the results of a server. The others must be refused.
-async fn count_accepted_programs(
+/// Checks that the `programs` at `refused_indexes` are refused, and the others have the results of a server.
+async fn assert_refused_indexes(
     cluster: &Cluster,
     programs: impl Iterator<Item = Program>,
-) -> usize {
-    let mut accepted_count = 0;
-    for program in programs {
-        accepted_count += usize::from(compare_program(cluster, &program).await);
+    refused_indexes: &[usize],
+) {
+    let mut actual_indexes = Vec::new();
+    for (index, program) in programs.enumerate() {
+        if !compare_program(cluster, &program).await {
+            actual_indexes.push(index);
+        }
     }
-    accepted_count
+    assert_eq!(
+        actual_indexes, refused_indexes,
+        "other programs were refused"
+    );
 }
 
 #[tokio::test]
 async fn random_programs_with_calls_have_the_results_of_a_server_or_are_refused() {
     let cluster = start_plain_cluster().await;
     let programs = (0..20).map(|seed| generate_program(seed, false, true));
-    let count = count_accepted_programs(&cluster, programs).await;
-    assert!(count > 0, "every program was refused");
+    assert_refused_indexes(&cluster, programs, &[2, 5, 7, 9, 11, 19]).await;
 }
 
 #[tokio::test]
 async fn programs_without_a_second_backend_have_the_results_of_a_server_or_are_refused() {
     let cluster = start_comparison_cluster().await;
     let programs = PROGRAMS.iter().map(|program| (*program).to_owned());
-    let count = count_accepted_programs(&cluster, programs).await;
-    // Two of them call a function on the table of an open block.
-    assert!(
-        count + 2 >= PROGRAMS.len(),
-        "only {count} programs were accepted"
-    );
-    count_accepted_programs(&cluster, (0..16).map(generate_reading_program)).await;
+    // Those call a function on the table of an open block.
+    assert_refused_indexes(&cluster, programs, &[5, 35]).await;
+}
+
+#[tokio::test]
+async fn random_queries_without_a_second_backend_have_the_results_of_a_server_or_are_refused() {
+    let cluster = start_comparison_cluster().await;
+    let programs = (0..16).map(generate_reading_program);
+    assert_refused_indexes(&cluster, programs, &Vec::from_iter(0..16)).await;
 }
 
 /// Changes a setting in every way that the endpoint can follow, and stores what each connection has.
@@ -484,9 +491,8 @@ fn generate_reading_program(seed: u64) -> Program {
 #[tokio::test]
 async fn random_queries_beside_an_open_block_have_the_results_of_a_server_or_are_refused() {
     let cluster = start_plain_cluster().await;
-    let accepted_count =
-        count_accepted_programs(&cluster, (0..16).map(generate_reading_program)).await;
-    assert!(accepted_count > 0, "every program was refused");
+    let programs = (0..16).map(generate_reading_program);
+    assert_refused_indexes(&cluster, programs, &[3, 6, 12]).await;
 }
 
 /// Three connections insert and list rows of one table, in blocks that overlap.

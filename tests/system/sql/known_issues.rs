@@ -58,3 +58,11 @@ async fn known_issue_unlisted_names_in_both_scopes_are_refused() {
     ]);
     assert_last_result(steps, "x", "the session value is lost").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "xmin is not the transaction's ID")]
+async fn known_issue_xmin_of_a_new_row_is_that_of_a_savepoint() {
+    let insert = "INSERT INTO items VALUES ('a') RETURNING xmin = pg_current_xact_id()::xid";
+    let steps = json!([["a", "query", insert]]);
+    assert_last_result(steps, "t", "xmin is not the transaction's ID").await;
+}
