@@ -33,9 +33,12 @@ The host keeps that description, and each transaction verifies it by a fingerpri
 The model tester for the clients added three more: a `set_config` that matched no row made a local value the session's, a cast hid the rest of a computed name, and a routine's `RESET` cleared a value of the handshake. The first two are
 now observed, and the third is refused.
 
-That tester also showed that a cached PL/pgSQL plan kept an earlier connection's time zone, or its tenant from an `IMMUTABLE` function. The host now sends `DISCARD PLANS` with a hash of the settings that a plan can hold, and
-the ledger node skips it if the backend's last one was the same. Discarding after every invocation with a setting would plan the fence again for each request under row-level security. A tester showed that a setting can change between that hash and the plan, so in a database where
-that can matter, the hash is that of the connection. Constants that depend on no setting are still shared (`known_issue_connections_share_the_constants_of_a_cached_plan`); discarding for every connection would end that, at that cost for every request.
+That tester also showed that a cached PL/pgSQL plan kept an earlier connection's time zone, or its tenant from an `IMMUTABLE` function. Two versions discarded the plans when a hash of the relevant settings changed.
+Testers then found a `DO` block, a view, a deferred trigger and further settings that the hash missed, and `timestamptz 'now'`, which depends on no setting. No list can be complete, so the plans now belong to one connection
+of one invocation: `discard_routine_plans` precedes any other one's statement or deferred triggers (`sql::cached_plans`). `DISCARD PLANS` invalidates the parse analysis too, so it also renews a literal. A server keeps a pooled connection's plans
+across requests, but may discard them at any time. The hash and the ledger node's record of it are gone, so a host of the previous version discards before each invocation until it is upgraded.
+
+That costs the planning of the runner's own routines, so a database without other routines skips it, for one more catalog query in each invocation.
 
 **Still open.** Each has a `known_issue_*` test.
 

@@ -16,6 +16,9 @@
 The first version had no owners, and applied the source of every function to every temporary table. A model tester showed that any other connection's `COMMIT` or close then
 dropped a staged payout. New tables are now found by OID after each statement that can create one.
 
+The model tester for the clients got a doubled payout from a definition with a partly computed name, an `EXECUTE` in a `DO` block, a block comment or a quoted `pg_temp`. Those are read now (`sql::hidden_effects`).
+A `;` in a literal still ends a definition early: in dynamic SQL the pattern cannot tell which quotes are inside it. Temporary views and sequences have no owner, so they outlive their connection. Both have a `known_issue_*` test, and no fix was tried.
+
 Another connection's rollback can still close a declared cursor, which then fails with 34000. A block's end closes its declared cursors, which a released savepoint had left open.
 
 `txid_current()` and `now()` are the same in all blocks, and no fix is possible:

@@ -5,7 +5,7 @@ use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 23] = [
+const SCRIPTS: [&str; 24] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -29,6 +29,7 @@ const SCRIPTS: [&str; 23] = [
     include_str!("../migrations/21_sql_settings.sql"),
     include_str!("../migrations/22_copies.sql"),
     include_str!("../migrations/23_replicas_and_host_keys.sql"),
+    include_str!("../migrations/24_sql_routines.sql"),
 ];
 
 /// `IF NOT EXISTS` would demand the privilege to create a schema even when it exists.

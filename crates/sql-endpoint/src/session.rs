@@ -264,9 +264,14 @@ impl Session {
                 ));
             }
             Command::Savepoint(_) if self.levels.len() > MAX_SAVEPOINT_COUNT => {
-                let message =
-                    format!("a transaction block can have {MAX_SAVEPOINT_COUNT} savepoints");
-                return Err(GuestError::new(LIMIT_EXCEEDED, &message));
+                let message = format!(
+                    "a transaction block can have {MAX_SAVEPOINT_COUNT} open savepoints; send RELEASE after ROLLBACK TO, or use INSERT ... ON CONFLICT"
+                );
+                // A handler that skips failed savepoints would take the block's rollback for a commit.
+                return Err(match self.join_transaction().await? {
+                    Some(mut transaction) => transaction.fail_invocation(&message, true),
+                    None => GuestError::new(LIMIT_EXCEEDED, &message),
+                });
             }
             Command::Savepoint(name) => {
                 self.levels.push(Level {

@@ -4,8 +4,6 @@
 //! source of the code that it can run, and the backend is asked for their values. Where those leave a
 //! name or a scope open, the backend records the calls of `set_config`.
 
-use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher, RandomState};
-
 use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages};
 use clonesafe_protocol::rpc::SqlStatement;
 
@@ -20,15 +18,6 @@ use crate::settings::{REPORTED_SETTINGS, Scope, Settings, UNLISTED_NAME};
 use crate::transaction::Caller;
 
 const MAX_SOURCE_BYTES: usize = 1 << 20;
-/// A plan's constants can depend on these.
-const FORMAT_NAMES: [&str; 6] = [
-    "bytea_output",
-    "datestyle",
-    "extra_float_digits",
-    "intervalstyle",
-    "standard_conforming_strings",
-    "timezone",
-];
 /// The `SqlClient` keeps no longer description for a function's next invocation.
 const MAX_CACHED_DESCRIPTION_BYTES: usize = 256 * 1024;
 
@@ -70,8 +59,6 @@ pub(crate) struct Setters {
     description: Option<String>,
     /// The database has no such code.
     pub(crate) is_empty: bool,
-    /// Gives hashes that no other transaction has.
-    unique_hasher: RandomState,
 }
 
 impl Setters {
@@ -91,26 +78,6 @@ impl Setters {
                 descriptions.insert(worker.function_name.clone(), digits.to_owned());
             }
         }
-    }
-
-    /// Returns the command that discards the backend's cached plans, which can hold values that depend
-    /// on settings. Its comment identifies those, so that the ledger node can skip a repetition.
-    pub(crate) fn format_plan_reset(&self, caller: &Caller) -> Option<String> {
-        let flag = hex::encode(r#""has_folded_settings": false"#);
-        let description = self.find_description(caller.worker);
-        let has_folded_settings = description.is_none_or(|digits| !digits.contains(&flag));
-        let sets_format =
-            (caller.setting_names.iter()).any(|(_, name)| FORMAT_NAMES.contains(&name.as_str()));
-        let mut hasher = DefaultHasher::new();
-        for name in FORMAT_NAMES {
-            caller.settings.get_value(name).hash(&mut hasher);
-        }
-        // The settings can change before a plan is made, so no other connection may use it.
-        if has_folded_settings || sets_format {
-            self.unique_hasher.hash_one(caller.id).hash(&mut hasher);
-        }
-        (caller.effects.may_run_code() || sets_format)
-            .then(|| format!("DISCARD PLANS /* {} */", hasher.finish()))
     }
 
     /// Returns this transaction's description, or else that of an earlier one.

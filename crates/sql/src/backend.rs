@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use clonesafe_database::{Database, PrimaryWatch, RoleLogin, Socket, parameters};
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::postgres::{
@@ -51,8 +51,6 @@ pub(crate) struct Backend {
     pub(crate) login: RoleLogin,
     /// The status from the last ReadyForQuery, or `None` while an exchange is unfinished.
     pub(crate) status: Option<u8>,
-    /// The text of the last `DISCARD PLANS`, which identifies the settings of the cached plans.
-    pub(crate) plan_reset: Option<Bytes>,
 }
 
 impl Backend {
@@ -81,7 +79,6 @@ impl Backend {
             identity: String::new(),
             login,
             status: None,
-            plan_reset: None,
         };
         backend.identity = backend.run_query(IDENTITY_SQL).await?.concat();
         if backend.identity.is_empty() {

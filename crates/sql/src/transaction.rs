@@ -24,7 +24,6 @@ use crate::wire::{write_parse, write_statement};
 use crate::{BackendPool, SqlError};
 
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
-const PLAN_RESET_PREFIX: &[u8] = b"DISCARD PLANS /*";
 /// `clonesafe.guard_commit` raises this with the outcome as its message.
 const REJECTION_CODE: &str = "CS001";
 const LOCK_TIMEOUT_CODE: &str = "55P03";
@@ -128,20 +127,7 @@ impl Transaction {
             prologue.push(limit.clone());
         }
         self.limited_at = Instant::now();
-        // Planning the runner's routines again takes longer than most invocations.
-        let (last_reset, empty) = (self.get_backend().plan_reset.take(), create_command(""));
-        let reset =
-            (statements.iter()).find(|statement| statement.text.starts_with(PLAN_RESET_PREFIX));
-        let reset = reset.map(|statement| statement.text.clone());
-        let is_repeated = reset.is_none() || reset == last_reset;
-        let statements =
-            statements.iter().map(
-                |statement| match last_reset.as_ref() == Some(&statement.text) {
-                    true => &empty,
-                    false => statement,
-                },
-            );
-        let all_statements = || prologue.iter().chain(statements.clone()).chain([&limit]);
+        let all_statements = || prologue.iter().chain(statements).chain([&limit]);
         all_statements().for_each(|statement| write_checked_statement(&mut request, statement));
         let mut collector = Collector::new(all_statements());
         self.exchange_messages(request, &mut collector).await?;
@@ -150,10 +136,6 @@ impl Transaction {
             return Err(SqlError::EndedByStatement);
         }
         let mut response = collector.response;
-        self.get_backend().plan_reset = match is_repeated {
-            true => last_reset,
-            false => reset.filter(|_| !response.has_error),
-        };
         match collector.error {
             Some(error)
                 if response.outputs.len() <= prologue.len() && error.code == LOCK_TIMEOUT_CODE =>

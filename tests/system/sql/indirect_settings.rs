@@ -202,23 +202,3 @@ async fn statement_timeout_does_not_apply_to_the_scan_of_the_catalog() {
     })
     .await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "two connections share a cached plan")]
-async fn known_issue_connections_share_the_constants_of_a_cached_plan() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let script = "SET ROLE fn_sql_programs;
-        CREATE FUNCTION draw_id() RETURNS uuid IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN gen_random_uuid(); END$$;
-        CREATE FUNCTION get_id() RETURNS uuid LANGUAGE plpgsql AS $$BEGIN RETURN draw_id(); END$$";
-    execute_script(&cluster, script).await;
-    let steps = json!([
-        ["a", "query", "SELECT 1"],
-        ["a", "query", "SELECT get_id()"],
-        ["b", "query", "SELECT get_id()"],
-    ]);
-    let results = run_program(&cluster, steps).await;
-    assert_ne!(
-        results[1], results[2],
-        "two connections share a cached plan"
-    );
-}

@@ -2,11 +2,13 @@
 
 mod background_work;
 mod boundaries;
+mod cached_plans;
 mod comparison;
 mod credentials;
 mod deposed_primary;
 mod drivers;
 mod failures;
+mod hidden_effects;
 mod image_connections;
 mod indirect_settings;
 mod isolation;

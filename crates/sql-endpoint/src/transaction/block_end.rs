@@ -27,6 +27,8 @@ use crate::settings::Settings;
 pub(super) struct BlockEnds {
     /// The settings at the `COMMIT` of the blocks whose deferred triggers have not run.
     trigger_settings: Option<Settings>,
+    /// The connection of the last of those blocks.
+    trigger_owner_id: ConnectionId,
     /// Those blocks ended with different settings, and their triggers can only run together.
     has_mixed_settings: bool,
     /// One of those triggers can write, so no statement must run before it.
@@ -42,7 +44,8 @@ impl BlockEnds {
         self.has_set_constraints |= effects.is_setting_constraints;
     }
 
-    pub(super) fn record_commit(&mut self, settings: &Settings) {
+    pub(super) fn record_commit(&mut self, owner_id: ConnectionId, settings: &Settings) {
+        self.trigger_owner_id = owner_id;
         let earlier = self.trigger_settings.replace(settings.clone());
         self.has_mixed_settings |=
             earlier.is_some_and(|earlier| settings.create_change(&earlier).is_some());
@@ -172,7 +175,7 @@ impl Transaction {
         self.measure_usage(caller, None).await?;
         let (saved_ends, frame_count) =
             (self.block_ends.clone(), self.frames.count_frames(caller.id));
-        self.block_ends.record_commit(caller.settings);
+        self.block_ends.record_commit(caller.id, caller.settings);
         self.release_readers();
         self.frames
             .push_frame(caller.id, self.applied_settings.clone());
@@ -216,11 +219,13 @@ impl Transaction {
         let call = format!("SELECT clonesafe_api.check_deferred_constraints({restores_modes})");
         let watch_code = |caller| SettingQueries::watch_code(caller, "commit", b"", &self.setters);
         let queries = watcher.map(watch_code).unwrap_or_default();
-        let mut statements = Vec::from_iter(queries.watch.clone());
+        let mut statements = Vec::from_iter(self.create_plan_reset(ends.trigger_owner_id));
+        statements.extend(queries.watch.clone());
         statements.push(create_command(call));
         statements.extend(queries.reads.iter().cloned());
         let settings = ends.trigger_settings.unwrap_or_default();
         let response = self.send_block_end(&settings, statements).await?;
+        self.plan_owner_id = Some(ends.trigger_owner_id);
         let index = response
             .outputs
             .len()
@@ -241,7 +246,7 @@ impl Transaction {
     }
 
     /// Returns the statements that run the remaining deferred triggers with their block's settings.
-    /// They would otherwise run inside the runner's `COMMIT`, which has none.
+    /// They otherwise run inside the runner's `COMMIT`, which has none.
     pub(super) async fn list_trigger_statements(
         &mut self,
     ) -> Result<Vec<SqlStatement>, GuestError> {
@@ -254,9 +259,16 @@ impl Transaction {
         else {
             return Ok(Vec::new());
         };
-        let call = create_command("SELECT clonesafe_api.run_deferred_triggers()");
-        let change = settings.create_change(&self.applied_settings);
-        Ok(change.into_iter().chain([call]).collect())
+        let mut statements = Vec::new();
+        // Only a real COMMIT keeps the triggers that they queue deferred, so it is preferred.
+        if Settings::default().create_change(settings).is_some() {
+            statements.extend(settings.create_change(&self.applied_settings));
+            statements.push(create_command(
+                "SELECT clonesafe_api.run_deferred_triggers()",
+            ));
+        }
+        let reset = self.create_plan_reset(ends.trigger_owner_id);
+        Ok(reset.into_iter().chain(statements).collect())
     }
 
     async fn check_trigger_settings(&mut self) -> Result<(), GuestError> {

@@ -88,8 +88,8 @@ pub(crate) struct Transaction {
     temporary_tables: TemporaryTables,
     cursors: Cursors,
     setters: Setters,
-    /// The last result of `format_plan_reset` that the backend is known to have run.
-    plan_reset: Option<String>,
+    /// The only connection that has run code since the backend has discarded its cached plans.
+    plan_owner_id: Option<ConnectionId>,
     /// A statement may have changed the catalog.
     has_changed_schema: bool,
     /// The open block whose local settings another connection's statement would discard.
@@ -123,7 +123,7 @@ impl Transaction {
             temporary_tables: TemporaryTables::default(),
             cursors: Cursors::default(),
             setters: Setters::default(),
-            plan_reset: None,
+            plan_owner_id: None,
             has_changed_schema: false,
             unlisted_owner_id: None,
             block_end_signal: watch::Sender::default(),
@@ -160,6 +160,8 @@ impl Transaction {
         closed_names.append(&mut caller.worker.closed_portal_names.lock());
         self.verify_failures().await?;
         self.finish_blocks(caller).await?;
+        // The checks of a statement that is then blocked can run its code too.
+        self.plan_owner_id.take_if(|id| *id != caller.id);
         if let Some(time) = self.wait_for_triggers(caller)? {
             return Ok(Attempt::Blocked(time));
         }
@@ -226,10 +228,7 @@ impl Transaction {
             statements.push(create_command("DISCARD SEQUENCES"));
         }
         statements.extend(self.apply_settings(caller.settings));
-        let plan_reset = self.setters.format_plan_reset(caller);
-        let plan_reset = plan_reset.filter(|text| self.plan_reset.as_ref() != Some(text));
-        self.plan_reset.take_if(|_| plan_reset.is_some());
-        statements.extend(plan_reset.clone().map(create_command));
+        statements.extend(self.create_plan_reset(id));
         let mut setting_queries = SettingQueries::new(caller, statement, &self.setters);
         let watch_index = setting_queries.watch.is_some().then_some(statements.len());
         statements.extend(setting_queries.watch.take());
@@ -276,15 +275,16 @@ impl Transaction {
                 return Err(error);
             }
         };
-        self.plan_reset = plan_reset.or(self.plan_reset.take());
+        self.plan_owner_id = Some(id);
         self.applied_settings.clone_from(&output.settings);
         self.record_settings(caller, &output.settings);
         let get_usage =
             |index: usize| Usage::parse(response.outputs.get(index).map_or(&[], |output| output));
         if let Some(target_ids) = &target_ids {
             let usage = get_usage(usage_index);
-            if let Some(time) =
-                self.check_overlap(caller, statement, target_ids, &output.messages, usage)?
+            if let Some(time) = self
+                .check_overlap(caller, statement, target_ids, &output.messages, usage)
+                .await?
             {
                 self.undo_frames(id, frame_count)?;
                 return Ok(Attempt::Blocked(time));
@@ -418,7 +418,7 @@ impl Transaction {
         if let Some(block) = self.end_block(owner).filter(|block| block.may_have_written) {
             self.has_committed_writes = true;
             if !block.has_run_triggers {
-                self.block_ends.record_commit(settings);
+                self.block_ends.record_commit(owner, settings);
             }
             self.temporary_tables.record_commit(owner);
         }
@@ -504,6 +504,14 @@ impl Transaction {
         ))
     }
 
+    /// Returns the statement that discards the cached plans, unless they are those of the connection `id`.
+    /// A routine's plan keeps constants that can depend on the time and on any setting.
+    fn create_plan_reset(&mut self, id: ConnectionId) -> Option<SqlStatement> {
+        self.plan_owner_id.take_if(|owner_id| *owner_id != id);
+        let reset = create_command("SELECT clonesafe_api.discard_routine_plans()");
+        self.plan_owner_id.is_none().then_some(reset)
+    }
+
     /// Has the request served by a new worker, whose driver prepares its statements again.
     pub(crate) fn reject_outdated_worker(&mut self) {
         self.is_worker_outdated = true;
@@ -514,7 +522,7 @@ impl Transaction {
     }
 
     /// Ends the transaction, and returns the error for the guest.
-    fn fail_invocation(&mut self, message: &str, is_function_fault: bool) -> GuestError {
+    pub(crate) fn fail_invocation(&mut self, message: &str, is_function_fault: bool) -> GuestError {
         self.remote.roll_back_in_background();
         self.block_end_signal.send_replace(());
         describe_failure(self.failure.get_or_insert(SqlFailure {

@@ -173,15 +173,18 @@ impl Transaction {
 
     /// Judges a statement that has run beside other blocks, by the `usage` after it. Returns until when
     /// it waits if it must be undone.
-    pub(super) fn check_overlap(
+    pub(super) async fn check_overlap(
         &mut self,
-        caller: &Caller,
+        caller: &Caller<'_>,
         statement: &SqlStatement,
         target_ids: &[TableId],
         output: &[u8],
         usage: Usage,
     ) -> Result<Option<Instant>, GuestError> {
-        if self.has_dirty_read(caller, statement, target_ids, &usage) {
+        if self
+            .has_dirty_read(caller, statement, target_ids, &usage)
+            .await?
+        {
             return self.repeat_later(caller, statement).map(Some);
         }
         if !self.may_take_locks(caller)

@@ -19,7 +19,7 @@ use super::{Caller, Transaction};
 use crate::effects::{CursorUse, Kind, Target, TargetRows, list_column_names, list_names};
 use crate::error::{GuestError, QUERY_CANCELED, find_error_code};
 use crate::lexer::Lexer;
-use crate::literals::{list_values, quote_texts};
+use crate::literals::{format_ids, list_values, quote_texts};
 
 /// Evaluates each column of a query.
 const ROW_TEST_SQL: &str = "clonesafe_result::pg_catalog.text IS NULL";
@@ -182,15 +182,40 @@ impl Transaction {
     }
 
     /// Returns whether the statement before `usage` may have read the writes of another block.
-    pub(super) fn has_dirty_read(
+    pub(super) async fn has_dirty_read(
+        &mut self,
+        caller: &Caller<'_>,
+        statement: &SqlStatement,
+        target_ids: &[TableId],
+        usage: &Usage,
+    ) -> Result<bool, GuestError> {
+        let [is_dirty, is_dirty_with_code] = [false, true]
+            .map(|has_code| self.has_dirty_scan(caller, statement, target_ids, usage, has_code));
+        if is_dirty || !is_dirty_with_code || target_ids.is_empty() {
+            return Ok(is_dirty_with_code);
+        }
+        let query = format!(
+            "SELECT clonesafe_api.has_reading_code({})",
+            format_ids(target_ids)
+        );
+        let response = self
+            .run_isolated(caller.settings, true, vec![create_command(query)])
+            .await?;
+        Ok(!list_values(&response.outputs.concat()).eq(["f"]))
+    }
+
+    /// `has_code` assumes that a write's target has a trigger, a policy or an expression that reads tables.
+    fn has_dirty_scan(
         &self,
         caller: &Caller,
         statement: &SqlStatement,
         target_ids: &[TableId],
         usage: &Usage,
+        has_code: bool,
     ) -> bool {
         let (effects, locks) = (caller.effects, &self.locks);
         let has_reading_call = locks.has_capability(&effects.called_names, Capability::Read);
+        let has_visible_read = effects.has_subquery || has_reading_call;
         let is_dirty = |id: &TableId| {
             let (scan_count, is_target) = (
                 usage.count_scans(&locks.usage, *id),
@@ -208,8 +233,12 @@ impl Transaction {
                 }
                 _ if effects.kind == Kind::Read => scan_count > 0 && !is_target,
                 // Any other scan is that of a constraint.
-                _ if !effects.has_subquery && !has_reading_call => false,
+                _ if !has_visible_read && !has_code => false,
                 Some(TargetRows::Selected(_)) if is_target => scan_count > 1,
+                // Each row takes one scan of the unique index.
+                Some(TargetRows::Upserted) if is_target && !has_visible_read => {
+                    locks.usage.count_writes(*id) + scan_count > usage.count_writes(*id)
+                }
                 _ => scan_count > 0,
             }
         };
@@ -234,7 +263,9 @@ impl Transaction {
         let query = vec![create_command(USAGE_SQL)];
         let response = self.run_isolated(caller.settings, true, query).await?;
         let usage = Usage::parse(&response.outputs.concat());
-        let is_dirty = self.has_dirty_read(caller, statement, target_ids, &usage);
+        let is_dirty = self
+            .has_dirty_read(caller, statement, target_ids, &usage)
+            .await?;
         is_dirty
             .then(|| self.repeat_later(caller, statement))
             .transpose()

@@ -143,7 +143,7 @@ impl Transaction {
             false => vec![create_command("SET TRANSACTION READ ONLY")],
         };
         statements.extend(self.apply_settings(caller.settings));
-        statements.extend(self.setters.format_plan_reset(caller).map(create_command));
+        statements.extend(self.create_plan_reset(caller.id));
         let mut queries = SettingQueries::new(caller, &statement, &self.setters);
         statements.extend(queries.watch.take());
         let index = statements.len();

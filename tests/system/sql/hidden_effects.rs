@@ -1,0 +1,119 @@
+//! Effects that a statement's text does not show: those of triggers, expressions and dynamic SQL.
+
+use super::comparison::*;
+use super::programs::*;
+use super::*;
+
+/// A deferred trigger posts two entries, and theirs posts the difference if they do not balance.
+const NESTED_TRIGGER_SQL: &str = "
+    CREATE OR REPLACE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+        INSERT INTO postings (amount) VALUES (-NEW.amount);
+        INSERT INTO postings (amount) VALUES (NEW.amount);
+        RETURN NULL; END$$;
+    CREATE OR REPLACE FUNCTION check_postings() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+        INSERT INTO audits (note) SELECT sum(amount) FROM postings HAVING sum(amount) <> 0;
+        RETURN NULL; END$$";
+
+async fn assert_extended_programs_match(script: &str, programs: &[&str]) {
+    let cluster = start_plain_cluster().await;
+    extend_schemas(&cluster, script).await;
+    assert_programs_match(&cluster, programs).await;
+}
+
+#[tokio::test]
+async fn trigger_that_a_deferred_trigger_queues_stays_deferred_in_the_last_block() {
+    let program = "a INSERT INTO deposits VALUES (5)";
+    assert_extended_programs_match(NESTED_TRIGGER_SQL, &[program]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rows differ")]
+async fn known_issue_trigger_that_a_deferred_trigger_queues_runs_early_in_an_earlier_block() {
+    let program = "a INSERT INTO deposits VALUES (5)\na SELECT 1";
+    assert_extended_programs_match(NESTED_TRIGGER_SQL, &[program]).await;
+}
+
+#[tokio::test]
+async fn code_of_a_written_table_reads_no_open_block() {
+    let cluster = start_plain_cluster().await;
+    let script = "
+        CREATE FUNCTION check_funds() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            IF get_balance(1) > 0 THEN RETURN NEW; ELSIF NEW.id = 1 THEN RETURN NULL; END IF;
+            RAISE 'no funds'; END$$;
+        CREATE TABLE triggered (id integer);
+        CREATE TRIGGER funds BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION check_funds();
+        CREATE TABLE defaulted (id integer DEFAULT get_balance(1));
+        CREATE TABLE checked (id integer CHECK (id < get_balance(1)));
+        CREATE TABLE secured (id integer);
+        ALTER TABLE secured ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY funds ON secured USING (id < (SELECT min(balance) FROM accounts));
+        CREATE TABLE referencing (id integer REFERENCES accounts CHECK (abs(id) > 0), created_at timestamptz DEFAULT now())";
+    extend_schemas(&cluster, script).await;
+    let format_program = |insert| {
+        format!(
+            "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1\nb INSERT INTO {insert} RETURNING id\na COMMIT"
+        )
+    };
+    for insert in [
+        "triggered VALUES (1)",
+        "triggered VALUES (2)",
+        "defaulted DEFAULT VALUES",
+        "checked VALUES (1)",
+        "secured VALUES (1)",
+    ] {
+        let is_accepted = compare_program(&cluster, &format_program(insert)).await;
+        assert!(!is_accepted, "the insert did not wait: {insert}");
+    }
+    assert_programs_match(&cluster, [format_program("referencing VALUES (2)")]).await;
+}
+
+/// Two blocks each run `creation`, and add a row to `batch_eur`, which their `COMMIT` must remove.
+fn format_batch_program(creation: &str) -> String {
+    format!("a BEGIN; {creation}; INSERT INTO batch_eur VALUES (1); SELECT count(*) FROM batch_eur; COMMIT\n").repeat(2)
+}
+
+#[tokio::test]
+async fn commit_action_applies_to_a_computed_or_commented_definition() {
+    let script = "CREATE FUNCTION create_batch(currency text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+        EXECUTE format('CREATE TEMP TABLE IF NOT EXISTS batch_%s (id integer) ON COMMIT DROP', currency); END$$";
+    let programs = [
+        "SELECT create_batch('eur')",
+        "DO $$BEGIN EXECUTE 'CREATE TEMP TABLE IF NOT EXISTS batch_' || 'eur (id integer) ON COMMIT DELETE ROWS'; END$$",
+        "CREATE TEMP TABLE IF NOT EXISTS batch_eur (id integer /* a; b */) ON COMMIT DROP",
+        "CREATE TEMP TABLE IF NOT EXISTS \"pg_temp\".batch_eur (id integer) ON COMMIT DROP",
+        "CREATE TEMP TABLE IF NOT EXISTS batch_eur (id integer) /* not ON COMMIT DROP */",
+    ]
+    .map(format_batch_program);
+    assert_extended_programs_match(script, &programs.each_ref().map(String::as_str)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_commit_action_after_a_literal_with_a_semicolon_is_missed() {
+    let creation = "CREATE TEMP TABLE IF NOT EXISTS batch_eur (id integer, note text DEFAULT ';') ON COMMIT DROP";
+    assert_extended_programs_match("", &[&format_batch_program(creation)]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_temporary_sequence_outlives_its_connection() {
+    let query = "CREATE TEMP SEQUENCE IF NOT EXISTS line_number; SELECT nextval('line_number')";
+    let program = format!("a {query}\na DISCARD ALL\nb {query}");
+    assert_extended_programs_match("", &[&program]).await;
+}
+
+#[tokio::test]
+async fn savepoint_beyond_the_limit_fails_the_invocation() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let savepoints = "SAVEPOINT s; ROLLBACK TO s;".repeat(256);
+    let steps = json!([
+        [
+            "a",
+            "query",
+            format!("BEGIN; {}; {savepoints}", insert_item("a"))
+        ],
+        ["a", "query", "SAVEPOINT s"],
+        ["a", "query", "COMMIT"],
+    ]);
+    assert_program_fails(&cluster, steps, "256 open savepoints").await;
+}
