@@ -21,3 +21,18 @@ after the kill (`last_small_write_arrives`).
 the relay took the kill's reset for one that lost nothing. The send queue from `sock_diag` would only have said when to pass the reset on. The host now copies
 the worker's socket with `pidfd_getfd` and shuts down its sending direction, which sends everything and then FIN. The copy keeps the kill from resetting it. Any
 reset that still arrives is passed on (`corked_write_arrives_although_the_worker_left_input_unread`). A worker that ends with open connections costs one pass over its descriptors.
+
+## One-way messages were dropped
+
+**Found by** the model tester for clients, with a handler that connects, sends and closes. All three calls succeed inside the sandbox, so the handler cannot see a later reset.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 300 of 400 messages reached a healthy destination | Connections that waited for the pace filled the limit of 128, and further ones were reset | While a connection is still being opened, further ones stay in the listener's backlog, which delays `connect` when it is full. A finished worker's flush takes up to 512. | `messages_beyond_the_connection_limit_wait_for_their_turn` |
+| 3 of 5 messages arrived if the handler of a function with `[sql]` left a thread, where 0.1.0 delivered all | The worker was terminated for that thread without a flush | It is flushed | `worker_with_an_unfinished_thread_delivers_closed_connections_and_resets_open_ones` |
+
+The flush of the invocation limit was rejected for the second case: it ends every connection with FIN, so an upload that the thread had not finished would look complete.
+
+**Cost.** A connection beyond the limit is reset up to 250 ms after the last one has opened, instead of at once. A full backlog costs the guest a retransmission of its SYN, after 1 s.
+
+**Limits.** A flush still ends after 2 s, and a worker that ends while idle gets none, so a queue that is longer than that at the destination's pace loses its rest.

@@ -1,10 +1,12 @@
 //! How a connection's end on one side reaches the other.
 
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use super::invoke_function;
 use crate::harness::{Cluster, wait_until};
@@ -14,6 +16,7 @@ import os
 import select
 import signal
 import socket
+import threading
 
 
 def handler(event, context):
@@ -22,6 +25,15 @@ def handler(event, context):
         for _ in range(200):
             with socket.create_connection(("api.example.test", 80)) as connection:
                 assert connection.recv(1) == b"!"
+        return None
+    if event["action"] == "notify":
+        for _ in range(event["count"]):
+            with socket.create_connection(("api.example.test", 80)) as connection:
+                connection.sendall(b"paid")
+        if event["leaves_thread"]:
+            connection = socket.create_connection(("api.example.test", 80))
+            connection.sendall(b"pa")
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
         return None
     connection = socket.create_connection(("api.example.test", 80))
     # The destination's greeting stays unread.
@@ -67,10 +79,14 @@ def handler(event, context):
 "#;
 
 async fn start_function(settings: &str) -> (Cluster, TcpListener) {
+    start_paced_function(settings, 500).await
+}
+
+async fn start_paced_function(settings: &str, rate: u32) -> (Cluster, TcpListener) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let settings = format!(
         "handler_timeout = '60s'\nclone_check.enabled = false\n{settings}\n[[outbound]]\n\
-         destination = 'api.example.test:80'\nconnect_to = '{}'",
+         destination = 'api.example.test:80'\nconnect_to = '{}'\nconnections_per_second = {rate}",
         listener.local_addr().unwrap()
     );
     let cluster = Cluster::start_default().await;
@@ -182,4 +198,50 @@ async fn closed_connections_to_a_stalled_destination_block_no_new_one() {
     let invoke = invoke_function(&cluster, "client", json!({"action": "abandon"}));
     let (_, streams) = tokio::join!(invoke, hold_connections);
     assert_eq!(streams.len(), 200);
+}
+
+/// Returns the bytes of the next connection, and how it ended.
+async fn receive_message(listener: &TcpListener) -> (Vec<u8>, Result<(), ErrorKind>) {
+    let accept = timeout(Duration::from_secs(60), listener.accept()).await;
+    let (mut stream, _) = accept.expect("a message was dropped").unwrap();
+    let mut bytes = Vec::new();
+    let result = stream.read_to_end(&mut bytes).await;
+    (bytes, result.map(drop).map_err(|error| error.kind()))
+}
+
+#[tokio::test]
+async fn messages_beyond_the_connection_limit_wait_for_their_turn() {
+    let (cluster, listener) = start_paced_function("", 50).await;
+    let payload = json!({"action": "notify", "count": 300, "leaves_thread": false});
+    tokio::join!(invoke_function(&cluster, "client", payload), async {
+        for _ in 0..300 {
+            let message = receive_message(&listener).await;
+            assert_eq!(message, (b"paid".into(), Ok(())), "a message was cut");
+        }
+    });
+}
+
+#[tokio::test]
+async fn worker_with_an_unfinished_thread_delivers_closed_connections_and_resets_open_ones() {
+    // The last two connections wait for 0.25 and 0.5 s, so the worker's end precedes them.
+    let (cluster, listener) = start_paced_function("[sql]", 4).await;
+    let payload = json!({"action": "notify", "count": 2, "leaves_thread": true});
+    let (_, mut messages) = tokio::join!(invoke_function(&cluster, "client", payload), async {
+        let mut messages = Vec::new();
+        while messages.len() < 3 {
+            messages.push(receive_message(&listener).await);
+        }
+        messages
+    });
+    messages.sort();
+    let endings = Vec::from_iter(messages.iter().map(|(_, ending)| *ending));
+    assert_eq!(
+        endings,
+        [Err(ErrorKind::ConnectionReset), Ok(()), Ok(())],
+        "a closed connection was cut, or an open one looks complete: {messages:?}"
+    );
+    assert!(
+        messages[1..].iter().all(|(bytes, _)| bytes == b"paid"),
+        "bytes were dropped: {messages:?}"
+    );
 }

@@ -2,14 +2,20 @@
 
 use std::io;
 use std::net::{Shutdown, SocketAddr};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use clonesafe_engine::ExitProbe;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use super::relay::{BUFFER_BYTES, read_bytes};
+
+/// The time for a relay that has connected to forward a short message and its end.
+const START_DURATION: Duration = Duration::from_millis(250);
 
 pub struct GuestSocket {
     /// Its `SO_LINGER` is zero.
@@ -19,6 +25,8 @@ pub struct GuestSocket {
     final_bytes: Mutex<Option<FinalBytes>>,
     /// The guest has closed its direction, and the destination knows that.
     is_half_closed: AtomicBool,
+    /// When the host connected to the destination.
+    connected_at: OnceLock<Instant>,
 }
 
 struct FinalBytes {
@@ -37,6 +45,7 @@ impl GuestSocket {
             exit_probe,
             final_bytes: Mutex::default(),
             is_half_closed: AtomicBool::new(false),
+            connected_at: OnceLock::new(),
         }
     }
 
@@ -84,10 +93,12 @@ impl GuestSocket {
     /// Reads everything that the guest has written, and subtracts that from `byte_budget`. Each
     /// read opens the window, and the loopback interface delivers the guest's next bytes at once.
     ///
-    /// `guest_end` is a copy of the guest's socket, unless the guest has closed it.
+    /// `guest_end` is a copy of the guest's socket, unless the guest has closed it. If
+    /// `may_be_writing`, a connection that the guest has not ended itself is reset after its bytes.
     pub fn take_final_bytes(
         &self,
         mut guest_end: Option<std::net::TcpStream>,
+        may_be_writing: bool,
         byte_budget: &mut usize,
     ) {
         let mut final_bytes = self.final_bytes.lock();
@@ -103,9 +114,9 @@ impl GuestSocket {
             match rustix::io::read(&self.stream, &mut buffer) {
                 Ok(0) => {
                     guest_end = None;
-                    break true;
+                    break !(may_be_writing && self.exit_probe.is_some_and(ExitProbe::is_exiting));
                 }
-                Err(rustix::io::Errno::AGAIN) => break true,
+                Err(rustix::io::Errno::AGAIN) => break !may_be_writing,
                 Ok(length) if length <= *byte_budget => {
                     *byte_budget -= length;
                     bytes.extend_from_slice(&buffer[..length]);
@@ -122,6 +133,15 @@ impl GuestSocket {
 
     pub fn has_final_bytes(&self) -> bool {
         self.final_bytes.lock().is_some()
+    }
+
+    pub fn mark_connected(&self) {
+        self.connected_at.get_or_init(Instant::now);
+    }
+
+    /// Returns whether the relay may not have seen yet that the guest has closed the connection.
+    pub fn is_starting(&self) -> bool {
+        (self.connected_at.get()).is_none_or(|time| time.elapsed() < START_DURATION)
     }
 
     pub fn mark_half_closed(&self) {

@@ -20,7 +20,7 @@ use clonesafe_protocol::outbound::{Destination, OutboundError, parse_destination
 use clonesafe_protocol::rpc::FunctionConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::guest_socket::{GuestSocket, read_addresses};
 use self::relay::{Recording, Relay};
@@ -29,6 +29,9 @@ use crate::guest::RateLimit;
 use crate::lease::Epoch;
 
 const MAX_CONNECTION_COUNT: usize = 128;
+/// Includes those that have waited in the backlogs of a finished worker.
+const MAX_FLUSHED_CONNECTION_COUNT: usize = 4 * MAX_CONNECTION_COUNT;
+const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Above the default of `net.core.somaxconn`, which a guest cannot change.
 const MAX_BACKLOG_LENGTH: usize = 5000;
 const ACCEPT_BUDGET: usize = 200;
@@ -105,7 +108,7 @@ impl Outbound {
     /// that was not reseeded yet, so it is reset.
     pub fn open_gate(&mut self) {
         if !self.is_open {
-            self.drain_backlogs();
+            self.drain_backlogs(0);
             self.is_open = true;
         }
     }
@@ -138,6 +141,9 @@ impl Outbound {
                 sleep_until(deadline).await;
                 self.throttled_until = None;
             }
+            while self.must_delay_accept() {
+                sleep(LIMIT_POLL_INTERVAL).await;
+            }
             let accept = poll_fn(|context| {
                 let mut listeners = self.listeners.iter().enumerate();
                 let accepted =
@@ -148,7 +154,7 @@ impl Outbound {
                 accepted.map_or(Poll::Pending, Poll::Ready)
             });
             if let (index, Ok((stream, _))) = accept.await {
-                self.start_relay(index, stream);
+                self.start_relay(index, stream, MAX_CONNECTION_COUNT);
             }
             if !self.accept_limit.try_spend(1, Instant::now()) {
                 self.throttled_until = Some(self.accept_limit.get_window_end());
@@ -156,12 +162,16 @@ impl Outbound {
         }
     }
 
-    /// Delivers in the background what a worker wrote before its planned end.
-    pub fn flush_connections(&mut self) {
-        self.drain_backlogs();
+    /// Delivers in the background what a worker wrote before its planned end. If
+    /// `may_be_writing`, the connections that it has left open end with a reset, since their data may
+    /// be incomplete.
+    pub fn flush_connections(&mut self, may_be_writing: bool) {
+        self.drain_backlogs(MAX_FLUSHED_CONNECTION_COUNT);
         let guests = (self.connections.drain(..)).filter_map(|(guest, _)| guest.upgrade());
         let guests = Vec::from_iter(guests.map(|guest| (guest.read_guest_addresses(), guest)));
-        let exit_probe = self.exit_probe.filter(|_| !guests.is_empty());
+        let exit_probe = self
+            .exit_probe
+            .filter(|_| !guests.is_empty() && !may_be_writing);
         let mut guest_ends: HashMap<_, _> = (exit_probe.into_iter())
             .flat_map(ExitProbe::copy_sockets)
             .filter_map(|socket| Some((read_addresses(&socket)?, socket)))
@@ -170,7 +180,7 @@ impl Outbound {
         let mut byte_budget = MAX_FLUSHED_BYTES;
         for (addresses, guest) in guests {
             let guest_end = addresses.and_then(|addresses| guest_ends.remove(&addresses));
-            guest.take_final_bytes(guest_end, &mut byte_budget);
+            guest.take_final_bytes(guest_end, may_be_writing, &mut byte_budget);
         }
         let mut relays = std::mem::take(&mut self.relays);
         if !relays.is_empty() {
@@ -180,7 +190,7 @@ impl Outbound {
     }
 
     /// Calls `accept` directly, because the runtime may not have seen a connection yet.
-    fn drain_backlogs(&mut self) {
+    fn drain_backlogs(&mut self, max_count: usize) {
         use rustix::net::{SocketFlags, accept_with};
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         for index in 0..self.listeners.len() {
@@ -190,16 +200,16 @@ impl Outbound {
                     break;
                 };
                 if let Ok(stream) = TcpStream::from_std(socket.into()) {
-                    self.start_relay(index, stream);
+                    self.start_relay(index, stream, max_count);
                 }
             }
         }
     }
 
-    fn start_relay(&mut self, index: usize, guest: TcpStream) {
+    fn start_relay(&mut self, index: usize, guest: TcpStream, max_count: usize) {
         let _ = guest.set_zero_linger();
         while self.relays.try_join_next().is_some() {}
-        if !self.is_open || !self.make_room() {
+        if !self.is_open || !self.make_room(max_count) {
             return;
         }
         let guest = Arc::new(GuestSocket::new(guest, self.exit_probe));
@@ -221,11 +231,21 @@ impl Outbound {
         self.connections.push((weak_guest, task));
     }
 
+    /// Returns whether a new connection would be reset, although an earlier one may only be waiting for
+    /// its turn. A guest that sends and closes would not see that reset, so the new one stays in the
+    /// backlog, and a full backlog delays the guest's `connect`.
+    fn must_delay_accept(&self) -> bool {
+        let guests = || (self.connections.iter()).filter_map(|(guest, _)| guest.upgrade());
+        guests().count() >= MAX_CONNECTION_COUNT
+            && !guests().any(|guest| guest.is_half_closed())
+            && guests().any(|guest| guest.is_starting())
+    }
+
     /// Returns whether another connection fits. At the limit, this ends the oldest one that the
     /// guest has closed, because a stalled destination never closes its direction.
-    fn make_room(&mut self) -> bool {
+    fn make_room(&mut self, max_count: usize) -> bool {
         (self.connections).retain(|(guest, _)| guest.strong_count() > 0);
-        if self.connections.len() >= MAX_CONNECTION_COUNT {
+        if self.connections.len() >= max_count {
             let mut guests = self.connections.iter().map(|(guest, _)| guest.upgrade());
             let Some(index) =
                 guests.position(|guest| guest.is_none_or(|guest| guest.is_half_closed()))

@@ -58,6 +58,7 @@ impl Relay {
         let Some(upstream) = target.open_connection(&queue, &self.epoch).await else {
             return;
         };
+        self.guest.mark_connected();
         let _ = (
             self.guest.stream.set_nodelay(true),
             upstream.set_nodelay(true),

@@ -340,17 +340,14 @@ impl WorkerTask {
 
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
-        let is_inconsistent =
-            |worker: &mut Worker| worker.sql.iter().any(SqlEndpoint::is_worker_inconsistent);
-        self.worker.take_if(is_inconsistent);
+        self.terminate_inconsistent_worker();
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
             return None;
         }
         // The guest reports its background work when it becomes ready.
-        if self.worker.take_if(is_inconsistent).is_some() {
-            return None;
-        }
+        self.terminate_inconsistent_worker();
+        self.worker.as_ref()?;
         let (sender, receiver) = oneshot::channel();
         let ticket = self.slot.pool.offer_worker(sender, self.slot.index);
         // The flag is read after the offer, so that either this task or the cache sees both.
@@ -358,6 +355,14 @@ impl WorkerTask {
             self.slot.pool.terminate_idle_workers(self.version.id);
         }
         Some(Offer { receiver, ticket })
+    }
+
+    fn terminate_inconsistent_worker(&mut self) {
+        let is_inconsistent =
+            |worker: &mut Worker| worker.sql.iter().any(SqlEndpoint::is_worker_inconsistent);
+        if let Some(worker) = self.worker.take_if(is_inconsistent) {
+            worker.terminate_after_flush();
+        }
     }
 
     async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {

@@ -345,7 +345,7 @@ impl Worker {
                 Some(Execution { entries, .. }) => {
                     self.apply_input(Input::Finished)?;
                     if self.is_terminated() {
-                        self.outbound.flush_connections();
+                        self.outbound.flush_connections(false);
                     } else {
                         self.process.release_cpus();
                     }
@@ -379,6 +379,11 @@ impl Worker {
             return Err(WorkerError::HookTimeout(timeout, hook_name));
         }
         Ok(result?)
+    }
+
+    /// Terminates a worker whose handler has returned, but whose other work may still run.
+    pub fn terminate_after_flush(mut self) {
+        self.outbound.flush_connections(true);
     }
 
     fn check_lease(&self) -> Result<(), WorkerError> {
