@@ -11,6 +11,10 @@ and a lower number after a higher one. Other tools' undo files and sections ran,
 A version is all leading numbers: dated names such as `2026_03_31_a.sql` share their first one, and must keep working. A file with the text and the first number of a missing one counts as renamed.
 More down markers are refused, and both kinds of backend share their options.
 
+The model tester for clients then ran the down sections of Atlas, micrate and rambler, and a run with variants of a script showed that CR line ends hid every marker. Those are refused too. So is any
+comment that ends in `down` if one with the same text and `up` precedes the first statement, which covers tools that are not listed. Refusing every comment that ends in `down` was rejected: `-- round down` is ordinary.
+CR line ends had also made a leading comment hide all of `requirements.txt`.
+
 **Tests.** `migration_order::tests`, `migrations::tests`, `sql::session_state::statement_that_was_described_as_a_portal_is_not_misread_after_a_migration` and
 `sql::operations::migration_has_the_time_zone_of_invocations_and_may_lock_an_append_only_table`.
 

@@ -1,6 +1,6 @@
 //! Reads a function's SQL migrations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::{fs, io};
 
@@ -8,9 +8,9 @@ use clonesafe_protocol::api::Migration;
 
 use crate::Manifest;
 
-/// The comments with which goose, dbmate, sql-migrate, node-pg-migrate, tern, MyBatis and Play
-/// start the reverse of a migration. Only their letters and digits count.
-const DOWN_MARKERS: [&str; 7] = [
+/// The comments with which goose, dbmate, sql-migrate, node-pg-migrate, tern, MyBatis, Play, Atlas,
+/// micrate and rambler start the reverse of a migration. Only their letters and digits count.
+const DOWN_MARKERS: [&str; 10] = [
     "goosedown",
     "migratedown",
     "downmigration",
@@ -18,6 +18,9 @@ const DOWN_MARKERS: [&str; 7] = [
     "undo",
     "downs",
     "down",
+    "downsql",
+    "micratedown",
+    "ramblerdown",
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -81,18 +84,7 @@ fn read_script(path: &Path) -> io::Result<String> {
     let script = script.filter(|script| !script.contains('\0'));
     let message = "the file is not UTF-8 text without NUL bytes; save it with that encoding";
     let script = script.ok_or_else(|| create_error(message))?;
-    let is_marker = |line: &str| {
-        let line = line.trim().to_ascii_lowercase();
-        let comment = line.strip_prefix('#').unwrap_or(&line).trim_start();
-        let letters = comment.replace(|character: char| !character.is_alphanumeric(), "");
-        // goose, dbmate and sql-migrate allow options after their markers.
-        comment.starts_with("--")
-            && (DOWN_MARKERS.contains(&letters.as_str())
-                || DOWN_MARKERS[..2]
-                    .iter()
-                    .any(|marker| letters.starts_with(marker)))
-    };
-    match script.lines().position(is_marker) {
+    match find_down_marker(&script) {
         Some(index) => Err(create_error(&format!(
             "line {} starts a section that undoes the migration, and it would run too; move it \
              to a .down.sql file",
@@ -100,6 +92,32 @@ fn read_script(path: &Path) -> io::Result<String> {
         ))),
         None => Ok(script),
     }
+}
+
+/// Returns the index of the line that starts the reverse of the migration, if there is one.
+fn find_down_marker(script: &str) -> Option<usize> {
+    let script = script.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+    let lines = || script.split(['\n', '\r']).map(str::trim);
+    // Other tools' markers come in pairs, of which the first precedes every statement.
+    let paired_markers: HashSet<_> = (lines().filter(|line| !line.is_empty()))
+        .map_while(read_comment_letters)
+        .filter_map(|letters| Some(format!("{}down", letters.strip_suffix("up")?)))
+        .collect();
+    lines().map(read_comment_letters).position(|letters| {
+        letters.is_some_and(|letters| {
+            DOWN_MARKERS.contains(&letters.as_str())
+                || paired_markers.contains(&letters)
+                // goose, dbmate and sql-migrate allow options after their markers.
+                || (DOWN_MARKERS[..2].iter()).any(|marker| letters.starts_with(marker))
+        })
+    })
+}
+
+/// Returns the lowercase letters and digits of `line`, if it is a comment.
+fn read_comment_letters(line: &str) -> Option<String> {
+    let comment = line.strip_prefix('#').unwrap_or(line).trim_start();
+    let text = comment.strip_prefix("--")?.to_ascii_lowercase();
+    Some(text.replace(|character: char| !character.is_alphanumeric(), ""))
 }
 
 fn create_error(message: &str) -> io::Error {
@@ -133,8 +151,31 @@ mod tests {
     }
 
     #[test]
+    fn comments_inside_a_script_are_no_pair_of_markers() {
+        let script = "-- Set up\nSELECT\n-- round up\nceil(1.5),\n-- round down\nfloor(1.5);";
+        assert_eq!(
+            find_down_marker(script),
+            None,
+            "a comment counts as a marker"
+        );
+    }
+
+    #[test]
     fn files_that_would_be_misread_are_refused_by_name() {
-        let cases: [(&str, &[u8], &str); 11] = [
+        let cases: [(&str, &[u8], &str); 16] = [
+            (
+                "1_a.sql",
+                b"-- migration.sql --\nSELECT;\n-- down.sql --",
+                "line 3",
+            ),
+            ("1_a.sql", b"-- +micrate Down", "line 1"),
+            ("1_a.sql", b"-- rambler down", "line 1"),
+            (
+                "1_a.sql",
+                b"-- a\r\n\r\n-- tool: Up\r\nSELECT;\r\n-- tool: Down",
+                "line 5",
+            ),
+            ("1_a.sql", b"SELECT;\r-- +goose Down\rSELECT;", "line 2"),
             ("1_a/migration.sql", b"", "must be one file"),
             ("1_a.sql", b"-- Down Migration", "line 1"),
             ("1_a.sql", b"---- create above / drop below ----", "line 1"),

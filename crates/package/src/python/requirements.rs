@@ -82,7 +82,7 @@ pub(super) fn install_requirements(
 
 /// Returns the lines of `text` without comments.
 fn list_requirements(text: &str) -> Vec<&str> {
-    let lines = text.trim_start_matches('\u{feff}').lines();
+    let lines = text.trim_start_matches('\u{feff}').split(['\n', '\r']);
     lines
         .filter_map(|line| line.split('#').next().map(str::trim))
         .filter(|line| !line.is_empty())
@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn only_requirements_from_an_index_are_cached() {
-        let text = "\u{feff}# comment\r\n\r\nsix==1.16.0 \\\n --hash=sha256:00 # a/b\n-r base.txt\n.\nvendor/a\na.whl\nb @ git+ssh:c\nc-1.0.tgz[d]\n-i file:///e";
+        let text = "\u{feff}# comment\r\n\r\n# comment\rsix==1.16.0 \\\n --hash=sha256:00 # a/b\n-r base.txt\n.\nvendor/a\na.whl\nb @ git+ssh:c\nc-1.0.tgz[d]\n-i file:///e";
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("c-1.0.tgz"), "").unwrap();
         let results: Vec<_> = list_requirements(text)
