@@ -62,7 +62,7 @@ are all bounded by the time of the kernel's receipt, and no earlier timeout can 
 
 With the whole suite, the reproduction scripts and a second history run on one machine (load average 466 on 32 cores),
 `promises_hold_through_pauses_inside_transactions_and_revocations_under_load` failed for one of 65,759 attempts: a SQL function's 504 after 8.28 s, while a ledger node was paused.
-The recorder itself sent that attempt 2.2 s late, which suggests a shortage of CPU time. The gateway's share was not measured. The test is unchanged.
+The recorder itself sent that attempt 2.2 s late, which suggests a shortage of CPU time. The gateway's share was not measured.
 
 A later reading of the deadline's path found no timeout that adds to another, no blocking call, and a listen backlog of 65,535. It found two stalls that were attributed wrongly.
 The failed run's history was not kept, so it is unknown whether either caused it.
@@ -70,4 +70,6 @@ The failed run's history was not kept, so it is unknown whether either caused it
 - **The gateway read a request's age, and then the clock.** A thread that lost its CPU between the two moved the receipt, and so the deadline, by that wait, even if it ran promptly for the next 7.5 s.
   A reading that takes over 10 ms is now repeated (`stall_after_the_reading_of_its_age_does_not_postpone_a_receipt`).
 - **The recorder counted some of its own stalls as the gateway's time:** those before its connection was ready, and those after it had read the kernel's times. Against a mock that answers after 2 s,
-  a recorder that was stopped about 90 times for 0.3 s reported 8 of 5,826 responses above 2.25 s.
+  a recorder that was stopped about 90 times for 0.3 s reported 8 of 5,826 responses above 2.25 s, and 8 of 5,829 in a second run.
+  It now takes both times from one reading of the kernel's record: from the last data sent to the last received, plus 20 ms for rounding. It then reported none of 5,855 and of 5,809, and every time was
+  between 2.000 and 2.040 s. A connection with a retransmission keeps the earlier measure, so a full listen backlog still counts against the gateway. The limit, the load and the seeds are unchanged.

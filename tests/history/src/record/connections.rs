@@ -39,6 +39,8 @@ pub struct Exchange {
     /// The time before the request was written to a ready connection, and after the response had
     /// reached the socket.
     pub recorder_stall: Duration,
+    /// See [`measure_response_time`].
+    pub response_time: Option<Duration>,
     /// `None` if the gateway has closed it.
     pub connection: Option<Connection>,
 }
@@ -74,6 +76,15 @@ fn measure_recorder_stall(socket_fd: RawFd, ready_time: Instant) -> Result<Durat
     Ok(stall.saturating_sub(2 * MAX_TICK_DURATION))
 }
 
+/// Returns an upper bound of the time from the request's transmission to the response's receipt. It
+/// needs no reading of the recorder's clock, and so includes none of its stalls. Returns `None` after
+/// a retransmission, which hides the first transmission and any wait for the connection.
+fn measure_response_time(socket_fd: RawFd) -> Result<Option<Duration>> {
+    let info = read_tcp_info(socket_fd)?;
+    let time_ms = (info.tcpi_last_data_sent).saturating_sub(info.tcpi_last_data_recv);
+    Ok((info.tcpi_total_retrans == 0).then(|| convert_from_ms(time_ms) + 2 * MAX_TICK_DURATION))
+}
+
 impl Connection {
     pub async fn send_request(mut self, request: Request<Full<Bytes>>) -> Result<Exchange> {
         let ready_time = self.established_at.take().unwrap_or_else(Instant::now);
@@ -89,6 +100,7 @@ impl Connection {
             _ = &mut self.driver => None,
         };
         let recorder_stall = measure_recorder_stall(self.socket_fd, ready_time)?;
+        let response_time = measure_response_time(self.socket_fd)?;
         let (response, connection): (Result<_>, _) = match response {
             Some(response) => {
                 drop(exchange);
@@ -103,6 +115,7 @@ impl Connection {
         Ok(Exchange {
             response: response?,
             recorder_stall,
+            response_time,
             connection,
         })
     }
@@ -209,7 +222,14 @@ mod tests {
         }
         let _stream = server.join().unwrap();
         sleep(DELAY);
-        let stall = exchange.await.unwrap().recorder_stall;
+        let exchange = exchange.await.unwrap();
+        let (stall, response_time) = (exchange.recorder_stall, exchange.response_time);
+        assert!(
+            response_time.is_none_or(|time| {
+                time >= DELAY && time + 2 * DELAY <= start_time.elapsed() + 6 * MAX_TICK_DURATION
+            }),
+            "the response time omits the server's delay or includes a stall: {response_time:?}"
+        );
         assert!(stall + 6 * MAX_TICK_DURATION >= 2 * DELAY, "{stall:?}");
         assert!(
             start_time.elapsed() + 2 * MAX_TICK_DURATION >= stall + DELAY,

@@ -73,8 +73,12 @@ impl Gateways {
         }
     }
 
-    /// Sends `attempt`, and returns it with the fields of the response.
-    pub async fn invoke_function(&self, keys: &Keys, mut attempt: Attempt) -> Attempt {
+    /// Sends `attempt`, and returns it with the fields of the response, and the kernel's response time.
+    pub async fn invoke_function(
+        &self,
+        keys: &Keys,
+        mut attempt: Attempt,
+    ) -> (Attempt, Option<Duration>) {
         let index = usize::from(attempt.gateway_index);
         let function_name = keys.get_function(attempt.key_index).get_name();
         let request = Request::post(format!("/2015-03-31/functions/{function_name}/invocations"))
@@ -88,11 +92,11 @@ impl Gateways {
         let (Ok(request), Ok(connection)) = (request, self.pool.take_connection(index).await)
         else {
             attempt.outcome = Outcome::NotConnected;
-            return attempt;
+            return (attempt, None);
         };
         let Ok(exchange) = connection.send_request(request).await else {
             attempt.outcome = Outcome::ConnectionLost;
-            return attempt;
+            return (attempt, None);
         };
         if let Some(connection) = exchange.connection {
             self.pool.return_connection(index, connection);
@@ -101,7 +105,7 @@ impl Gateways {
         attempt.recorder_stall_us = convert_to_us(exchange.recorder_stall);
         parse_headers(response.status().as_u16(), response.headers(), &mut attempt);
         attempt.body_digest = compute_digest(response.body());
-        attempt
+        (attempt, exchange.response_time)
     }
 }
 

@@ -264,14 +264,17 @@ impl Recorder {
         unanswered.gateway_index = gateway_index.try_into().unwrap_or(u8::MAX);
         let initial_stall_us = self.total_stall_us.load(Ordering::Relaxed);
         let leaves_silent_gateway = self.options.leave_silent_gateway;
-        let mut attempt = tokio::select! {
+        let (mut attempt, response_time) = tokio::select! {
             biased;
-            attempt = self.gateways.invoke_function(&self.keys, unanswered) => attempt,
-            () = self.sleep_without_stalls(timeout) => unanswered,
-            () = self.gateways.wait_for_silence(gateway_index), if leaves_silent_gateway => unanswered,
+            result = self.gateways.invoke_function(&self.keys, unanswered) => result,
+            () = self.sleep_without_stalls(timeout) => (unanswered, None),
+            () = self.gateways.wait_for_silence(gateway_index), if leaves_silent_gateway => (unanswered, None),
         };
         let duration_us = self.get_time_us() - attempt.sent_at_us;
         attempt.duration_us = duration_us.try_into().unwrap_or(u32::MAX);
+        if let Some(time) = response_time {
+            attempt.recorder_stall_us = attempt.duration_us.saturating_sub(convert_to_us(time));
+        }
         // Without a response, the kernel has no time of receipt.
         if attempt.status == 0 {
             if attempt.duration_us > crate::check::MAX_RESPONSE_TIME_US {
