@@ -37,5 +37,9 @@ Each batch waits for one synced `pwrite` on a blocking thread, after its commit,
 ## Limits
 
 A marker that a stalled or failed disk has not taken within 250 ms is only in memory (`known_issue_node_that_cannot_write_a_marker_acknowledges_its_commit`).
-Its loss needs a fourth fault: two members that lose synced data, that disk, and the node's restart. A refusal cannot undo the commit, and would make one node's disk stop its payments. The default directory is a new one after a change of the URL or the
+Its loss needs a fourth fault: two members that lose synced data, that disk, and the node's restart. The default directory is a new one after a change of the URL or the
 root key, until the node's first commit. A standby behind a single address cannot be checked.
+
+**A failed attempt.** A build reported an unknown outcome for every commit whose marker was not written. With the file system of the state directories shut down, it answered 503 to all payments for
+209 s, until the nodes were restarted on a working one. It also refused key rotations. The build without that change committed every payment in the same scenario.
+Lease renewals are commits too, and a sync that takes over 250 ms would count as a failure. The change prevents no loss: it only makes one detectable, after three further faults, while one fault would stop the cluster. It was reverted.

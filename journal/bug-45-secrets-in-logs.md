@@ -94,4 +94,7 @@ float logs the card. The same holds for a time in ms, which is any 13 digits wit
 counts like any other digits, so an ID whose random part has a long run, about 1 in 100, loses that run. JSON still stays valid, and the further separators still apply. A `\u` escape with a letter stays whole, with up to three
 digits that precede a run, since half of a surrogate pair is invalid.
 
+That exception is the only run of 13 digits that the first release redacted and this one keeps. It reveals no card: the kept digits are exactly the generation and zeros, and a card beside them still has its own 13 digits.
+Removing it would protect nothing that the record's worker ID does not show, and would again redact every ID of the SDKs.
+
 **Cost.** Floats at full precision, times in ms, µs and ns, 3% of UUIDs, and IDs of other workers are redacted, as in the first release.
