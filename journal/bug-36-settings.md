@@ -38,7 +38,14 @@ Testers then found a `DO` block, a view, a deferred trigger and further settings
 of one invocation: `discard_routine_plans` precedes any other one's statement or deferred triggers (`sql::cached_plans`). `DISCARD PLANS` invalidates the parse analysis too, so it also renews a literal. A server keeps a pooled connection's plans
 across requests, but may discard them at any time. The hash and the ledger node's record of it are gone, so a host of the previous version discards before each invocation until it is upgraded.
 
-That costs the planning of the runner's own routines, so a database without other routines skips it, for one more catalog query in each invocation.
+That costs the planning of the runner's own routines, so a database without other routines skips it, for one more catalog query at each change of the connection.
+These are median request times of development builds, which ran side by side on a busy machine: 60 requests with one insert, and 5 with 100 statements that alternate between two connections.
+
+| Database | One insert, before and after | Alternating, before and after |
+|---|---|---|
+| No routine | 21 ms, 20 ms | 169 ms, 223 ms |
+| A routine | 20 ms, 23 ms | 175 ms, 315 ms |
+| A routine that calls `set_config` | 22 ms, 24 ms | 268 ms, 393 ms |
 
 **Still open.** Each has a `known_issue_*` test.
 

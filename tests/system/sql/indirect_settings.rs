@@ -149,6 +149,14 @@ async fn known_issue_computed_name_behind_a_dynamic_call_reaches_another_connect
 }
 
 #[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_computed_name_behind_field_notation_reaches_another_connection() {
+    let cluster = start_marking_cluster("set_config('app.' || 'flag', 'x', true)").await;
+    let program = format!("a BEGIN; {}\nb {READ_SQL}", DYNAMIC_STATEMENTS[1]);
+    assert_programs_match(&cluster, [program]).await;
+}
+
+#[tokio::test]
 async fn routine_cannot_reset_a_setting_of_the_handshake() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let steps = json!([
