@@ -9,6 +9,7 @@ Nothing was lost in any of these. The tests are in `failover::refused_connection
 | The database's default isolation level is `serializable`. No restarted member returned. | A standby refuses every query at that level. | Fixed. The agent's sessions set their own level (`members_restart_with_a_serializable_default`). Patroni's do not, so the agent acts in its place, 5 s later. |
 | All members are shut down under the first row's load, the standbys first. | Both standbys restart from such a checkpoint, and each waited for the other's vote before it voted by its WAL files. | Fixed. A member in recovery needs only a peer that has replayed its WAL (`two_standbys_that_accept_no_connection_vote_for_the_former_primary`). Both then copy the primary. |
 | All members lose power within about 15 s of a short checkpoint under the first row's load, or of the end of a longer such transaction. | The former primary has the most WAL and no later list. | Open. `status` now gives a reason (`known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_blocks_the_election`). |
+| The primary fails while `VACUUM FULL` or `REINDEX` has a catalog's exclusive lock. | A standby keeps the replayed lock until further WAL or a promotion, and the agent's query and logins wait for it. | Open (`known_issue_failed_primarys_lock_on_a_catalog_blocks_the_election`). No primary is elected if the standbys have the lock, and the former primary does not return if it alone has. The last option below would apply too. For the second case, a copy after a timeout is left to try; it must tell the lock from a slow server. |
 | `max_worker_processes` is lowered. | A standby needs at least its last primary's value. | Open (`known_issue_members_do_not_start_with_fewer_worker_processes`). Fixed values on the command line would override those that operators have raised, and stop their members instead. |
 
 The first fix is safe because a base backup of a primary has only that primary's WAL. It applies only while the same incarnation leads, and not to a repair or a copy of a standby.

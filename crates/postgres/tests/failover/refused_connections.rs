@@ -3,6 +3,7 @@
 use std::fs;
 
 use clonesafe_postgres::MEMBER_COUNT;
+use rustix::process::Signal;
 use tokio_postgres::Client;
 
 use crate::cluster::{Cluster, POLLER};
@@ -104,5 +105,25 @@ async fn known_issue_members_do_not_start_with_fewer_worker_processes() {
         cluster.start_member(index);
     }
     cluster.wait_for_reason(0, "exits at each start").await;
+    assert_election(&cluster).await;
+}
+
+/// `VACUUM FULL` takes this lock. Only further WAL or a promotion releases it on a standby.
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_failed_primarys_lock_on_a_catalog_blocks_the_election() {
+    let (mut cluster, _writer, [primary, ..]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
+    client.batch_execute("BEGIN; LOCK pg_authid").await.unwrap();
+    let lsn = query_text(&client, "SELECT pg_switch_wal()::text").await;
+    let query =
+        format!("SELECT count(*)::text FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'");
+    let is_replayed = async || query_text(&client, &query).await == "2";
+    POLLER.wait_until("the lock's replay", is_replayed).await;
+    cluster.kill_member(primary);
+    for offset in 1..MEMBER_COUNT {
+        cluster.signal_agent((primary + offset) % MEMBER_COUNT, Signal::CONT);
+    }
     assert_election(&cluster).await;
 }
