@@ -12,20 +12,15 @@ const CATALOG_LOCK: &str = "CREATE RULE added AS ON INSERT TO pg_seclabel DO NOT
 const LOCK_GRANT_SQL: &str =
     "GRANT EXECUTE ON FUNCTION pg_advisory_xact_lock(integer, integer) TO PUBLIC";
 
-/// Invokes the function, which runs `statement` and then sleeps, until it is suspended.
+/// Invokes the function, which runs `statement` and then sleeps, until it is suspended and the request
+/// has its final response. An unanswered request would run `statement` again after the suspension.
 async fn invoke_until_suspended(cluster: &Cluster, statement: &str) {
     let payload = json!({"steps": [statement, "SELECT pg_sleep(60)"]});
-    let invoke = async {
-        invoke_until_answered(cluster, FUNCTION_NAME, payload).await;
-        std::future::pending().await
-    };
+    let invoke = invoke_until_answered(cluster, FUNCTION_NAME, payload);
     let suspension = wait_until("the function is suspended", async || {
         cluster.query_count(SUSPENSION_QUERY).await == 1
     });
-    tokio::select! {
-        never = invoke => never,
-        () = suspension => {}
-    }
+    tokio::join!(invoke, suspension);
 }
 
 /// Returns whether the runner's statements for a grant get their locks within 1 s.
