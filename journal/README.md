@@ -98,7 +98,10 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [Large JSON payloads overloaded the gateway before any limit applied](bug-large-payload-digests.md) | Fixed |
 | New | [A permitted lock suspended a function, and terminated other applications](bug-permitted-lock-suspends-function.md) | Fixed |
 | New | [A leftover temporary file blocked every copy of a member](bug-temporary-file-blocks-copies.md) | Fixed |
-| New | [Damaged WAL on one member lost commits or blocked elections](bug-damaged-wal.md) | Fixed |
+| New | [Damaged WAL on one member lost commits or blocked elections](bug-damaged-wal.md) | Fixed, except that a gap in the longest WAL needs the operator |
+| New | [A missing WAL segment hid a truncated table](bug-wal-gap-hides-damage.md) | Fixed |
+| New | [A restarted member of a large database copied the primary forever](bug-page-check-outlasts-wal.md) | Fixed, except that a restart can cost one copy |
+| New | [An intact member whose server refused the agent never returned](bug-standby-refuses-connections.md) | Partly fixed |
 | New | [A committed request got 404 after `delete`](bug-replay-after-delete.md) | Fixed |
 | New | [A function's SQL on a standby, on a deposed primary, or without triggers](bug-sql-on-the-wrong-server-state.md) | Fixed |
 | New | [A worker served on after its committed blocks were rolled back](bug-worker-continues-after-rollback.md) | Partly fixed |
@@ -107,12 +110,14 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [A damaged base backup was restored without an error](bug-damaged-base-backup.md) | Fixed |
 | New | [A function's sequences repeat their values after a restore](bug-sequences-after-a-restore.md) | Open; no step size is safe |
 | New | [A routine's session lock was granted, and then released unnoticed](bug-session-lock-in-a-routine.md) | Fixed by a refusal |
-| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed, except for raw greenlets |
+| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed, except for some timers and the children of older greenlets |
+| New | [An unfinished job of a thread pool wrote in the next request](bug-jobs-of-thread-pools.md) | Fixed, except for other child processes and native threads |
 | New | [A forked child answered in its parent's place](bug-forked-child-answers.md) | Fixed |
 | New | [A failover waited forever for Patroni](bug-failover-waits-for-patroni.md) | Fixed |
 | New | [Leads from reading the restore and connection code](bug-leads-after-restores-and-rotations.md) | Fixed or explained |
 | New | [pyzmq and dask failed during initialization](bug-libraries-that-abort-in-the-sandbox.md) | Fixed for pyzmq; open for psutil |
 | New | [joblib's processes exit if psutil is installed](bug-joblib-with-psutil.md) | Open |
+| New | [A test lifted a suspension before its cause had ended](bug-suspension-test-race.md) | Fixed in the test |
 
 ## Bugs without a file of their own
 
