@@ -18,19 +18,7 @@ The triggers also ran inside other connections' savepoints, whose rollback undid
 
 Dropping `RESET ALL` was rejected. It gives all triggers the last connection's settings, and the runner's statements too.
 
-## Triggers that a deferred trigger queues
-
-The model tester for the clients found that this fix broke a deferred trigger which posts two entries, if their own deferred trigger checks the balance. `SET CONSTRAINTS ... IMMEDIATE` is in effect while the queue runs, so the check ran after the first entry:
-the payment was refused, or got correcting entries. Version 0.1.0 was right for an invocation's last block. If that block has no settings, its triggers now run inside the runner's `COMMIT` again, whose guard allows 15 levels.
-
-An earlier block, or one with settings, still has the bug. `sql::hidden_effects` has a test for each. Neither option for it was built:
-
-| Option | Obstacle |
-|---|---|
-| Make one constraint immediate at a time | It changes the order of the queued events, and a trigger that queues itself still runs early. |
-| Keep an event first in the queue, whose trigger defers the constraints again | It is left to try. Each invocation needs that event, and its write gives a savepoint a transaction ID, by which the endpoint tells a block that has written. |
-
-## Tests and cost
+This fix ran [the triggers that a deferred trigger queues](bug-nested-deferred-triggers.md) too early.
 
 **Tests.** `sql::session_state::deferred_trigger_refuses_a_commit_by_the_settings_of_its_block`, and two programs of `sql::comparison`.
 

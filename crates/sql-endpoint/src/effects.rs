@@ -79,6 +79,8 @@ pub(crate) struct Effects {
     pub(crate) is_table_lock: bool,
     pub(crate) is_notifying: bool,
     pub(crate) is_setting_constraints: bool,
+    /// The keywords and names after `SET CONSTRAINTS`, also in a `DO` block.
+    pub(crate) mode_words: Vec<String>,
     pub(crate) names_temporary_table: bool,
     /// An expression can be evaluated for several rows.
     pub(crate) has_from_clause: bool,
@@ -160,6 +162,13 @@ impl Effects {
                 }
                 _ if is_any_keyword(token, &["show", "current_setting"]) => {
                     self.reads_setting = true
+                }
+                _ if token.is_keyword("constraints") && follows(&["set"]) => {
+                    let tokens = lexer
+                        .clone()
+                        .take_while(|token| *token != Token::Symbol(b';'));
+                    let tokens = tokens.take(MAX_NAME_COUNT - self.mode_words.len());
+                    self.mode_words.extend(tokens.map(convert_token));
                 }
                 _ if is_body && token.is_keyword("notify") => self.is_notifying = true,
                 _ => {}

@@ -27,10 +27,104 @@ async fn trigger_that_a_deferred_trigger_queues_stays_deferred_in_the_last_block
 }
 
 #[tokio::test]
+async fn trigger_that_a_deferred_trigger_queues_stays_deferred_in_any_block() {
+    let programs = [
+        "a INSERT INTO deposits VALUES (5)\na SELECT 1",
+        "a SET app.tenant = 'x'; INSERT INTO deposits VALUES (5), (6)",
+        "a INSERT INTO deposits VALUES (5)\nb INSERT INTO deposits VALUES (6)\na INSERT INTO deposits VALUES (7)",
+        "a BEGIN; INSERT INTO deposits VALUES (5); ROLLBACK\na INSERT INTO deposits VALUES (6)",
+        "a BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO deposits VALUES (5); COMMIT",
+        "a BEGIN; INSERT INTO items VALUES ('a')
+         b INSERT INTO deposits VALUES (5)
+         b INSERT INTO deposits VALUES (6)
+         b SELECT count(*) FROM postings
+         a INSERT INTO deposits VALUES (7); COMMIT",
+    ];
+    assert_extended_programs_match(NESTED_TRIGGER_SQL, &programs).await;
+}
+
+#[tokio::test]
+async fn deferred_trigger_cannot_queue_a_trigger_whose_mode_was_set() {
+    let cluster = start_plain_cluster().await;
+    extend_schemas(&cluster, NESTED_TRIGGER_SQL).await;
+    let assert_refusal = async |command: &str| {
+        let block = format!("BEGIN; {command}; INSERT INTO deposits VALUES (5); COMMIT");
+        for query in [format!("{block}; SELECT 1"), block] {
+            assert_program_fails(&cluster, json!([["a", "query", query]]), "0A000").await;
+        }
+    };
+    let command = "SET CONSTRAINTS balanced IMMEDIATE";
+    assert_refusal(command).await;
+    assert_refusal(&format!("DO $$BEGIN {command}; END$$")).await;
+    let script = format!("CREATE PROCEDURE set_mode() LANGUAGE sql AS '{command}'");
+    extend_schemas(&cluster, &script).await;
+    assert_refusal("CALL set_mode()").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the rows differ")]
-async fn known_issue_trigger_that_a_deferred_trigger_queues_runs_early_in_an_earlier_block() {
-    let program = "a INSERT INTO deposits VALUES (5)\na SELECT 1";
+async fn known_issue_trigger_that_a_deferred_trigger_queues_ignores_a_computed_mode() {
+    let program = "a DO $$BEGIN EXECUTE format('SET CONSTRAINTS %I IMMEDIATE', 'balanced'); END$$; INSERT INTO deposits VALUES (5)";
     assert_extended_programs_match(NESTED_TRIGGER_SQL, &[program]).await;
+}
+
+#[tokio::test]
+async fn chain_of_deferred_triggers_runs_in_the_order_of_a_server() {
+    let script =
+        "CREATE OR REPLACE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+        INSERT INTO deposits SELECT NEW.amount - 1 WHERE NEW.amount > 1;
+        INSERT INTO audits (note) SELECT concat(count(*), ':', NEW.amount) FROM audits;
+        RETURN NULL; END$$";
+    let programs = [
+        "a INSERT INTO deposits VALUES (24), (3)",
+        "a INSERT INTO deposits VALUES (24), (3)\na SELECT count(*) FROM audits",
+    ];
+    assert_extended_programs_match(script, &programs).await;
+}
+
+#[tokio::test]
+async fn deferred_trigger_reads_a_setting_that_the_endpoint_does_not_follow() {
+    let script = "
+        CREATE FUNCTION apply_tenant() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || 'actor', 'x', true)$$;
+        CREATE FUNCTION dispatch_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            EXECUTE format('SELECT %I()', 'apply_' || TG_ARGV[0]); RETURN NEW; END$$;
+        CREATE TRIGGER dispatch BEFORE INSERT ON deposits FOR EACH ROW EXECUTE FUNCTION dispatch_row('tenant');
+        CREATE OR REPLACE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            INSERT INTO audits (note) VALUES (current_setting('app.actor', true)); RETURN NULL; END$$";
+    assert_extended_programs_match(script, &["a INSERT INTO deposits VALUES (5)"]).await;
+}
+
+#[tokio::test]
+async fn default_that_reads_no_table_runs_beside_an_open_block() {
+    let cluster = start_plain_cluster().await;
+    execute_script(
+        &cluster,
+        "CREATE EXTENSION pgcrypto SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC",
+    )
+    .await;
+    let script = "
+        CREATE FUNCTION format_time() RETURNS text LANGUAGE plpgsql AS $$BEGIN
+            RETURN extract(epoch FROM clock_timestamp()) || substring(md5('a') FROM 2); END$$;
+        CREATE TABLE payouts (account_id integer REFERENCES accounts, note text);
+        ALTER TABLE accounts ADD note text";
+    extend_schemas(&cluster, script).await;
+    for default in [
+        "gen_random_uuid()",
+        "extract(epoch FROM clock_timestamp())",
+        "public.gen_random_bytes(8)",
+        "format_time()",
+    ] {
+        let script = ["payouts", "accounts"]
+            .map(|table| format!("ALTER TABLE {table} ALTER note SET DEFAULT {default};"));
+        extend_schemas(&cluster, &script.concat()).await;
+        let program = format!(
+            "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1 -- {default}
+             b INSERT INTO payouts VALUES (2)
+             b SELECT balance FROM accounts WHERE id IN (2, 3) FOR UPDATE
+             a COMMIT"
+        );
+        assert_programs_match(&cluster, [program]).await;
+    }
 }
 
 #[tokio::test]
@@ -43,6 +137,9 @@ async fn code_of_a_written_table_reads_no_open_block() {
         CREATE TABLE triggered (id integer);
         CREATE TRIGGER funds BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION check_funds();
         CREATE TABLE defaulted (id integer DEFAULT get_balance(1));
+        CREATE FUNCTION get_digit() RETURNS text LANGUAGE sql AS $$
+            SELECT substring(min(balance)::text FROM 1 FOR 1) FROM accounts$$;
+        CREATE TABLE abbreviated (id text DEFAULT get_digit());
         CREATE TABLE checked (id integer CHECK (id < get_balance(1)));
         CREATE TABLE secured (id integer);
         ALTER TABLE secured ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
@@ -58,6 +155,7 @@ async fn code_of_a_written_table_reads_no_open_block() {
         "triggered VALUES (1)",
         "triggered VALUES (2)",
         "defaulted DEFAULT VALUES",
+        "abbreviated DEFAULT VALUES",
         "checked VALUES (1)",
         "secured VALUES (1)",
     ] {

@@ -8,6 +8,8 @@ const GENERATIONS_LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('clonesafe
 /// Requests the table's exclusive lock before it checks the role's privileges.
 const TABLE_LOCK: &str = "CREATE RULE added AS ON INSERT TO clonesafe.slots DO NOTHING";
 const CATALOG_LOCK: &str = "CREATE RULE added AS ON INSERT TO pg_seclabel DO NOTHING";
+const ROUND_LOCK: &str =
+    "CREATE RULE added AS ON INSERT TO clonesafe_api.trigger_rounds DO NOTHING";
 /// The default on a server that clonesafe has not initialized.
 const LOCK_GRANT_SQL: &str =
     "GRANT EXECUTE ON FUNCTION pg_advisory_xact_lock(integer, integer) TO PUBLIC";
@@ -50,7 +52,7 @@ async fn function_is_refused_the_locks_of_the_runner_or_else_suspended() {
     let mut cluster = start_cluster(Cluster::create_builder()).await;
     // An open transaction, like a backup's, makes a request for a table's lock wait.
     let reader = cluster.connect_database().await;
-    let script = "BEGIN; SELECT FROM clonesafe.slots, pg_seclabel";
+    let script = "BEGIN; SELECT FROM clonesafe.slots, pg_seclabel, clonesafe_api.trigger_rounds";
     reader.batch_execute(script).await.unwrap();
     check_refused_locks(&cluster).await;
 
@@ -61,7 +63,7 @@ async fn function_is_refused_the_locks_of_the_runner_or_else_suspended() {
         DROP TABLE added; SELECT true FROM pg_sleep(0.5)";
     assert_eq!(run_steps(&cluster, json!([own_locks])).await, json!([true]));
     assert_eq!(cluster.query_count(SUSPENSION_QUERY).await, 0);
-    for statement in [GENERATIONS_LOCK, TABLE_LOCK, CATALOG_LOCK] {
+    for statement in [GENERATIONS_LOCK, TABLE_LOCK, CATALOG_LOCK, ROUND_LOCK] {
         invoke_until_suspended(&cluster, statement).await;
         assert!(can_grant(&cluster).await);
         wait_for_backends(&cluster, "true", |count| count == 0).await;

@@ -5,6 +5,7 @@
 //! beside another open block do the triggers run at once, since they may have to wait for its locks. So do
 //! triggers that can change a session value, which the connection must keep.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,10 +17,10 @@ use tokio::time::Instant;
 use super::usage::{USAGE_SQL, Usage};
 use super::waits::MIN_CONCLUSIVE_WAIT;
 use super::{Caller, ISOLATED_ID, Transaction};
-use crate::effects::{Effects, Kind};
+use crate::effects::{Effects, Kind, MAX_NAME_COUNT};
 use crate::error::GuestError;
 use crate::frames::ConnectionId;
-use crate::literals::{format_ids, list_values};
+use crate::literals::{format_ids, list_values, quote_texts};
 use crate::setting_changes::SettingQueries;
 use crate::settings::Settings;
 
@@ -34,6 +35,8 @@ pub(super) struct BlockEnds {
     /// One of those triggers can write, so no statement must run before it.
     pub(super) has_writing_trigger: bool,
     has_set_constraints: bool,
+    /// The keywords and names of the `SET CONSTRAINTS` commands since the triggers have last run.
+    mode_words: BTreeSet<String>,
     /// The database has no deferrable constraint.
     is_schema_plain: bool,
 }
@@ -42,6 +45,15 @@ impl BlockEnds {
     pub(super) fn record_statement(&mut self, effects: &Effects) {
         self.is_schema_plain &= effects.kind != Kind::Other;
         self.has_set_constraints |= effects.is_setting_constraints;
+        if self.mode_words.len() < MAX_NAME_COUNT {
+            self.mode_words.extend(effects.mode_words.iter().cloned());
+        }
+    }
+
+    /// Returns the statement that runs the deferred triggers if they can queue further ones.
+    fn create_trigger_rounds(&self) -> SqlStatement {
+        let words = quote_texts(&self.mode_words);
+        create_command(format!("SELECT clonesafe_api.run_trigger_rounds({words})"))
     }
 
     pub(super) fn record_commit(&mut self, owner_id: ConnectionId, settings: &Settings) {
@@ -221,7 +233,7 @@ impl Transaction {
         let queries = watcher.map(watch_code).unwrap_or_default();
         let mut statements = Vec::from_iter(self.create_plan_reset(ends.trigger_owner_id));
         statements.extend(queries.watch.clone());
-        statements.push(create_command(call));
+        statements.extend([ends.create_trigger_rounds(), create_command(call)]);
         statements.extend(queries.reads.iter().cloned());
         let settings = ends.trigger_settings.unwrap_or_default();
         let response = self.send_block_end(&settings, statements).await?;
@@ -246,7 +258,7 @@ impl Transaction {
     }
 
     /// Returns the statements that run the remaining deferred triggers with their block's settings.
-    /// They otherwise run inside the runner's `COMMIT`, which has none.
+    /// They would otherwise run inside the runner's `COMMIT`, which has none.
     pub(super) async fn list_trigger_statements(
         &mut self,
     ) -> Result<Vec<SqlStatement>, GuestError> {
@@ -259,14 +271,9 @@ impl Transaction {
         else {
             return Ok(Vec::new());
         };
-        let mut statements = Vec::new();
-        // Only a real COMMIT keeps the triggers that they queue deferred, so it is preferred.
-        if Settings::default().create_change(settings).is_some() {
-            statements.extend(settings.create_change(&self.applied_settings));
-            statements.push(create_command(
-                "SELECT clonesafe_api.run_deferred_triggers()",
-            ));
-        }
+        let mut statements = Vec::from_iter(settings.create_change(&self.applied_settings));
+        let call = create_command("SELECT clonesafe_api.run_deferred_triggers()");
+        statements.extend([ends.create_trigger_rounds(), call]);
         let reset = self.create_plan_reset(ends.trigger_owner_id);
         Ok(reset.into_iter().chain(statements).collect())
     }

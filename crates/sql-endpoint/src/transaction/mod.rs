@@ -103,6 +103,7 @@ pub(crate) struct Transaction {
     /// The same for a block with any statement, which can hide a write.
     has_committed_block: bool,
     has_run_statement: bool,
+    has_queued_trigger_round: bool,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
     is_worker_outdated: bool,
@@ -131,6 +132,7 @@ impl Transaction {
             has_committed_writes: false,
             has_committed_block: false,
             has_run_statement: false,
+            has_queued_trigger_round: false,
             failure: None,
             is_worker_outdated: false,
             transient_error: None,
@@ -561,7 +563,13 @@ impl Transaction {
 
     fn take_commands(&mut self) -> Vec<SqlStatement> {
         let commands = self.frames.take_commands().into_iter();
-        commands.map(create_command).collect()
+        // Its event must precede all savepoints, and all events of the function's deferred triggers.
+        let round = (!std::mem::replace(&mut self.has_queued_trigger_round, true))
+            .then(|| create_command("SELECT clonesafe_api.queue_trigger_round()"));
+        round
+            .into_iter()
+            .chain(commands.map(create_command))
+            .collect()
     }
 
     fn check_failure(&self) -> Result<(), GuestError> {

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use crate::effects::{Effects, Kind, TargetRows};
 use crate::literals::list_values;
 
-pub(super) const USAGE_SQL: &str = "SELECT clonesafe_api.list_table_usage()";
+pub(super) const USAGE_SQL: &str = "SELECT clonesafe_api.list_connection_usage()";
 
 /// A table's OID.
 pub(super) type TableId = u32;
