@@ -89,11 +89,12 @@ async fn check_blocks(cluster: &Cluster) {
     assert_steps(cluster, pairs, &["a", "b", "c", "d"]).await;
 }
 
+/// No other request has these keys, because its losing hedge can still run and would deadlock with this one.
 fn create_conflicting_rollback() -> Value {
     json!([
         "BEGIN",
-        insert_item("a"),
-        ["b", insert_item("b")],
+        insert_item("first"),
+        ["b", insert_item("second")],
         "ROLLBACK"
     ])
 }
