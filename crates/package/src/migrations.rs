@@ -103,14 +103,34 @@ fn find_down_marker(script: &str) -> Option<usize> {
         .map_while(read_comment_letters)
         .filter_map(|letters| Some(format!("{}down", letters.strip_suffix("up")?)))
         .collect();
-    lines().map(read_comment_letters).position(|letters| {
-        letters.is_some_and(|letters| {
-            DOWN_MARKERS.contains(&letters.as_str())
-                || paired_markers.contains(&letters)
-                // goose, dbmate and sql-migrate allow options after their markers.
-                || (DOWN_MARKERS[..2].iter()).any(|marker| letters.starts_with(marker))
-        })
-    })
+    let (mut has_statement, mut paired_index) = (false, None);
+    for (index, line) in lines().enumerate().filter(|(_, line)| !line.is_empty()) {
+        let Some(letters) = read_comment_letters(line) else {
+            // Ordinary comments form pairs too, such as `-- Round up` and `-- Round down`.
+            if let Some(index) = paired_index.take().filter(|_| is_deleting_data(line)) {
+                return Some(index);
+            }
+            has_statement = true;
+            continue;
+        };
+        // goose, dbmate and sql-migrate allow options after their markers.
+        if DOWN_MARKERS.contains(&letters.as_str())
+            || (DOWN_MARKERS[..2].iter()).any(|marker| letters.starts_with(marker))
+        {
+            return Some(index);
+        }
+        if has_statement && paired_markers.contains(&letters) {
+            paired_index = Some(index);
+        }
+    }
+    None
+}
+
+/// Returns whether `line` starts a statement that deletes rows or a column.
+fn is_deleting_data(line: &str) -> bool {
+    let line = line.to_ascii_lowercase();
+    let prefixes = ["drop table", "drop schema", "delete", "truncate"];
+    prefixes.iter().any(|prefix| line.starts_with(prefix)) || line.contains("drop column")
 }
 
 /// Returns the lowercase letters and digits of `line`, if it is a comment.
@@ -161,6 +181,18 @@ mod tests {
     }
 
     #[test]
+    fn pair_of_comments_around_no_deletion_is_accepted() {
+        for script in [
+            "-- Round up\nCREATE FUNCTION a();\n-- Round down\nCREATE FUNCTION b();\nDROP TABLE c;",
+            "-- Round up\nDROP FUNCTION IF EXISTS a;\n-- Round down\nDROP FUNCTION IF EXISTS b;",
+            "--   ROUND_HALF_UP\n--   ROUND_HALF_DOWN\nDROP TABLE IF EXISTS modes;",
+        ] {
+            let index = find_down_marker(script);
+            assert_eq!(index, None, "a comment counts as a marker: {script}");
+        }
+    }
+
+    #[test]
     fn files_that_would_be_misread_are_refused_by_name() {
         let cases: [(&str, &[u8], &str); 16] = [
             (
@@ -172,7 +204,7 @@ mod tests {
             ("1_a.sql", b"-- rambler down", "line 1"),
             (
                 "1_a.sql",
-                b"-- a\r\n\r\n-- tool: Up\r\nSELECT;\r\n-- tool: Down",
+                b"-- a\r\n\r\n-- tool: Up\r\nSELECT;\r\n-- tool: Down\r\n\r\nDROP TABLE a;",
                 "line 5",
             ),
             ("1_a.sql", b"SELECT;\r-- +goose Down\rSELECT;", "line 2"),
