@@ -35,4 +35,4 @@ The flush of the invocation limit was rejected for the second case: it ends ever
 
 **Cost.** A connection beyond the limit is reset up to 250 ms after the last one has opened, instead of at once. A full backlog costs the guest a retransmission of its SYN, after 1 s.
 
-**Limits.** A flush still ends after 2 s, and a worker that ends while idle gets none, so a queue that is longer than that at the destination's pace loses its rest.
+**Limits.** A flush [still ends after 2 s](bug-messages-of-idle-workers.md).

@@ -83,16 +83,21 @@ async fn start_function(settings: &str) -> (Cluster, TcpListener) {
 }
 
 async fn start_paced_function(settings: &str, rate: u32) -> (Cluster, TcpListener) {
+    let cluster = Cluster::start_default().await;
+    let listener = deploy_paced_function(&cluster, settings, rate).await;
+    (cluster, listener)
+}
+
+async fn deploy_paced_function(cluster: &Cluster, settings: &str, rate: u32) -> TcpListener {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let settings = format!(
         "handler_timeout = '60s'\nclone_check.enabled = false\n{settings}\n[[outbound]]\n\
          destination = 'api.example.test:80'\nconnect_to = '{}'\nconnections_per_second = {rate}",
         listener.local_addr().unwrap()
     );
-    let cluster = Cluster::start_default().await;
     let directory = cluster.write_python_function("client", SOURCE, &settings);
     cluster.deploy_directory(directory, &[]).await;
-    (cluster, listener)
+    listener
 }
 
 async fn accept_and_greet(listener: &TcpListener) -> TcpStream {
@@ -244,4 +249,50 @@ async fn worker_with_an_unfinished_thread_delivers_closed_connections_and_resets
         messages[1..].iter().all(|(bytes, _)| bytes == b"paid"),
         "bytes were dropped: {messages:?}"
     );
+}
+
+async fn send_messages(cluster: &Cluster, message_count: usize) {
+    let payload = json!({"action": "notify", "count": message_count, "leaves_thread": false});
+    invoke_function(cluster, "client", payload).await;
+}
+
+async fn assert_messages(listener: &TcpListener, message_count: usize) {
+    for _ in 0..message_count {
+        let message = receive_message(listener).await;
+        assert_eq!(message, (b"paid".into(), Ok(())), "a message was cut");
+    }
+}
+
+#[tokio::test]
+async fn worker_delivers_waiting_messages_at_its_idle_timeout() {
+    // The second connection waits for 0.9 s.
+    let (cluster, listener) = start_paced_function("idle_timeout = '300ms'", 1).await;
+    send_messages(&cluster, 2).await;
+    assert_messages(&listener, 2).await;
+}
+
+#[tokio::test]
+async fn evicted_worker_delivers_waiting_messages() {
+    let builder = Cluster::create_builder().add_arguments(&["--max-workers=1"]);
+    let cluster = builder.set_host_count(1).start_cluster().await;
+    let source = "def handler(event, context): pass";
+    let directory = cluster.write_python_function("other", source, "clone_check.enabled = false");
+    cluster.deploy_directory(directory, &[]).await;
+    // The second connection waits for 0.9 s.
+    let listener = deploy_paced_function(&cluster, "", 1).await;
+    send_messages(&cluster, 2).await;
+    invoke_function(&cluster, "other", json!({})).await;
+    assert_messages(&listener, 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a message was dropped")]
+async fn known_issue_message_that_waits_beyond_the_flush_timeout_is_dropped() {
+    // The last connection would wait for 5.9 s.
+    let (cluster, listener) = start_paced_function(super::SINGLE_USE, 1).await;
+    send_messages(&cluster, 7).await;
+    for _ in 0..7 {
+        let (bytes, _) = receive_message(&listener).await;
+        assert_eq!(bytes, b"paid", "a message was dropped");
+    }
 }

@@ -367,14 +367,21 @@ impl WorkerTask {
 
     async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {
         let error = match self.worker.as_mut()?.serve_until(&mut offer.receiver).await {
-            Ok(invocation) => {
-                let invocation = invocation.ok()?;
+            // The scheduler has evicted the worker.
+            Ok(Err(_)) => {
+                self.terminate_idle_worker();
+                return None;
+            }
+            Ok(Ok(invocation)) => {
                 self.timings.clear();
                 self.record_phase("queue", invocation.request.received_at.elapsed());
                 return Some(invocation);
             }
             Err(error) => error,
         };
+        if error.is_idle_timeout() {
+            self.terminate_idle_worker();
+        }
         self.drop_worker(&error);
         if let Some(ticket) = offer.ticket {
             let mut scheduler = self.slot.pool.scheduler.lock();
@@ -383,6 +390,15 @@ impl WorkerTask {
         offer.receiver.close();
         offer.receiver.try_recv().ok()?.decline_request();
         None
+    }
+
+    /// Delivers what earlier handlers have written, unless the version may be revoked.
+    fn terminate_idle_worker(&mut self) {
+        if let Some(worker) = self.worker.take()
+            && !self.version.is_retired.load(Ordering::SeqCst)
+        {
+            worker.terminate_after_flush();
+        }
     }
 
     /// For a worker that ended between two handlers, where no request reports the cause.

@@ -57,6 +57,12 @@ pub enum WorkerError {
     Lifecycle(#[from] Termination),
 }
 
+impl WorkerError {
+    pub fn is_idle_timeout(&self) -> bool {
+        matches!(self, Self::Lifecycle(Termination::IdleTimeout(_)))
+    }
+}
+
 /// The durations of the two concurrent steps before the guest runs.
 #[derive(Clone, Copy)]
 pub struct StartTimings {
