@@ -57,7 +57,8 @@ until the function is idle (`permits::tests`). The same load then got 213 acknow
 The model tester for the clients showed that a write's `BEFORE` trigger, default, check or policy read another block's uncommitted debit, and declined a funded payout. A write without a subquery or a call in its text was taken to scan only for
 its foreign keys. If it has scanned a table of the other block, `has_reading_code` now tells whether its target has such code, and it then waits (`sql::hidden_effects`). One thread is refused instead, also if only a foreign key of that target has caused the scan.
 The first version took any volatile function in C, as of pgcrypto, and the `FROM` of `extract` for a read. A model tester so got a function error for plain inserts and locking queries. Neither counts now
-(`default_that_reads_no_table_runs_beside_an_open_block`).
+(`default_that_reads_no_table_runs_beside_an_open_block`). Nor do an `IMMUTABLE` function, a subquery of an unwritten table, or a domain if the target has only built-in and enumerated types.
+The model tester for SQL found two dirty reads that remain, and no fix was tried: a trigger behind a cascade (`known_issue_trigger_behind_a_cascade_reads_an_open_block`), and a deferred trigger that `SET CONSTRAINTS` has made immediate, which has no test.
 
 **Limits.** One transaction has no snapshot with a committed block's rows and without an open one's. So one thread gets an error for a join or a function that needs both, or for a write that reads the open block's table, even on other rows. `sql::known_issues` shows it. A foreign key's check waits only if its own block has locked no row explicitly. A function or a join that writes
 waits for every block on its tables, so a single thread that overlaps those now gets an error.

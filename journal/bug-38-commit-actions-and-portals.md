@@ -16,7 +16,10 @@
 The first version had no owners, and applied the source of every function to every temporary table. A model tester showed that any other connection's `COMMIT` or close then
 dropped a staged payout. New tables are now found by OID after each statement that can create one.
 
-The model tester for the clients got a doubled payout from a definition with a partly computed name, an `EXECUTE` in a `DO` block, a block comment or a quoted `pg_temp`. Those are read now (`sql::hidden_effects`).
+The model tester for the clients got a doubled payout from a definition with a partly computed name, an `EXECUTE` in a `DO` block, a block comment or a quoted `pg_temp`. The first fix read all four (`sql::hidden_effects`).
+The model tester for SQL showed that a table then got the action of another definition with the same prefix, or in the same `DO` block, and lost its rows. A prefix now counts only if all matching definitions agree, and the part for `DO` blocks is undone.
+Those actions are missed again, and a second connection never becomes an owner of a table with a computed name. Each has a `known_issue_*` test. That tester also found that `--` in a literal hides the action, that a block comment with an
+apostrophe is read as code, and that two wholly computed names share one action. Those three have no test, and no fix was tried.
 A `;` in a literal still ends a definition early: in dynamic SQL the pattern cannot tell which quotes are inside it. Temporary views and sequences have no owner, so they outlive their connection. Both have a `known_issue_*` test, and no fix was tried.
 
 Another connection's rollback can still close a declared cursor, which then fails with 34000. A block's end closes its declared cursors, which a released savepoint had left open.

@@ -19,10 +19,19 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $
 BEGIN
     RETURN (
         WITH expressions AS (
-            SELECT tree FROM clonesafe_api.list_expressions() WHERE relation_id = ANY (table_ids) OR relation_id IS NULL)
-        SELECT EXISTS (SELECT FROM expressions WHERE strpos(tree, '{QUERY ') > 0) OR EXISTS (
+            SELECT tree FROM clonesafe_api.list_expressions() WHERE relation_id = ANY (table_ids)
+                OR relation_id IS NULL AND EXISTS (
+                    SELECT FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+                    WHERE attrelid = ANY (table_ids) AND atttypid >= 16384 AND typtype <> 'e'))
+        SELECT EXISTS (
+            -- A subquery of a plain table that the transaction has not written reads no open block.
+            SELECT FROM expressions, regexp_matches(tree, ':relid ([0-9]+)', 'g') AS parts JOIN pg_class ON oid = parts[1]::oid
+            WHERE relkind <> 'r' OR relrowsecurity OR relhassubclass OR oid IN (
+                SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock'))
+        ) OR EXISTS (
             SELECT FROM clonesafe_api.list_routines('{}', ARRAY(
                 SELECT parts[1]::oid FROM expressions, regexp_matches(tree, ':(?:op)?funcid ([0-9]+)', 'g') AS parts
+                WHERE (SELECT provolatile <> 'i' FROM pg_proc WHERE oid = parts[1]::oid)
                 UNION
                 SELECT tgfoid FROM pg_trigger WHERE tgrelid = ANY (table_ids) AND NOT tgisinternal AND NOT tginitdeferred))
             -- The source of a function in C, such as a generator of UUIDs, is the name of its symbol.
@@ -211,7 +220,8 @@ BEGIN
         )
         SELECT concat_ws(' ', oid, coalesce(
             (SELECT min(action) FROM definitions WHERE name::name = relname),
-            (SELECT action FROM definitions WHERE is_prefix AND starts_with(relname, name) ORDER BY length(name) DESC, action LIMIT 1),
+            (SELECT min(action) FROM definitions WHERE is_prefix AND starts_with(relname, name) HAVING count(DISTINCT action) = 1),
+            (SELECT min(action) FROM definitions WHERE name = ''),
             'preserve'))
         FROM pg_class WHERE oid = ANY (table_ids) AND relkind IN ('r', 'p')
             AND (oid <> ALL (known_ids) OR relname IN (SELECT name::name FROM definitions));

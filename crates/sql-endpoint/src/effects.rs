@@ -133,8 +133,6 @@ impl Effects {
                     // A call in the body may not run.
                     self.setting_calls.clear();
                     self.has_setting_code = true;
-                    // A literal in the body can define one.
-                    self.names_temporary_table = true;
                 }
                 Token::Symbol(b'(') if !previous[0].is_keyword("into") => {
                     self.record_call(previous[1], &lexer)

@@ -105,7 +105,11 @@ async fn default_that_reads_no_table_runs_beside_an_open_block() {
     let script = "
         CREATE FUNCTION format_time() RETURNS text LANGUAGE plpgsql AS $$BEGIN
             RETURN extract(epoch FROM clock_timestamp()) || substring(md5('a') FROM 2); END$$;
-        CREATE TABLE payouts (account_id integer REFERENCES accounts, note text);
+        CREATE FUNCTION is_valid(integer) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT count(*) > 0 FROM generate_series(1, $1)';
+        CREATE DOMAIN unused AS integer CHECK (VALUE < get_balance(1));
+        CREATE TABLE payouts (account_id integer REFERENCES accounts CHECK (is_valid(account_id)), note text);
+        ALTER TABLE payouts ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY listed ON payouts USING (account_id IN (SELECT id FROM servers));
         ALTER TABLE accounts ADD note text";
     extend_schemas(&cluster, script).await;
     for default in [
@@ -176,7 +180,6 @@ async fn commit_action_applies_to_a_computed_or_commented_definition() {
         EXECUTE format('CREATE TEMP TABLE IF NOT EXISTS batch_%s (id integer) ON COMMIT DROP', currency); END$$";
     let programs = [
         "SELECT create_batch('eur')",
-        "DO $$BEGIN EXECUTE 'CREATE TEMP TABLE IF NOT EXISTS batch_' || 'eur (id integer) ON COMMIT DELETE ROWS'; END$$",
         "CREATE TEMP TABLE IF NOT EXISTS batch_eur (id integer /* a; b */) ON COMMIT DROP",
         "CREATE TEMP TABLE IF NOT EXISTS \"pg_temp\".batch_eur (id integer) ON COMMIT DROP",
         "CREATE TEMP TABLE IF NOT EXISTS batch_eur (id integer) /* not ON COMMIT DROP */",
@@ -198,6 +201,54 @@ async fn known_issue_temporary_sequence_outlives_its_connection() {
     let query = "CREATE TEMP SEQUENCE IF NOT EXISTS line_number; SELECT nextval('line_number')";
     let program = format!("a {query}\na DISCARD ALL\nb {query}");
     assert_extended_programs_match("", &[&program]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_commit_action_in_dynamic_sql_of_a_do_block_is_missed() {
+    let creation = "DO $$BEGIN EXECUTE 'CREATE TEMP TABLE IF NOT EXISTS batch_' || 'eur (id integer) ON COMMIT DELETE ROWS'; END$$";
+    assert_extended_programs_match("", &[&format_batch_program(creation)]).await;
+}
+
+const SHARED_PREFIX_SQL: &str = "CREATE FUNCTION create_batch(currency text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+    EXECUTE format('CREATE TEMP TABLE IF NOT EXISTS batch_%s (id integer) ON COMMIT DELETE ROWS', currency);
+    EXECUTE format('CREATE TEMP TABLE IF NOT EXISTS batch_%s_totals (id integer)', currency); END$$";
+
+#[tokio::test]
+async fn commit_action_does_not_apply_to_another_table_with_the_same_prefix() {
+    let program = "a SELECT create_batch('eur'); INSERT INTO batch_eur_totals VALUES (1)\na TABLE batch_eur_totals";
+    assert_extended_programs_match(SHARED_PREFIX_SQL, &[program]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_commit_action_of_an_ambiguous_computed_name_is_missed() {
+    let program = format_batch_program("SELECT create_batch('eur')");
+    assert_extended_programs_match(SHARED_PREFIX_SQL, &[&program]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_commit_action_of_a_computed_name_is_missed_for_a_second_connection() {
+    let script = SHARED_PREFIX_SQL.replace(
+        "_totals (id integer)",
+        " (id integer) ON COMMIT DELETE ROWS",
+    );
+    let blocks = format_batch_program("SELECT create_batch('eur')");
+    let program = format!("b SELECT create_batch('eur')\n{blocks}");
+    assert_extended_programs_match(&script, &[&program]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_trigger_behind_a_cascade_reads_an_open_block() {
+    let script = "CREATE TABLE holds (id integer REFERENCES servers ON DELETE CASCADE);
+        INSERT INTO holds VALUES (1);
+        CREATE FUNCTION check_funds() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            IF get_balance(1) = 0 THEN RAISE 'no funds'; END IF; RETURN OLD; END$$;
+        CREATE TRIGGER funds BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION check_funds()";
+    let program = "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1\nb DELETE FROM servers WHERE id = 1\na COMMIT";
+    assert_extended_programs_match(script, &[program]).await;
 }
 
 #[tokio::test]
