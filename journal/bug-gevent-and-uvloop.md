@@ -16,5 +16,6 @@
 The tracer alone would miss a greenlet that has not started, and cannot tell who spawned one.
 
 **Still open.** A `call_later` callback of a library or on a uvloop loop that a successful handler leaves behind is not listed: HTTP clients leave their keep-alive timers, and uvloop shows none. Nor is a greenlet that one from initialization or a callback of the hub spawns, because a periodic job would then end each worker. A handler that replaces the greenlet tracer without calling the previous one hides later `link` callbacks.
+The model tester for the tracer showed that it misses a callback that rebinds its parameter before its first switch (`known_issue_link_callback_that_rebinds_its_parameter_writes_in_the_next_request`). No fix was tried.
 
 **Cost.** A worker whose handler leaves a uvloop task or a greenlet behind now terminates, as with asyncio's own loop. With gevent and `[sql]`, each switch calls the tracer.

@@ -17,6 +17,8 @@ anyio 4.17 itself waits for a cancelled job, unless `abandon_on_cancel` is set.
 
 **Still open.** Any other child process, and a thread of `_thread` or of native code. A process cannot start during initialization, so a first request often starts a
 server for all later ones, and counting it would terminate every worker. Such a server and a leftover job differ only in what they send later.
+The model tester for this fix showed that a process of `multiprocessing.get_context()` is missed too, because pools and managers use its type (`known_issue_process_of_a_context_writes_in_the_next_request`).
+Telling them apart by the module that starts them is untried.
 A count also misses a leftover job if a job from before the handler ends during that handler.
 
 **Tests.** `tests/system/sql/background_work/jobs.rs`, with `known_issue_daemon_process_writes_in_the_next_request`.

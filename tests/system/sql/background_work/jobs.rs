@@ -114,3 +114,12 @@ async fn known_issue_daemon_process_writes_in_the_next_request() {
         "def start_job(job, _): multiprocessing.Process(target=job, daemon=True).start()";
     check_jobs("", definition).await;
 }
+
+/// The processes of pools and managers have the same type.
+#[tokio::test]
+#[should_panic(expected = "an earlier request's work has written in a later request")]
+async fn known_issue_process_of_a_context_writes_in_the_next_request() {
+    let definition =
+        "def start_job(job, _): multiprocessing.get_context('fork').Process(target=job).start()";
+    check_jobs("", definition).await;
+}
