@@ -58,7 +58,7 @@ async fn member_with_the_most_wal_replays_it_on_a_copy_if_its_server_fails() {
     assert!(result.is_ok(), "the member's WAL was lost: {result:?}");
 }
 
-async fn wait_for_server(cluster: &Cluster, index: usize) {
+pub async fn wait_for_server(cluster: &Cluster, index: usize) {
     let url = cluster.config.format_member_url(index);
     let is_available = async || connect_database(&url).await.is_ok();
     POLLER.wait_until("the server", is_available).await;

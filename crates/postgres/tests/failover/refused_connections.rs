@@ -6,9 +6,9 @@ use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
-use crate::cluster::{Cluster, POLLER};
+use crate::cluster::{Cluster, POLLER, Statuses};
 use crate::damaged_files::query_text;
-use crate::missing_position::assert_election;
+use crate::missing_position::{assert_election, wait_for_server};
 use crate::writer::start_writing;
 
 /// Returns a connection whose open transaction has more subtransactions than a snapshot can list.
@@ -20,19 +20,47 @@ async fn overflow_subtransactions(cluster: &Cluster, primary: usize) -> Client {
     client
 }
 
-#[tokio::test]
-async fn copy_that_accepts_no_connection_streams_until_it_does() {
-    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
-    let client = overflow_subtransactions(&cluster, primary).await;
+async fn start_streaming_copy(cluster: &mut Cluster, standby: usize) {
     cluster.replace_disk(standby);
     let log_offset = cluster.read_log(standby).len();
     let is_streaming =
         async || cluster.read_log(standby)[log_offset..].contains("started streaming");
     POLLER.wait_until("the copy's stream", is_streaming).await;
+}
+
+#[tokio::test]
+async fn copy_that_accepts_no_connection_streams_until_it_does() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
+    let client = overflow_subtransactions(&cluster, primary).await;
+    start_streaming_copy(&mut cluster, standby).await;
     for statement in ["COMMIT", "CHECKPOINT"] {
         client.batch_execute(statement).await.unwrap();
     }
     writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no primary was elected")]
+async fn known_issue_new_copy_that_accepts_no_connection_blocks_the_election() {
+    let (mut cluster, _writer, [primary, standby, _]) = start_writing("").await;
+    let client = overflow_subtransactions(&cluster, primary).await;
+    start_streaming_copy(&mut cluster, standby).await;
+    cluster.isolate_standby(standby, primary).await;
+    for statement in ["ROLLBACK", "CHECKPOINT"] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    cluster.kill_member(primary);
+    cluster.signal_member(standby, Signal::CONT);
+    // Until a new term closes its fence, the copy would stream that checkpoint from the restarted server.
+    cluster.signal_child(standby, "startup", Signal::STOP);
+    let get_term = |statuses: &Statuses| Some(statuses[standby].as_ref()?.term);
+    let old_term = cluster.wait_for_statuses("a term", get_term).await;
+    let find_new_term = |statuses: &Statuses| get_term(statuses).filter(|term| *term > old_term);
+    cluster.start_member(primary);
+    cluster.wait_for_statuses("a new term", find_new_term).await;
+    cluster.signal_member(standby, Signal::CONT);
+    wait_for_server(&cluster, primary).await;
+    assert_election(&cluster).await;
 }
 
 #[tokio::test]
