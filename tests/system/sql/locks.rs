@@ -25,6 +25,23 @@ async fn invoke_until_suspended(cluster: &Cluster, statement: &str) {
     tokio::join!(invoke, suspension);
 }
 
+/// A retry or a hedge that got its backend before the suspension causes another one.
+async fn end_suspension(cluster: &Cluster) {
+    wait_until("the function runs SQL again", async || {
+        let script = "UPDATE clonesafe.sql_functions SET suspended_until = now()";
+        execute_script(cluster, script).await;
+        let payload = json!({"steps": ["SELECT 1"]});
+        let response = invoke_until_answered(cluster, FUNCTION_NAME, payload).await;
+        let is_suspended = cluster.query_count(SUSPENSION_QUERY).await == 1;
+        assert!(
+            response.is_acknowledged() || is_suspended,
+            "the request failed without a suspension: {response:?}"
+        );
+        !is_suspended
+    })
+    .await;
+}
+
 /// Returns whether the runner's statements for a grant get their locks within 1 s.
 async fn can_grant(cluster: &Cluster) -> bool {
     let script = "SET lock_timeout = '1s'; SELECT clonesafe.allocate_generations(1, 0);
@@ -70,13 +87,12 @@ async fn function_is_refused_the_locks_of_the_runner_or_else_suspended() {
         let payload = json!({"steps": ["SELECT 1"]});
         let response = invoke_until_answered(&cluster, FUNCTION_NAME, payload).await;
         assert!(response.body.contains("is suspended"), "{response:?}");
-        let script = "UPDATE clonesafe.sql_functions SET suspended_until = now()";
-        execute_script(&cluster, script).await;
-        run_steps(&cluster, json!(["SELECT 1"])).await;
+        end_suspension(&cluster).await;
     }
     drop(reader);
 
     restart_with_faults(&mut cluster, &["skip_lock_monitor"]).await;
+    end_suspension(&cluster).await;
     let blocked_grant = wait_until("a grant is blocked", async || !can_grant(&cluster).await);
     tokio::select! {
         () = invoke_until_suspended(&cluster, GENERATIONS_LOCK) => panic!("the monitor is running"),
