@@ -52,6 +52,8 @@ The tester of this fix restored an early backup on the current store, claimed it
 that it shared with the current one. Such a version's remaining objects now stay for a day. `up`'s own call of `accept_restore` had also voided the operator's claim, and now keeps it.
 The model tester for the operator's tools found that it also kept the claim of an earlier restore, which every later backup has, so a trial that skipped step 3 erased 79 live objects. It now keeps a claim only
 if `accept_restore` ran after the first start on this data (`up_claims_a_linked_store_only_if_the_operator_has`). It also claims its own store after the restore of a stopped copy, which it had missed.
+The tester of that change restarted such a trial with a link to the live store, and the claim erased 76 of 76 live objects. `up` now records its own claim in `store-claim`, and withdraws it
+at a start with a link, a mount or a bucket (`up_claims_its_own_store_after_the_restore_of_a_copy`).
 
 The manual's `cp -a` exited 1 when a temporary file vanished. Expired files vanish too, so no naming helps; the manual now uses `tar`, whose status tells that from an error.
 

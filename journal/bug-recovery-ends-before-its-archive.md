@@ -12,6 +12,7 @@
 | The tester of that fix started the outage during the search, and also lost a last segment of one page. | A failed probe ended the search, and a recovery can end exactly at a page's LSN. | The search runs twice, with the fetch of a known file after each. The recorded LSN is past the segment's start, unless its first record can be incomplete: the next tester got a false refusal for a crashed server's last segment. |
 | One failed call for the newest history file selected an earlier timeline. | The file counted as absent. | The next 32 timelines are probed a second time, and a listed file that cannot be fetched refuses the restore. |
 | So did a history file that was lost, or for which every call failed. | The same. | Before the recovery, the archive's last segment and its successor are probed on those 32 timelines, and so is the newest listed segment of a later timeline. One without a history file refuses the restore. |
+| With a copy of `pg_wal` that the database account could not read, a restore lost 20 of 21 payments. | Its segments counted as absent. | A listed segment after the last fetched one refuses the restore if it cannot be fetched (`unreadable_last_segment_is_refused_before_the_recovery`). The manual copies with `cp -a`. A directory that `up` cannot list either stays undetected. |
 | Damage within the archive's last page ended the recovery without an error. | No later page showed more WAL. | A later record with a valid checksum does too. A segment that the server has completed ends with such a record. |
 | After `max_connections` was raised, `up` paused its recovery for good, and a restored member exited at each start. | A hot standby needs its primary's limits, and a member's value is fixed. | `up` recovers with `hot_standby` off, and `accept-data-loss` with the members' value. |
 

@@ -198,19 +198,21 @@ async fn restored_database_erases_nothing_in_the_store_of_a_released_cluster_unt
     .await;
 }
 
+fn replace_store_with_link(cluster: &mut Cluster) {
+    cluster.stop_nodes();
+    let link_path = cluster.get_data_directory().join("store");
+    let store_path = cluster.get_path().join("store");
+    fs::rename(&link_path, &store_path).unwrap();
+    std::os::unix::fs::symlink(store_path, link_path).unwrap();
+}
+
 #[tokio::test]
 async fn up_claims_a_linked_store_only_if_the_operator_has() {
     let mut cluster = Cluster::start_default().await;
-    cluster.stop_nodes();
-    let (directory, store) = (
-        cluster.get_data_directory(),
-        cluster.get_path().join("store"),
-    );
-    fs::rename(directory.join("store"), &store).unwrap();
-    std::os::unix::fs::symlink(&store, directory.join("store")).unwrap();
+    replace_store_with_link(&mut cluster);
     let query = "SELECT count(*) FROM clonesafe.image_store, clonesafe.history
         WHERE claimed_restore_us = restored_at_us";
-    let marker_path = directory.join("restore-pending");
+    let marker_path = cluster.get_data_directory().join("restore-pending");
     // The last start finds the claim of an earlier restore, which every later backup has.
     for (is_claimed_in_step_3, expected_count) in [(false, 0), (true, 1), (false, 0)] {
         fs::write(&marker_path, "").unwrap();
@@ -241,6 +243,11 @@ async fn up_claims_its_own_store_after_the_restore_of_a_copy() {
         1,
         "the store is not claimed"
     );
+
+    replace_store_with_link(&mut cluster);
+    cluster.restart_nodes().await;
+    let claim_count = cluster.query_count(query).await;
+    assert_eq!(claim_count, 0, "the claim covers a linked store");
 }
 
 /// Stops the cluster, runs `use_original` after a copy of its database, and starts it on that copy.

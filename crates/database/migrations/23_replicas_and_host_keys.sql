@@ -47,5 +47,8 @@ CREATE OR REPLACE FUNCTION clonesafe.revoke_host(target_host_id text) RETURNS vo
         (public_key, host_id, token_id, state, authority_version, certificate_expires_at)
     SELECT additional.public_key, host_id, '', 'removed', 0, now()
     FROM clonesafe.additional_host_keys AS additional JOIN clonesafe.host_keys USING (host_id)
-    WHERE host_id = target_host_id AND state = 'revoked' ON CONFLICT DO NOTHING;
+    WHERE host_id = target_host_id AND (state = 'revoked'
+        -- Only this transaction's removal counts: an earlier one can precede the additional key's join.
+        OR (state = 'removed' AND state_changed_at BETWEEN now() AND clock_timestamp()))
+    ON CONFLICT DO NOTHING;
 $$;

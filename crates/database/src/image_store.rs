@@ -86,6 +86,13 @@ impl Database {
             .map(drop)
     }
 
+    pub async fn withdraw_store_claim(&self) -> Result<(), DatabaseError> {
+        let sql = "UPDATE clonesafe.image_store SET claimed_restore_us = 0";
+        self.query_rows(sql, parameters![], Duration::MAX)
+            .await
+            .map(drop)
+    }
+
     pub async fn list_published_store_names(&self) -> Result<Vec<String>, DatabaseError> {
         let sql =
             format!("SELECT DISTINCT store_name FROM {VERSION_OBJECTS} WHERE state = 'published'");

@@ -266,3 +266,31 @@ async fn revocation_covers_the_key_with_which_a_host_has_joined_again_since_the_
     database.batch_execute(statement).await.unwrap();
     revoke_later_host(&cluster).await;
 }
+
+#[tokio::test]
+async fn only_a_new_removal_covers_the_key_with_which_a_host_has_joined_again_since_the_backup() {
+    let server = TemporaryServer::start().await.unwrap();
+    Database::connect_pool(server.get_url(), 1)
+        .await
+        .unwrap()
+        .list_routable_hosts()
+        .await
+        .unwrap();
+    let client = connect_client(server.get_url()).await;
+    for statement in [
+        "INSERT INTO clonesafe.host_keys
+            (public_key, host_id, token_id, state, authority_version, certificate_expires_at)
+        SELECT sha256(state::bytea), state, 'token', state, 1, now()
+        FROM unnest(ARRAY['active', 'removed']) AS state",
+        "INSERT INTO clonesafe.additional_host_keys SELECT host_id, sha256(public_key) FROM clonesafe.host_keys",
+        // The end of a lease has this effect.
+        "SELECT clonesafe.revoke_host(host_id) FROM clonesafe.additional_host_keys",
+        "CALL clonesafe.set_host_state(NULL, 'active', 'removed')",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let query = "SELECT host_id FROM clonesafe.host_keys WHERE token_id = '' AND state = 'removed'";
+    let rows = client.query(query, &[]).await.unwrap();
+    let host_ids = Vec::from_iter(rows.iter().map(|row| row.get::<_, &str>(0)));
+    assert_eq!(host_ids, ["active"], "the removed keys are wrong");
+}

@@ -57,6 +57,14 @@ impl RecoveryPosition {
         format_segment_name(timeline, number, &self.control_data)
     }
 
+    /// Returns the number of the segment of this history whose name `file_name` starts with.
+    fn parse_number(&self, file_name: &str) -> Option<u64> {
+        let segments_per_id = (1 << 32) / self.control_data.wal_segment_bytes;
+        let id = u64::from_str_radix(file_name.get(8..SEGMENT_NAME_LENGTH)?, 16).ok()?;
+        let number = (id >> 32) * segments_per_id + (id & 0xffff_ffff);
+        (file_name.starts_with(&self.format_name(number))).then_some(number)
+    }
+
     /// Returns an LSN in the segment's last later page in which a record starts. A segment that was copied
     /// from `pg_wal` can end in an incomplete record, or have the pages of an earlier segment.
     #[allow(clippy::cast_possible_truncation, reason = "offsets within a page")]
@@ -191,6 +199,32 @@ impl ArchiveRecovery {
         self.write_required_lsn(required_lsn).map(|()| number)
     }
 
+    /// Refuses an archive whose listing continues after `last_number` with a segment that `restore_command`
+    /// cannot fetch, such as one that the database account may not read.
+    pub(super) fn check_next_listed_segment(
+        &self,
+        start: &RecoveryPosition,
+        last_number: u64,
+    ) -> Result<()> {
+        let is_later_segment = |name: &String| {
+            name.len() == SEGMENT_NAME_LENGTH && start.parse_number(name) > Some(last_number)
+        };
+        match self
+            .list_archive()?
+            .into_iter()
+            .filter(is_later_segment)
+            .min()
+        {
+            Some(name) if self.fetch_file(&name)?.is_none() => {
+                Err(PostgresError::IncompleteRecovery(format!(
+                    "restore_command fails for {name}, which its directory has; check that the \
+                     database account can read it"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn write_required_lsn(&self, lsn: u64) -> Result<()> {
         let path = self.directory.join(REQUIRED_LSN_FILE);
         write_private_file(&path, format_lsn(lsn), &self.account)
@@ -220,11 +254,9 @@ impl ArchiveRecovery {
             let number = end.get_segment_number(*switch_lsn);
             numbers.extend(number..number + DENSE_PROBE_COUNT);
         }
-        let segments_per_id = (1 << 32) / end.control_data.wal_segment_bytes;
         let parse_number = |name: &String| {
-            let id = u64::from_str_radix(name.get(8..SEGMENT_NAME_LENGTH)?, 16).ok()?;
-            let number = (id >> 32) * segments_per_id + (id & 0xffff_ffff);
-            (number > first_number && name.starts_with(&end.format_name(number))).then_some(number)
+            end.parse_number(name)
+                .filter(|number| *number > first_number)
         };
         numbers.extend(self.list_archive()?.iter().filter_map(parse_number));
         for number in numbers {

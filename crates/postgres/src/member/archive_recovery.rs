@@ -142,8 +142,11 @@ impl ArchiveRecovery {
             control_data,
         };
         let last_number = self.record_archive_end(&start)?;
-        if setting == "latest" && !self.has_target()? {
-            self.check_later_segments(&start, last_number)?;
+        if !self.has_target()? {
+            self.check_next_listed_segment(&start, last_number)?;
+            if setting == "latest" {
+                self.check_later_segments(&start, last_number)?;
+            }
         }
         Ok(is_selected.then_some(target_timeline))
     }

@@ -261,6 +261,20 @@ async fn listed_segment_of_a_distant_timeline_without_a_history_file_is_refused(
 }
 
 #[tokio::test]
+async fn unreadable_last_segment_is_refused_before_the_recovery() {
+    let backup = Backup::create_backup(2).await;
+    let set_mode = |mode| {
+        fs::set_permissions(backup.get_segment_path(1), Permissions::from_mode(mode)).unwrap();
+    };
+    set_mode(0);
+    let result = backup.restore_backup(DIRECTORY_COMMAND).await;
+    assert_refusal(result, "which its directory has");
+    set_mode(0o600);
+    let row_count = count_rows(&backup.get_path("restored"), || {}).await;
+    assert_eq!(row_count, Ok(2), "the second restore lacks a row");
+}
+
+#[tokio::test]
 async fn long_gap_in_a_directory_is_refused() {
     let backup = Backup::create_backup(68).await;
     backup.remove_segments(1..67);

@@ -26,6 +26,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Exists from the first start on a restored database until `accept_restore` has run there.
 const RESTORE_MARKER: &str = "restore-pending";
+/// Has the `restored_at_us` of the restore for which `up`, and not the operator, has claimed the store.
+const STORE_CLAIM_MARKER: &str = "store-claim";
 /// Nodes write to these only once they have used a database.
 const NODE_DIRECTORIES: [&str; 3] = ["hosts", "state", "store"];
 
@@ -184,11 +186,36 @@ pub async fn accept_pending_restore(
         fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     // The operator can also have accepted a copy of a stopped directory, which has no marker.
+    update_store_claim(database, directory, has_bucket).await
+}
+
+/// Claims a store inside `directory` after a restore, and withdraws that claim if another store replaces it.
+async fn update_store_claim(
+    database: &Database,
+    directory: &DataDirectory,
+    has_bucket: bool,
+) -> Result<()> {
+    let path = directory.get_path(STORE_CLAIM_MARKER);
     if !has_bucket && has_own_store(directory) {
         let identity = database.load_store_identity().await?;
         if identity.is_restored && !identity.is_claimed {
+            write_private_file(&path, identity.restored_at_us.to_string().as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))?;
             database.claim_store().await?;
         }
+    } else if path.exists() {
+        let text =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        if text
+            == database
+                .load_store_identity()
+                .await?
+                .restored_at_us
+                .to_string()
+        {
+            database.withdraw_store_claim().await?;
+        }
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     Ok(())
 }
