@@ -12,7 +12,8 @@ use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::postgres::create_command;
 use clonesafe_sql::{BackendPool, CommitVerdict, SqlError, apply_migrations};
 use tokio::time::Instant;
-use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls};
 
 const INSTALLATION_SQL: &str = "
     CREATE ROLE runner LOGIN PASSWORD 'password';
@@ -64,8 +65,8 @@ async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) ->
         .await
 }
 
-#[tokio::test]
-async fn functions_commit_and_are_terminated_without_a_superuser() {
+/// Returns a server, its superuser's client, and the pool of a runner that is no superuser.
+async fn install_runner() -> (TemporaryServer, Client, Database) {
     let server = TemporaryServer::start().await.unwrap();
     let (administrator, connection) = tokio_postgres::connect(server.get_url(), NoTls)
         .await
@@ -76,6 +77,45 @@ async fn functions_commit_and_are_terminated_without_a_superuser() {
     let database = Database::connect(&format!("postgresql://runner:password@{address}"))
         .await
         .unwrap();
+    (server, administrator, database)
+}
+
+/// No lock monitor runs here, which is the state between two of its checks.
+#[tokio::test]
+#[should_panic(expected = "a grant waits for the function's lock")]
+async fn known_issue_function_delays_a_grant_with_a_two_key_advisory_lock() {
+    let (_server, administrator, database) = install_runner().await;
+    administrator.batch_execute(REGISTRATION_SQL).await.unwrap();
+    let keys = Keys::follow(database.clone(), RootKeys::generate());
+    let keys = keys.await.unwrap();
+    apply_migrations(&database, &keys.get_ring(), "orders", &[], || async {
+        true
+    })
+    .await
+    .unwrap();
+    let pool = BackendPool::new(database, keys, NonZero::<usize>::MIN);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let transaction = pool.begin_transaction("orders", deadline, Duration::MAX);
+    let mut transaction = transaction.await.unwrap();
+    let statement = "SELECT pg_advisory_xact_lock(hashtext('clonesafe.generations'), 0)";
+    // A refusal of this statement would be a fix.
+    let _ = transaction
+        .run_statements(&[create_command(statement)])
+        .await;
+    let script = "SET lock_timeout = '100ms'; SELECT clonesafe.allocate_generations(1, 0)";
+    let result = administrator.batch_execute(script).await;
+    let code = result.as_ref().err().and_then(tokio_postgres::Error::code);
+    assert_ne!(
+        code,
+        Some(&SqlState::LOCK_NOT_AVAILABLE),
+        "a grant waits for the function's lock"
+    );
+    result.unwrap();
+}
+
+#[tokio::test]
+async fn functions_commit_and_are_terminated_without_a_superuser() {
+    let (_server, administrator, database) = install_runner().await;
     let migrations = [Migration {
         name: "1.sql".to_owned(),
         script: "CREATE TABLE items (id integer)".to_owned(),

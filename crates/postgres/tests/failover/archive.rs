@@ -72,9 +72,7 @@ async fn restore_replays_the_archive_onto_a_snapshot_of_a_whole_member() {
     restore_from_archive(true).await;
 }
 
-async fn restore_from_archive(has_member_files: bool) {
-    let archive_directory = tempfile::tempdir().unwrap();
-    let archive = archive_directory.path();
+async fn start_archiving_cluster(archive: &Path) -> Cluster {
     fs::set_permissions(archive, Permissions::from_mode(0o777)).unwrap();
     let mut cluster = Cluster::start("").await;
     let command = format!("cp %p {0}/part && mv {0}/part {0}/%f", archive.display());
@@ -87,6 +85,39 @@ async fn restore_from_archive(has_member_files: bool) {
     }
     cluster.kill_all_members();
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    cluster
+}
+
+#[tokio::test]
+#[should_panic(expected = "the archive has a gap")]
+async fn known_issue_failover_leaves_a_gap_in_the_archive_with_archive_mode_on() {
+    let archive_directory = tempfile::tempdir().unwrap();
+    let archive = archive_directory.path();
+    let mut cluster = start_archiving_cluster(archive).await;
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    let writer = Writer::start(&cluster).await;
+    // `archive_command` fails until the primary is lost.
+    fs::set_permissions(archive, Permissions::from_mode(0o555)).unwrap();
+    let client = cluster.connect_member(primary).await;
+    let row = client.query_one("SELECT pg_walfile_name(pg_switch_wal())", &[]);
+    let segment_name: String = row.await.unwrap().get(0);
+    // This commit is in a later segment, so the next timeline does not start in `segment_name`.
+    client.batch_execute("CREATE TABLE later ()").await.unwrap();
+    cluster.kill_member(primary);
+    fs::remove_dir_all(cluster.get_directory(primary)).unwrap();
+    fs::set_permissions(archive, Permissions::from_mode(0o777)).unwrap();
+    cluster.start_member(primary);
+    archive_rows(&cluster, &writer, archive).await;
+    assert!(
+        archive.join(&segment_name).exists(),
+        "the archive has a gap at {segment_name}"
+    );
+}
+
+async fn restore_from_archive(has_member_files: bool) {
+    let archive_directory = tempfile::tempdir().unwrap();
+    let archive = archive_directory.path();
+    let mut cluster = start_archiving_cluster(archive).await;
     let [primary, ..] = cluster.wait_until_healthy().await;
     let writer = Writer::start(&cluster).await;
     let client = cluster.connect_member(primary).await;

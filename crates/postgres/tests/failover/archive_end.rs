@@ -266,7 +266,7 @@ async fn unreadable_last_segment_is_refused_before_the_recovery() {
     let set_mode = |mode| {
         fs::set_permissions(backup.get_segment_path(1), Permissions::from_mode(mode)).unwrap();
     };
-    set_mode(0);
+    set_mode(0o000);
     let result = backup.restore_backup(DIRECTORY_COMMAND).await;
     assert_refusal(result, "which its directory has");
     set_mode(0o600);
