@@ -134,6 +134,11 @@ impl PrivateServer {
     pub fn check_recovery(&self) -> Result<()> {
         let recovery = ArchiveRecovery::open_directory(&self.directory)?;
         if recovery.has_archive()? {
+            // With this setting, the operator can call `pg_promote`, which defers the checkpoint. `prepare`
+            // removes the setting after an interruption.
+            if !read_settings(&self.directory.path)?.contains("recovery_target_action") {
+                recovery.check_final_checkpoint()?;
+            }
             recovery.check_recovered_history()?;
         }
         recovery.forget_archive()

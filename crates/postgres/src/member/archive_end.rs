@@ -12,7 +12,7 @@ use super::wal_files::{
     DUMP_PROGRAM, PAGE_ADDRESS_OFFSET, PAGE_BYTES, REMAINING_LENGTH_OFFSET, SEGMENT_NAME_LENGTH,
 };
 use crate::election::History;
-use crate::error::{PostgresError, Result};
+use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, write_private_file};
 use crate::installation::run_program;
 use crate::restored_settings::{is_base_backup, remove_settings};
@@ -26,6 +26,8 @@ const MAX_HEADER_BYTES: u64 = 40;
 const RECORD_HEADER_BYTES: usize = 24;
 /// Has an LSN that the archive is known to reach. Because of its prefix, `pg_basebackup` omits it.
 const REQUIRED_LSN_FILE: &str = "data/global/pgsql_tmp_clonesafe_archive_end";
+/// Has the target timeline of a recovery that has started, and has not passed its checks.
+const TARGET_TIMELINE_FILE: &str = "data/global/pgsql_tmp_clonesafe_target_timeline";
 
 /// The start or the end of a recovery without a target.
 pub(super) struct RecoveryPosition {
@@ -230,9 +232,34 @@ impl ArchiveRecovery {
         write_private_file(&path, format_lsn(lsn), &self.account)
     }
 
+    pub(super) fn record_target_timeline(&self, timeline: u32) -> Result<()> {
+        let path = self.directory.join(TARGET_TIMELINE_FILE);
+        write_private_file(&path, timeline.to_string(), &self.account)
+    }
+
+    /// Refuses data that lacks the end-of-recovery checkpoint, which is on a new timeline. PostgreSQL removes
+    /// `recovery.signal` before that checkpoint, and its next start replays no WAL from the archive.
+    pub(crate) fn check_final_checkpoint(&self) -> Result<()> {
+        let path = self.directory.join(TARGET_TIMELINE_FILE);
+        if !path.exists() || is_base_backup(&self.directory) {
+            return Ok(());
+        }
+        let text = fs::read_to_string(&path).with_path("read", &path)?;
+        let checkpoint_timeline = self.read_control_data()?.checkpoint_timeline;
+        if (text.parse::<u32>()).is_ok_and(|timeline| timeline < checkpoint_timeline) {
+            return Ok(());
+        }
+        Err(PostgresError::IncompleteRecovery(
+            "the recovery was interrupted before its final checkpoint; start again from the base \
+             backup with recovery.signal"
+                .to_owned(),
+        ))
+    }
+
     /// Follows a check that has passed.
     pub(crate) fn forget_archive(&self) -> Result<()> {
         remove_settings(&self.directory, &self.account, &["restore_command"])?;
+        remove_path(&self.directory.join(TARGET_TIMELINE_FILE))?;
         remove_path(&self.directory.join(REQUIRED_LSN_FILE))
     }
 

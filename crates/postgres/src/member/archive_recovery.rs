@@ -71,6 +71,7 @@ impl ArchiveRecovery {
             self.check_recovered_history()?;
         } else {
             if self.has_archive()? {
+                self.check_final_checkpoint()?;
                 self.check_recovered_history()?;
                 self.check_recovered_timeline()?;
             } else {
@@ -148,6 +149,7 @@ impl ArchiveRecovery {
                 self.check_later_segments(&start, last_number)?;
             }
         }
+        self.record_target_timeline(target_timeline)?;
         Ok(is_selected.then_some(target_timeline))
     }
 

@@ -275,6 +275,24 @@ async fn unreadable_last_segment_is_refused_before_the_recovery() {
 }
 
 #[tokio::test]
+async fn recovery_that_was_interrupted_before_its_final_checkpoint_is_refused() {
+    let backup = Backup::create_backup(2).await;
+    // The server fetches a history file between the removal of `recovery.signal` and the checkpoint.
+    let directory = backup.copy_backup(&format!(
+        "test -e recovery.signal || test %p != pg_wal/RECOVERYHISTORY || exit 200; {DIRECTORY_COMMAND}"
+    ));
+    let restore_member = || {
+        let result = accept_data_loss(&directory).map_err(|error| error.to_string());
+        result.map(|()| 0)
+    };
+    assert_refusal(restore_member(), "PostgreSQL ended with");
+    assert_refusal(restore_member(), "was interrupted");
+    for _ in 0..2 {
+        assert_refusal(count_rows(&directory, || {}).await, "was interrupted");
+    }
+}
+
+#[tokio::test]
 async fn long_gap_in_a_directory_is_refused() {
     let backup = Backup::create_backup(68).await;
     backup.remove_segments(1..67);
