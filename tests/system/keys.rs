@@ -189,7 +189,11 @@ async fn check_authority_after_restore(has_state_directories: bool) {
     }
     restore_ring(&cluster, &backup).await;
     if !has_state_directories {
-        fs::remove_dir_all(cluster.get_data_directory().join("state")).unwrap();
+        for name in node_names {
+            let directory = cluster.get_data_directory().join("state").join(name);
+            fs::remove_dir_all(&directory).unwrap();
+            fs::create_dir(directory).unwrap();
+        }
     }
     for name in node_names {
         cluster.kill_node(name).await;
