@@ -14,7 +14,7 @@ More down markers are refused, and both kinds of backend share their options.
 The model tester for clients then ran the down sections of Atlas, micrate and rambler, and a run with variants of a script showed that CR line ends hid every marker. Those are refused too. So is any
 comment that ends in `down` if one with the same text and `up` precedes the first statement, and the next statement deletes rows or a column.
 Without that last condition, the model tester for the fix had a file with `-- Round up` and `-- Round down` refused, even one that was already applied (`pair_of_comments_around_no_deletion_is_accepted`).
-An unlisted tool's down section that starts with another statement cannot be told from such a file, and still runs.
+An unlisted tool's down section that starts with another statement cannot be told from such a file, and still runs (`known_issue_down_section_of_an_unlisted_tool_is_accepted`).
 CR line ends had also made a leading comment hide all of `requirements.txt`.
 
 **Tests.** `migration_order::tests`, `migrations::tests`, `sql::session_state::statement_that_was_described_as_a_portal_is_not_misread_after_a_migration` and

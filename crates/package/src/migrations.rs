@@ -193,6 +193,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the down section is accepted")]
+    fn known_issue_down_section_of_an_unlisted_tool_is_accepted() {
+        let script = "-- +mig Up\nCREATE TABLE t ();\n-- +mig Down\nDROP INDEX i;\nDROP TABLE t;";
+        let index = find_down_marker(script);
+        assert!(index.is_some(), "the down section is accepted");
+    }
+
+    #[test]
     fn files_that_would_be_misread_are_refused_by_name() {
         let cases: [(&str, &[u8], &str); 16] = [
             (
