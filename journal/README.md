@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 4 | [A node that missed a restore overwrites the key ring](bug-04-key-ring-overwritten.md) | Fixed, except for 1 s on nodes of 0.1.0 |
 | 5 | [A failed request's statements committed with the next request](bug-05-statements-of-a-failed-request.md) | Fixed, except for some tasks that outlive a handler |
 | 6 | [An acknowledged `INSERT ... RETURNING` was rolled back](bug-06-insert-without-its-sync.md) | Fixed |
-| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, partly by refusals; a late read gets the wrong error |
+| 7 | [Locks did not exclude the connections of one invocation](bug-07-locks-between-connections.md) | Fixed, partly by refusals |
 | 8 | [A hedge or a retry competed with its own request's locks](bug-08-locks-of-the-own-request.md) | Fixed |
 | 9 | [Deferred triggers ran without their block's settings](bug-09-deferred-triggers.md) | Fixed |
 | 10 | [A repeated value of `unique_fields` was acknowledged](bug-10-unique-values.md) | Fixed, except through ledger nodes of 0.1.0 |
@@ -46,9 +46,9 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | 33 | [Functions with secrets give function errors after a database outage](bug-33-stale-secrets.md) | Fixed |
 | 34 | [The wrong version runs](bug-34-wrong-version-runs.md) | Fixed, except through gateways of 0.1.0 |
 | 35 | [The audit missed repeats](bug-35-audit-misses-repeats.md) | Fixed |
-| 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Fixed, except for some computed names and constants of cached plans |
-| 37 | [Migrations ran twice or out of order, and prepared statements were misread](bug-37-migrations-and-prepared-statements.md) | Fixed |
-| 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Fixed, except `now()` and `txid_current()` |
+| 36 | [Settings were lost, misreported or passed on](bug-36-settings.md) | Fixed, except for some computed names |
+| 37 | [Migrations ran twice or out of order, and prepared statements were misread](bug-37-migrations-and-prepared-statements.md) | Fixed, except for the undo sections of unknown tools |
+| 38 | [`ON COMMIT` was ignored, and a row limit ran the whole statement](bug-38-commit-actions-and-portals.md) | Fixed, except `now()`, `txid_current()` and some temporary tables |
 | 39 | [Outbound connections ended in the wrong way](bug-39-outbound-endings.md) | Fixed |
 | 40 | [The clone check missed repeats, and refused ObjectIds](bug-40-clone-check-errors.md) | Fixed |
 | 41 | [Random output repeated where no probe reached](bug-41-unreached-generators.md) | Partly fixed |
@@ -110,7 +110,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [A damaged base backup was restored without an error](bug-damaged-base-backup.md) | Fixed |
 | New | [A function's sequences repeat their values after a restore](bug-sequences-after-a-restore.md) | Open; no step size is safe |
 | New | [A routine's session lock was granted, and then released unnoticed](bug-session-lock-in-a-routine.md) | Fixed by a refusal |
-| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed, except for some timers and the children of older greenlets |
+| New | [The Python SDK missed gevent's greenlets and uvloop's tasks](bug-gevent-and-uvloop.md) | Fixed, except for some timers and callbacks, and the children of older greenlets |
 | New | [An unfinished job of a thread pool wrote in the next request](bug-jobs-of-thread-pools.md) | Fixed, except for other child processes and native threads |
 | New | [A forked child answered in its parent's place](bug-forked-child-answers.md) | Fixed |
 | New | [A failover waited forever for Patroni](bug-failover-waits-for-patroni.md) | Fixed |
@@ -118,6 +118,13 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [pyzmq and dask failed during initialization](bug-libraries-that-abort-in-the-sandbox.md) | Fixed for pyzmq; open for psutil |
 | New | [joblib's processes exit if psutil is installed](bug-joblib-with-psutil.md) | Open |
 | New | [A test lifted a suspension before its cause had ended](bug-suspension-test-race.md) | Fixed in the test |
+| New | [An idle worker's end dropped its one-way messages](bug-messages-of-idle-workers.md) | Fixed, except for a queue of over 2 s |
+| New | [The limit on savepoints lost an acknowledged batch](bug-savepoint-limit.md) | Fixed by a refusal |
+| New | [A trigger that a deferred trigger queued ran early](bug-nested-deferred-triggers.md) | Partly fixed, and partly by a refusal |
+| New | [A replaced host survived its revocation after a restore](bug-replaced-host-survives-revocation.md) | Fixed |
+| New | [An interrupted archive recovery skipped its checks](bug-interrupted-archive-recovery.md) | Fixed by a refusal |
+| New | [The archive recovery of a stopped copy skipped its checks](bug-archive-recovery-of-a-copy.md) | Fixed |
+| New | [A host that joined after the backup cannot always be drained or registered](bug-rejoined-hosts-after-a-restore.md) | Open |
 
 ## Bugs without a file of their own
 

@@ -26,3 +26,7 @@ The rounds also need the table statistics and a write that the sources show. Tho
 
 **Cost.** One insert and one delete in an unlogged table for each SQL invocation, and one catalog query whenever deferred triggers run. Neither adds a round trip, and their time was not measured.
 A function can name that table and so request a lock on it. As for a catalog, that delays other SQL invocations until the lock monitor suspends the function.
+
+The model tester for SQL showed that the refusal includes programs that were right before: a routine that is never called has the command, the mode was set back or rolled back, or the write queues no event.
+With this fix and the discarding of cached plans, a backend's CPU time rose from 52 to 132 ms for 20 blocks with a writing deferred trigger, and from 51 to 137 ms for 40 changes of connection.
+Those are medians of three runs on a busy machine.
