@@ -123,7 +123,7 @@ The README's [known issues](../README.md#known-issues) say what remains of each 
 | New | [A trigger that a deferred trigger queued ran early](bug-nested-deferred-triggers.md) | Partly fixed, and partly by a refusal |
 | New | [A replaced host survived its revocation after a restore](bug-replaced-host-survives-revocation.md) | Fixed |
 | New | [An interrupted archive recovery skipped its checks](bug-interrupted-archive-recovery.md) | Fixed by a refusal |
-| New | [The archive recovery of a stopped copy skipped its checks](bug-archive-recovery-of-a-copy.md) | Fixed |
+| New | [The archive recovery of a stopped copy skipped its checks](bug-archive-recovery-of-a-copy.md) | Open |
 | New | [A host that joined after the backup cannot always be drained or registered](bug-rejoined-hosts-after-a-restore.md) | Open |
 
 ## Bugs without a file of their own

@@ -158,29 +158,10 @@ async fn unreadable_archive_is_refused_and_a_recovery_target_ends_the_recovery()
 
 #[tokio::test]
 async fn recovery_that_ends_at_a_missing_segment_is_refused_at_each_start() {
-    let cluster = Cluster::start_default().await;
-    let backup_path = cluster.get_data_directory().join("postgres/backup");
-    back_up_database(&cluster, &backup_path).await;
-    check_missing_segment(cluster).await;
-}
-
-#[tokio::test]
-async fn recovery_of_a_stopped_copy_that_ends_at_a_missing_segment_is_refused() {
     let mut cluster = Cluster::start_default().await;
-    cluster.stop_nodes();
-    let mut command = Command::new("cp");
-    command
-        .args(["-a", "data", "backup"])
-        .current_dir(cluster.get_data_directory().join("postgres"));
-    run_command(command).await.assert_success();
-    cluster.restart_nodes().await;
-    check_missing_segment(cluster).await;
-}
-
-/// Restores `postgres/backup` from an archive with a gap.
-async fn check_missing_segment(mut cluster: Cluster) {
     let directory = cluster.get_data_directory().join("postgres");
     let (data_path, backup_path) = (directory.join("data"), directory.join("backup"));
+    back_up_database(&cluster, &backup_path).await;
     let client = cluster.connect_database().await;
     let mut segment_names = Vec::<String>::new();
     for _ in 0..3 {

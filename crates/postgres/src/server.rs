@@ -149,9 +149,9 @@ impl PrivateServer {
         !self.recovery_options.is_empty()
     }
 
-    /// Returns whether the data is a base backup on which no server has started, or awaits an archive recovery.
+    /// Returns whether the data is a base backup on which no server has started.
     pub fn is_backup(&self) -> bool {
-        is_base_backup(&self.directory.path) || has_recovery_signal(&self.directory.path)
+        is_base_backup(&self.directory.path)
     }
 
     /// Makes a server that is shutting down end its clients' connections, so that it can be restarted.
