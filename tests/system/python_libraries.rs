@@ -1,4 +1,4 @@
-//! Each row of the Python table in docs/clone-safety.md, with its negative control.
+//! Each row of the Python table in docs/functions/clone-safety.md, with its negative control.
 
 use std::collections::BTreeSet;
 

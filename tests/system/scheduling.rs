@@ -1,4 +1,4 @@
-//! The scheduler settings that keep workers from delaying the nodes: see `journal/saturation.md`.
+//! The scheduler settings that keep workers from delaying the nodes: see `journal/runs/saturation.md`.
 
 use std::fs;
 use std::path::{Path, PathBuf};

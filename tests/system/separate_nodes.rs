@@ -10,7 +10,7 @@ use crate::harness::{
     send_signal, wait_for_value, wait_until,
 };
 
-/// Follows the procedure for separate machines in docs/deployment.md, with dependents first.
+/// Follows the procedure for separate machines in docs/operating/deployment.md, with dependents first.
 #[tokio::test]
 async fn roles_start_alone_against_an_existing_database() {
     let database = TemporaryServer::start().await.unwrap();

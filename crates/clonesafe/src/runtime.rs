@@ -24,7 +24,7 @@ pub fn build_runtime(command: &Command) -> std::io::Result<Runtime> {
     builder.worker_threads(choose_thread_count());
     if matches!(command, Command::Gateway(_)) {
         // Without enough CPU time, tasks overflow into this queue. At the default interval they wait
-        // there for seconds while newer ones run. See journal/bug-55-late-answers.md.
+        // there for seconds while newer ones run. See journal/bugs/55-late-answers.md.
         builder.global_queue_interval(2);
     }
     builder.enable_all().build()

@@ -57,7 +57,7 @@ const POLLING_CONNECTION_COUNT: usize = 2;
 const MAX_DEPLOYMENT_COUNT: usize = 64;
 const MAX_LOG_READER_COUNT: usize = 16;
 
-/// See journal/bug-55-late-answers.md.
+/// See journal/bugs/55-late-answers.md.
 pub const DEFAULT_MAX_STARVED_ATTEMPT_COUNT: usize = 128;
 
 pub struct GatewayConfig {

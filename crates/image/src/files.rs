@@ -154,7 +154,7 @@ impl TreeFiles {
 /// Allocates the pages of `extent` in parallel with other threads.
 ///
 /// `pwrite` allocates under the inode's lock, and in a virtual machine the first use of a page costs
-/// far more than the copy (`journal/image-store.md`). After a failure `pwrite` allocates or reports.
+/// far more than the copy (`journal/decisions/image-store.md`). After a failure `pwrite` allocates or reports.
 ///
 /// A fault allocates a huge page only if the mapping contains all of it, and one small page in its
 /// range rules it out for good. The mapping therefore extends to huge page boundaries.

@@ -10,7 +10,7 @@ const MAX_CHUNK_COUNT: usize = 64;
 const TARGET_LATENCY: Duration = Duration::from_millis(400);
 
 /// A chunk spends most of its time waiting for commits and `fsync`, so a fast store needs many
-/// chunks in flight. On a slow link as many would time out (`journal/deploy-time.md`).
+/// chunks in flight. On a slow link as many would time out (`journal/decisions/deploy-time.md`).
 pub(crate) struct UploadWindow {
     chunk_count: usize,
 }

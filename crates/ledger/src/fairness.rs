@@ -1,4 +1,4 @@
-//! Keeps one function's large commits from delaying the others. See journal/bug-56-large-commits.md.
+//! Keeps one function's large commits from delaying the others. See journal/bugs/56-large-commits.md.
 
 use std::sync::Arc;
 use std::time::Duration;

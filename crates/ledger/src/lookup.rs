@@ -22,7 +22,7 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 };
 
 /// The procedure returns responses up to this size. The server copies its outputs about ten times,
-/// so a query reads the larger ones. See journal/deploy-time.md.
+/// so a query reads the larger ones. See journal/decisions/deploy-time.md.
 const MAX_SMALL_RESPONSE_BYTES: i64 =
     (MAX_RPC_MESSAGE_BYTES / 4 / MAX_CALL_ITEM_COUNT).cast_signed() as i64;
 /// A batch returns large responses until it has this many bytes, so its answer fits into one message.

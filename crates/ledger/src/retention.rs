@@ -1,6 +1,6 @@
 //! Advances the retention clock and deletes expired requests and unique values. Every replica runs
 //! this loop, and the one that adds a tick deletes until the next.
-//! See journal/retention.md.
+//! See journal/decisions/retention.md.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The keys of a response's unique values in the database's index. See journal/bug-10-unique-values.md.
+//! The keys of a response's unique values in the database's index. See journal/bugs/10-unique-values.md.
 
 pub(crate) mod backfill;
 pub(crate) mod released_hosts;

@@ -1,6 +1,6 @@
 //! Turns a function's directory into a root filesystem and the settings to run it.
 //!
-//! `docs/manifest.md` describes the manifest and what the root filesystem holds.
+//! `docs/reference/manifest.md` describes the manifest and what the root filesystem holds.
 
 mod bundle;
 mod cache;

@@ -10,7 +10,7 @@ pub(crate) const DATA_DIRECTORY: &str = "data";
 /// Becomes the data directory once it is complete.
 pub(crate) const STAGING_DIRECTORY: &str = "data.incomplete";
 /// Commits wait while a server fills a new WAL segment with zeros, which takes about 100 ms at
-/// PostgreSQL's default of 16 MiB. See journal/commit-tail.md.
+/// PostgreSQL's default of 16 MiB. See journal/decisions/commit-tail.md.
 pub(crate) const SMALL_WAL_SEGMENT_MIB: u32 = 2;
 
 /// Returns the `initdb` command without its last argument, the data directory.

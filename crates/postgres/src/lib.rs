@@ -2,7 +2,7 @@
 //!
 //! [`PrivateServer`] is the single server of a local cluster, and [`TemporaryServer`] a disposable
 //! one for tests. [`run_member`] runs one of the three members of a replicated database, which
-//! `docs/high-availability.md` describes.
+//! `docs/operating/high-availability.md` describes.
 
 mod account;
 mod backup_manifest;

@@ -1,6 +1,6 @@
 //! Starts the writeback of table files as they grow. A server extends them with zeros and leaves
 //! those to a checkpoint's `fsync`, behind which every WAL flush then waits. See
-//! journal/commit-tail.md.
+//! journal/decisions/commit-tail.md.
 
 use std::collections::HashMap;
 use std::fs::{self, File};

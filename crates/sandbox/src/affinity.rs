@@ -13,7 +13,7 @@ use crate::program::{Program, Routine};
 /// Returns whether to choose the CPUs on which slots and the nodes' threads wake.
 ///
 /// It is on by default only if the kernel packs wakeups. Other kernels look for an idle CPU at each
-/// wakeup, which no fixed choice can do. `journal/cpu-affinity.md` has the gains.
+/// wakeup, which no fixed choice can do. `journal/decisions/cpu-affinity.md` has the gains.
 pub fn is_cpu_affinity_enabled() -> bool {
     static IS_ENABLED: LazyLock<bool> =
         LazyLock::new(

@@ -1,6 +1,6 @@
 //! The page through which the host gives a worker its identity and lets it start.
 //!
-//! `docs/guest-protocol.md` has the layout. Two of the reserved words are futexes on which the
+//! `docs/reference/guest-protocol.md` has the layout. Two of the reserved words are futexes on which the
 //! restored threads wait before their first guest instruction.
 
 use std::fs::File;

@@ -34,7 +34,7 @@ const HISTORY_SQL: &str = "
 pub enum MigrationError {
     #[error(
         "cannot create the role and schema {0}: {1}. The runner's role needs CREATEROLE, and CREATE \
-         on the database, and that name must be unused; docs/sql.md shows how an administrator \
+         on the database, and that name must be unused; docs/functions/sql.md shows how an administrator \
          creates them instead"
     )]
     Role(String, String),

@@ -1,4 +1,4 @@
-//! The two ways of `docs/sql.md` to give a function a role where the runner is no superuser.
+//! The two ways of `docs/functions/sql.md` to give a function a role where the runner is no superuser.
 
 #![allow(clippy::unwrap_used)]
 

@@ -30,7 +30,7 @@ impl BatchLimits {
 }
 
 /// Batches beyond `max_in_flight`, which only a backlog starts. While one commit waits for the
-/// disk, they execute the work that would otherwise follow the stall. See journal/commit-tail.md.
+/// disk, they execute the work that would otherwise follow the stall. See journal/decisions/commit-tail.md.
 #[derive(Clone, Copy, Debug)]
 pub struct ExtraBatches {
     pub max_count: usize,

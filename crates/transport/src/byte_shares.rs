@@ -1,5 +1,5 @@
 //! Bounds the bytes that each function has in a shared queue of commits, so that another function's
-//! commit never waits behind more. See journal/bug-56-large-commits.md.
+//! commit never waits behind more. See journal/bugs/56-large-commits.md.
 
 use std::collections::HashMap;
 use std::sync::Arc;

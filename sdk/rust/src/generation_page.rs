@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 const PAGE_BYTES: usize = 4096;
 const LAYOUT_VERSION: u32 = 1;
 
-/// The layout in `docs/guest-protocol.md`. The fields are atomic because their values change at a
+/// The layout in `docs/reference/guest-protocol.md`. The fields are atomic because their values change at a
 /// restore, which the compiler cannot see.
 #[repr(C)]
 pub(crate) struct GenerationPage {

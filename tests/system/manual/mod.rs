@@ -78,17 +78,20 @@ async fn run_pages(pages: &[&str], cluster: Option<&Cluster>) {
 
 #[tokio::test]
 async fn readme_and_backup_examples_run() {
-    run_pages(&["README.md", "docs/backup.md"], None).await;
+    run_pages(&["README.md", "docs/operating/backup.md"], None).await;
 }
 
 #[tokio::test]
 async fn function_examples_run() {
     let cluster = Cluster::start_default().await;
     let pages: [&[&str]; _] = [
-        &["docs/tutorial.md", "docs/aws-clients.md"],
-        &["docs/snapstart.md"],
-        &["docs/python-sdk.md"],
-        &["docs/rust-sdk.md"],
+        &[
+            "docs/functions/tutorial.md",
+            "docs/functions/aws-clients.md",
+        ],
+        &["docs/functions/snapstart.md"],
+        &["docs/functions/python-sdk.md"],
+        &["docs/functions/rust-sdk.md"],
     ];
     join_all(pages.iter().map(|pages| run_pages(pages, Some(&cluster)))).await;
 }

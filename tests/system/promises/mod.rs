@@ -1,4 +1,4 @@
-//! The promises of `docs/guarantees.md`, checked against what clients get and what the ledger holds.
+//! The promises of `docs/evaluating/guarantees.md`, checked against what clients get and what the ledger holds.
 //!
 //! A scenario returns a [`Verdict`]. Its test expects no violation. Its negative control runs the
 //! same scenario with a protection removed, and expects a specific violation.

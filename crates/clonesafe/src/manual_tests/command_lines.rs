@@ -110,7 +110,8 @@ fn every_command_line_parses() {
 
 #[test]
 fn reference_lists_every_command() {
-    let command_lines = list_command_lines(&parse_page(&find_repository_path("docs/cli.md")));
+    let command_lines =
+        list_command_lines(&parse_page(&find_repository_path("docs/reference/cli.md")));
     let lines = Vec::from_iter(command_lines.iter().map(|line| line.words.join(" ") + " "));
     let mut names = list_command_names(&build_parser(), PROGRAM_NAME);
     names.retain(|name| {
@@ -118,7 +119,7 @@ fn reference_lists_every_command() {
             .iter()
             .any(|line| line.starts_with(&format!("{name} ")))
     });
-    assert!(names.is_empty(), "docs/cli.md lacks {names:?}");
+    assert!(names.is_empty(), "docs/reference/cli.md lacks {names:?}");
 }
 
 #[test]

@@ -71,8 +71,15 @@ fn readme_links_to_every_page() {
 #[test]
 fn missing_files_and_anchors_are_detected() {
     let readme = find_repository_path("README.md");
-    assert!(is_resolvable(&readme, "docs/cli.md#selecting-a-cluster"));
-    for link in ["docs/missing.md", "docs/cli.md#missing", "#missing"] {
+    assert!(is_resolvable(
+        &readme,
+        "docs/reference/cli.md#selecting-a-cluster"
+    ));
+    for link in [
+        "docs/missing.md",
+        "docs/reference/cli.md#missing",
+        "#missing",
+    ] {
         assert!(!is_resolvable(&readme, link), "{link}");
     }
 }

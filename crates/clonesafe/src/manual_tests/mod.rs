@@ -14,9 +14,19 @@ fn find_repository_path(path: &str) -> PathBuf {
     manifest_directory.ancestors().nth(2).unwrap().join(path)
 }
 
-/// Returns the Markdown files in the repository's root and in `docs/`.
+const PAGE_DIRECTORIES: [&str; 7] = [
+    "",
+    "contributing",
+    "docs",
+    "docs/evaluating",
+    "docs/functions",
+    "docs/operating",
+    "docs/reference",
+];
+
 fn list_pages() -> Vec<PathBuf> {
-    let directories = ["", "docs"].map(|path| fs::read_dir(find_repository_path(path)).unwrap());
+    let directories =
+        PAGE_DIRECTORIES.map(|path| fs::read_dir(find_repository_path(path)).unwrap());
     let entries = directories.into_iter().flatten();
     let paths = entries.map(|entry| entry.unwrap().path());
     paths.filter(|path| is_page(path)).collect()

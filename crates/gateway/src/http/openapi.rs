@@ -133,7 +133,10 @@ mod tests {
 
     #[test]
     fn committed_openapi_document_is_current() {
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../docs/reference/openapi.json"
+        );
         let expected = format!("{:#}\n", super::build_document());
         if env::var_os("UPDATE_OPENAPI").is_some() {
             fs::write(path, &expected).unwrap();
@@ -141,7 +144,7 @@ mod tests {
         let is_current = fs::read_to_string(path).unwrap() == expected;
         assert!(
             is_current,
-            "docs/openapi.json is outdated; run this test with UPDATE_OPENAPI=1"
+            "docs/reference/openapi.json is outdated; run this test with UPDATE_OPENAPI=1"
         );
     }
 }

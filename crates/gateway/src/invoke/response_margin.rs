@@ -3,10 +3,10 @@
 //! When a gateway gets less CPU time than it needs, a task whose timer has fired waits for seconds
 //! behind thousands of others. The margin follows the measured lag of timers. The end of an outage
 //! raises that lag faster than it can be measured, so attempts that the outage has delayed also
-//! keep a margin that grows with their number. See journal/late-responses.md.
+//! keep a margin that grows with their number. See journal/decisions/late-responses.md.
 //!
 //! No margin helps once the lag keeps growing with the number of open attempts, so a gateway that
-//! stalls repeatedly also limits that number. See journal/bug-55-late-answers.md.
+//! stalls repeatedly also limits that number. See journal/bugs/55-late-answers.md.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;

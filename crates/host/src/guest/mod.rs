@@ -1,4 +1,4 @@
-//! The host's side of `docs/guest-protocol.md`. Everything that a guest sends is untrusted.
+//! The host's side of `docs/reference/guest-protocol.md`. Everything that a guest sends is untrusted.
 
 mod api;
 mod card_numbers;

@@ -1,4 +1,4 @@
-//! The distribution of trees between hosts (`journal/image-distribution.md`).
+//! The distribution of trees between hosts (`journal/decisions/image-distribution.md`).
 //!
 //! A downloading host watches a few random peers, and pulls from them the objects that the fewest
 //! of them offer. It reads the store only for objects that no peer offers, and only while it holds

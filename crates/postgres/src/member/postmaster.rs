@@ -34,7 +34,7 @@ const REPLICATION_SETTINGS: [(&str, &str); 12] = [
     ("synchronous_commit", "remote_apply"),
     ("wal_log_hints", "on"),
     // A member recycles no segment until it has `wal_keep_size`. Filling each new one with zeros
-    // would stall commits twice, on the primary and on a standby. See journal/commit-tail.md.
+    // would stall commits twice, on the primary and on a standby. See journal/decisions/commit-tail.md.
     ("wal_init_zero", "off"),
     // WAL from an archive would bypass the fence, and could be of a timeline above the member's term.
     ("restore_command", ""),

@@ -15,7 +15,7 @@ from ._errors import NotWorkerProcessError
 
 _T = TypeVar("_T")
 
-# The layout is specified in docs/guest-protocol.md.
+# The layout is specified in docs/reference/guest-protocol.md.
 _PAGE_SIZE = 4096
 _LAYOUT_VERSION = 1
 _VERSION_FIELD = struct.Struct("<4xI")

@@ -1,4 +1,4 @@
-//! The promises of operators' commands, from docs/versions.md, keys.md and deployment.md.
+//! The promises of operators' commands, from docs/functions/versions.md, keys.md and deployment.md.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! A cluster of simulated machines, set up as docs/deployment.md and docs/high-availability.md say.
+//! A cluster of simulated machines, set up as docs/operating/deployment.md and docs/operating/high-availability.md say.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
