@@ -1,11 +1,14 @@
-//! Applies the scripts in `migrations/`, each once. A released script is never edited.
+//! Applies the scripts in `migrations/`, each once, and then the definitions in `routines/`.
+//!
+//! A migration changes tables and data, and is never edited after its release. A routine has one file,
+//! which is edited in place. A migration must drop a routine whose file or parameter list goes away.
 
 use crate::DatabaseError;
 use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 24] = [
+const SCRIPTS: [&str; 28] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -30,7 +33,15 @@ const SCRIPTS: [&str; 24] = [
     include_str!("../migrations/22_copies.sql"),
     include_str!("../migrations/23_replicas_and_host_keys.sql"),
     include_str!("../migrations/24_sql_routines.sql"),
+    include_str!("../migrations/25_first_release.sql"),
+    include_str!("../migrations/26_restored_sequences.sql"),
+    include_str!("../migrations/27_callers.sql"),
+    include_str!("../migrations/28_sql_sessions.sql"),
 ];
+
+/// Applied only together with the last script, so a node never replaces a later release's definition.
+/// A release that changes a routine therefore needs a new script, even an empty one.
+const ROUTINES: &str = include_str!(concat!(env!("OUT_DIR"), "/routines.sql"));
 
 /// `IF NOT EXISTS` would demand the privilege to create a schema even when it exists.
 const PREAMBLE: &str = "
@@ -43,7 +54,7 @@ const PREAMBLE: &str = "
 
 /// Returns the names whose hashes are the first keys of the runner's advisory locks.
 pub(crate) fn list_advisory_lock_classes() -> Vec<&'static str> {
-    let scripts = SCRIPTS.into_iter().chain([PREAMBLE]);
+    let scripts = SCRIPTS.into_iter().chain([PREAMBLE, ROUTINES]);
     let suffixes = scripts.flat_map(|script| script.split("(hashtext('").skip(1));
     let names = suffixes.filter_map(|suffix| Some(suffix.split_once('\'')?.0));
     names.collect()
@@ -62,7 +73,18 @@ pub(crate) async fn apply_migrations(connection: &mut Connection) -> Result<(), 
             )
         })
         .collect();
-    let script = format!("DO $migrations$ BEGIN {PREAMBLE} {steps} END $migrations$");
+    let last_version = SCRIPTS.len();
+    // The routines are in alphabetical order, so a body can name one that does not exist yet.
+    let script = format!(
+        "DO $migrations$ BEGIN
+            {PREAMBLE}
+            IF NOT EXISTS (SELECT FROM clonesafe.migrations WHERE version = {last_version}) THEN
+                {steps}
+                SET LOCAL check_function_bodies = off;
+                EXECUTE $script${ROUTINES}$script$;
+            END IF;
+        END $migrations$"
+    );
     connection.execute_script(&script).await
 }
 
@@ -72,7 +94,7 @@ mod tests {
 
     #[test]
     fn every_advisory_lock_has_a_listed_class() {
-        let source = SCRIPTS.concat() + PREAMBLE;
+        let source = SCRIPTS.concat() + PREAMBLE + ROUTINES;
         let lock_count =
             source.matches("_advisory_").count() - source.matches("_advisory_unlock").count();
         assert_eq!(list_advisory_lock_classes().len(), lock_count);

@@ -1,0 +1,1 @@
+-- Refuses nodes of release 0.1.0.

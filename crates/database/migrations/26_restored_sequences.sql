@@ -1,0 +1,1 @@
+-- Sequences and the image store after a restore.

@@ -1,0 +1,1 @@
+-- The caller of a credential and of a committed request.

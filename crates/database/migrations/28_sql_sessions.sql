@@ -1,0 +1,1 @@
+-- One SQL session for each invocation.

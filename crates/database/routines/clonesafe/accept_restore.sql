@@ -1,0 +1,26 @@
+-- A backup lists the nodes of the cluster that it came from, which may still run and have the same
+-- certificate authority. Nodes of the restored cluster announce themselves again.
+CREATE OR REPLACE PROCEDURE clonesafe.accept_restore(highest_known_generation bigint DEFAULT 0)
+LANGUAGE plpgsql AS $$
+DECLARE
+    generation bigint;
+    target_host_id text;
+BEGIN
+    -- This restore must outrank that one, and skip_lost_counters must see that the clock is behind.
+    UPDATE clonesafe.history SET restored_at_us = reported_restore_us, is_lost = true
+    FROM clonesafe.cluster_identity
+    WHERE reported_restore_us > greatest(restored_at_us, clonesafe.get_unix_time_us());
+    generation := clonesafe.skip_lost_counters(highest_known_generation);
+    COMMIT;
+    PERFORM clonesafe.extend_host_certificates();
+    COMMIT;
+    DELETE FROM clonesafe.service_addresses;
+    COMMIT;
+    FOR target_host_id IN SELECT host_id FROM clonesafe.hosts LOOP
+        PERFORM clonesafe.lock_host(target_host_id);
+        PERFORM clonesafe.revoke_host(target_host_id);
+        COMMIT;
+    END LOOP;
+    UPDATE clonesafe.history SET is_lost = false, first_generation = generation,
+        restored_at_us = greatest(restored_at_us + 1, clonesafe.get_unix_time_us());
+END $$;

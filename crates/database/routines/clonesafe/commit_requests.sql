@@ -1,0 +1,22 @@
+-- Called by guard_commit, and by ledger nodes of release 0.1.0, whose commits get the attempt ID 0.
+CREATE OR REPLACE PROCEDURE clonesafe.commit_requests(
+    INOUT marker bigint[], host_ids text[], slot_indexes integer[], generations bigint[],
+    credential_expiries_ms bigint[], deadlines_ms bigint[], function_names text[],
+    request_ids text[], version_ids bigint[], cold_starts boolean[], declared_counts integer[],
+    fingerprints bytea[], encrypted_responses bytea[],
+    entry_items integer[], entry_indexes integer[], entry_texts text[],
+    INOUT outcomes text[] DEFAULT NULL, INOUT errors text[] DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+DECLARE
+    added clonesafe.authorized_requests;
+BEGIN
+    DELETE FROM clonesafe.authorized_requests
+    WHERE transaction_id = pg_current_xact_id_if_assigned() RETURNING * INTO added;
+    CALL clonesafe.commit_requests_v2(
+        marker, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
+        function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,
+        encrypted_responses, entry_items, entry_indexes, entry_texts,
+        coalesce(added.attempt_ids, array_fill(0::bigint, ARRAY[cardinality(host_ids)])),
+        coalesce(added.canonical_fingerprints, array_fill(''::bytea, ARRAY[cardinality(host_ids)])),
+        added.value_items, added.value_hashes, outcomes, errors);
+END $$;

@@ -1,0 +1,10 @@
+-- After this call the transaction commits only through guard_commit. The timeouts release its locks
+-- if the ledger node is paused.
+CREATE OR REPLACE FUNCTION clonesafe_api.begin_invocation(timeout_ms integer) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM clonesafe.check_replication_role();
+    INSERT INTO clonesafe.commit_guards (round) VALUES (0);
+    PERFORM set_config('statement_timeout', timeout_ms::text, true),
+        set_config('idle_in_transaction_session_timeout', timeout_ms::text, true);
+END $$;
