@@ -2,6 +2,9 @@
 # build directories, because Cargo locks one for the whole build.
 
 STANDALONE_DIRECTORIES = 'sdk examples bench/functions tests/functions'
+# A clone need not have the tags.
+RELEASE_0_1_0 = 488863ddcdf77bf89b456ae9dba16631fdacc78c
+RELEASE_0_2_0 = e178dfa849b2d5e64e5abcf1bebbe2d0aca90af9
 
 help: ## Lists the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' Makefile
@@ -52,7 +55,8 @@ build-tests: install-packages
 
 # This step reuses the dependencies that the other two compile.
 build-released-version: build-functions build-tests
-	scripts/build-released-version.sh
+	scripts/build-released-version.sh released $(RELEASE_0_2_0) examples/tokenize examples/tokenize-sql tests/functions/history tests/functions/history-sql
+	scripts/build-released-version.sh first-release $(RELEASE_0_1_0) examples/tokenize examples/tokenize-sql
 
 lint-python: install-python-tools
 	.tools/python/bin/ruff format --check

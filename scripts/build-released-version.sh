@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
-# Builds the last released version from the repository's history, for the upgrade tests. Its source
-# goes into target/released/, and its binary is target/released/clonesafe.
-# RELEASED_BINARY can name a binary of that version, which is then used instead of compiling one.
+# Builds a released version from the repository's history, for the upgrade tests. Its source goes
+# into target/NAME/, and its binary is target/NAME/clonesafe.
+# Usage: build-released-version.sh NAME COMMIT FUNCTION_DIRECTORY...
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# Version 0.1.0. A clone need not have the tags.
-commit=488863ddcdf77bf89b456ae9dba16631fdacc78c
 build_directory=$PWD/target
-output_directory=$build_directory/released
+output_directory=$build_directory/$1
+commit=$2
+shift 2
 
 if [[ ! -e $output_directory/$commit ]]; then
     if ! git cat-file -e "$commit^{commit}"; then
@@ -23,25 +23,22 @@ if [[ ! -e $output_directory/$commit ]]; then
     touch "$output_directory/$commit"
 fi
 
-if [[ -n ${RELEASED_BINARY:-} ]]; then
-    install --compare "$RELEASED_BINARY" "$output_directory/clonesafe"
-fi
-
 cd "$output_directory"
-# Version 0.1.0 finds etcd and Patroni in its own source tree.
+# Versions 0.1.0 and 0.2.0 find etcd and Patroni in their own source trees.
 ln --symbolic --force --no-target-directory ../../.tools .tools
 if [[ ! -x clonesafe ]]; then
     # This reuses the dependencies that `cargo test --workspace` compiles: `--examples` selects the
     # same features, and the profile's overrides keep their options. The wrapper is part of the file
-    # name hashes of workspace members, so the two versions' crates do not overwrite each other.
-    CARGO_BUILD_BUILD_DIR=$build_directory CARGO_INCREMENTAL=0 RUSTC_WORKSPACE_WRAPPER=/usr/bin/env \
+    # name hashes of workspace members, so the versions' crates do not overwrite each other.
+    ln --symbolic --force /usr/bin/env env
+    CARGO_BUILD_BUILD_DIR=$build_directory CARGO_INCREMENTAL=0 RUSTC_WORKSPACE_WRAPPER=$PWD/env \
         cargo build --locked --workspace --bin clonesafe --examples --target-dir target \
         --config profile.dev.opt-level=0 --config profile.dev.debug=false
     mv target/debug/clonesafe clonesafe
 fi
 
 # The tests deploy these functions from this build directory.
-for function_directory in examples/tokenize{,-sql} tests/functions/history{,-sql}; do
+for function_directory in "$@"; do
     CARGO_BUILD_BUILD_DIR=$build_directory/functions \
         env --chdir "$function_directory" cargo build --release --locked --target-dir target
 done

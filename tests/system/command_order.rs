@@ -270,7 +270,7 @@ async fn idle_time_before_a_tls_handshake_does_not_count_toward_the_deadline() {
 #[tokio::test]
 #[should_panic(expected = "the delayed command replaced a later value")]
 async fn known_issue_delayed_command_undoes_one_through_a_released_gateway() {
-    let builder = Cluster::create_builder().set_binary(Binary::Released);
+    let builder = Cluster::create_builder().set_binary(Binary::FirstRelease);
     let cluster = builder.set_host_count(1).start_cluster().await;
     let gateway = cluster.start_extra_node("gateway", "current", |_| {}).await;
     let client = gateway.create_client(&cluster.get_client().api_token);

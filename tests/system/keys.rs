@@ -301,7 +301,7 @@ async fn root_key_is_not_rotated_while_a_node_lacks_the_new_one() {
 #[tokio::test]
 #[should_panic(expected = "the response is not replayed")]
 async fn known_issue_released_node_that_stops_before_it_repairs_a_restored_ring_loses_a_response() {
-    let builder = Cluster::create_builder().set_binary(Binary::Released);
+    let builder = Cluster::create_builder().set_binary(Binary::FirstRelease);
     let mut cluster = builder.set_host_count(1).start_cluster().await;
     cluster.deploy_example(&[]).await;
     let invoke_function = async |cluster: &Cluster, request_id| {

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Binary, Cluster, find_released_path, run_command};
+use crate::harness::{Binary, Cluster, run_command};
 
 const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
 
@@ -38,7 +38,7 @@ def handler(event, context):
     regions['new'].write(b'x' * LENGTH)
     addresses['new'] = ctypes.addressof(ctypes.c_char.from_buffer(regions['new']))
     return {name: discard_pages(address) for name, address in addresses.items()}";
-    let builder = Cluster::create_builder().set_binary(Binary::Released);
+    let builder = Cluster::create_builder().set_binary(Binary::FirstRelease);
     let mut cluster = builder.set_host_count(1).start_cluster().await;
     let source = format!("{SOURCE}\n{statement}");
     let directory = cluster.write_python_function("discard", &source, SETTINGS);
@@ -91,12 +91,12 @@ def handler(event, context):
         return {'value': str(generator.random()), 'sdk_source': file.read()}";
     let cluster = Cluster::start_default().await;
     let directory = cluster.write_python_function("released", SOURCE, SETTINGS);
-    let mut command = Binary::Released.create_command();
+    let mut command = Binary::FirstRelease.create_command();
     command.arg("deploy").arg(directory);
     command.env("CLONESAFE_CLUSTER", cluster.find_cluster_file());
     run_command(command).await.assert_success();
     let rows = cluster.collect_clone_values("released", "{}", 4).await;
-    let sdk_path = find_released_path("sdk/python/src/clonesafe/_reseeding.py");
+    let sdk_path = Binary::FirstRelease.find_source_path("sdk/python/src/clonesafe/_reseeding.py");
     let is_released_sdk = rows["sdk_source"].contains(&fs::read_to_string(sdk_path).unwrap());
     assert!(is_released_sdk, "the function has another SDK");
     assert_eq!(rows["value"].len(), 4, "a value repeats");

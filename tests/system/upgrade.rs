@@ -9,8 +9,8 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    Binary, Client, Cluster, Response, build_payment, find_released_path, find_repository_path,
-    run_command, wait_for_value, wait_until,
+    Binary, Client, Cluster, Response, build_payment, find_repository_path, run_command,
+    wait_for_value, wait_until,
 };
 
 const API_KEY: &str = "api-key-0b7e21";
@@ -51,7 +51,7 @@ impl Deployment {
         // Every request is a resume.
         let common_options = ["--env=MODEL_MIB=8", "--max-invocations-per-worker=1"];
         let options = [&common_options, self.options].concat();
-        let directory = find_released_path(self.directory);
+        let directory = Binary::Released.find_source_path(self.directory);
         cluster.deploy_directory(directory, &options).await;
     }
 }
@@ -275,12 +275,6 @@ async fn released_data_survives_an_upgrade_and_a_downgrade() {
 
     scenario.restart_and_verify(Binary::Released).await;
     scenario.commit_requests("downgraded", &deployments).await;
-    let refusal = "and this build reads version 1";
-    scenario.cluster.allow_error(refusal);
-    wait_until("the released host refuses the new image", async || {
-        scenario.cluster.read_log("host-0").contains(refusal)
-    })
-    .await;
 
     scenario.restart_and_verify(Binary::Current).await;
     scenario
@@ -322,7 +316,8 @@ async fn released_ha_cluster_survives_an_upgrade_and_a_downgrade() {
 #[test]
 fn released_migrations_are_unchanged() {
     let directory = "crates/database/migrations";
-    let entries = Vec::from_iter(fs::read_dir(find_released_path(directory)).unwrap());
+    let entries =
+        Vec::from_iter(fs::read_dir(Binary::Released.find_source_path(directory)).unwrap());
     assert!(entries.len() >= 11, "{entries:?}");
     for entry in entries.into_iter().map(Result::unwrap) {
         let path = find_repository_path(directory).join(entry.file_name());

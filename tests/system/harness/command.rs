@@ -62,17 +62,6 @@ pub fn find_repository_path(path: impl AsRef<Path>) -> PathBuf {
     manifest_directory.ancestors().nth(2).unwrap().join(path)
 }
 
-/// Resolves `path` against the source tree of the last released version.
-pub fn find_released_path(path: &str) -> PathBuf {
-    let path = find_repository_path("target/released").join(path);
-    assert!(
-        path.exists(),
-        "{} is missing; run scripts/build-released-version.sh",
-        path.display()
-    );
-    path
-}
-
 /// Returns a `clonesafe` command whose process gets SIGTERM if the calling thread exits.
 pub fn create_command() -> Command {
     create_setpriv_command(&[], Path::new(BINARY_PATH))
@@ -83,17 +72,35 @@ pub fn create_command() -> Command {
 pub enum Binary {
     #[default]
     Current,
-    /// The last released version.
+    /// The last released version, 0.2.0.
     Released,
+    /// Version 0.1.0.
+    FirstRelease,
 }
 
 impl Binary {
+    /// Resolves `path` against the source tree of this version.
+    pub fn find_source_path(self, path: &str) -> PathBuf {
+        let directory = match self {
+            Self::Current => "",
+            Self::Released => "target/released",
+            Self::FirstRelease => "target/first-release",
+        };
+        let path = find_repository_path(directory).join(path);
+        assert!(
+            path.exists(),
+            "{} is missing; run `make build-released-version`",
+            path.display()
+        );
+        path
+    }
+
     /// Like [`create_command`], for this version.
     pub fn create_command(self) -> Command {
         match self {
             Self::Current => create_command(),
-            Self::Released => {
-                let mut command = create_setpriv_command(&[], &find_released_path("clonesafe"));
+            Self::Released | Self::FirstRelease => {
+                let mut command = create_setpriv_command(&[], &self.find_source_path("clonesafe"));
                 // Its default is in its own source tree.
                 if env::var_os(TOOLS_VARIABLE).is_none() {
                     command.env(TOOLS_VARIABLE, find_repository_path(".tools"));

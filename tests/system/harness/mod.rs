@@ -29,8 +29,8 @@ use clonesafe_test_support::Poller;
 pub use client::{CARD_NUMBER, Client, Response, build_payment};
 pub use cluster::{Cluster, ClusterBuilder, ClusterFile, Node};
 pub use command::{
-    Binary, CommandOutput, create_command, create_shell_command, find_files, find_released_path,
-    find_repository_path, run_command, use_template_build_directory,
+    Binary, CommandOutput, create_command, create_shell_command, find_files, find_repository_path,
+    run_command, use_template_build_directory,
 };
 pub use extra_node::ExtraNode;
 pub use process::{Pause, ProcessSet, Worker, is_running, list_descendants, send_signal};
