@@ -17,7 +17,7 @@ test: prepare-tests ## Runs all tests
 
 lint: lint-python lint-workspace lint-standalone ## Checks formatting, lints and types
 
-setup: install-ha-tools install-monitoring-tools install-python-tools install-s3-server ## Installs what the tests need
+setup: install-released-tools install-monitoring-tools install-python-tools install-s3-server ## Installs what the tests need
 
 bench: setup build-release ## Runs the benchmarks, as in BENCH_ARGUMENTS="burst idle --runs 1"
 	cc -O2 -Wall -Werror -static -o target/floor bench/floor.c
@@ -82,7 +82,7 @@ install-test-packages: install-packages
 	scripts/install-packages.sh iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver)
 
 # These two download packages, so they must not run while apt-get replaces its lists.
-install-ha-tools install-monitoring-tools: install-test-packages
+install-released-tools install-monitoring-tools: install-test-packages
 	scripts/$@.sh
 
 install-python-tools install-s3-server: install-packages

@@ -4,7 +4,6 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
 
-tools_directory=/opt/clonesafe/tools
 output_directory=$PWD/target/packages
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -12,14 +11,11 @@ root=$work_directory/debian/clonesafe
 rm -rf "$output_directory"
 mkdir -p "$output_directory"
 
-CLONESAFE_DEFAULT_TOOLS_DIRECTORY=$tools_directory \
-    cargo build --release --locked --target-dir target --package clonesafe
+cargo build --release --locked --target-dir target --package clonesafe
 install -D --strip target/release/clonesafe "$root/usr/bin/clonesafe"
 
 install -D -m 644 -t "$root/lib/systemd/system" packaging/systemd/*.service
 install -D -m 644 packaging/systemd/clonesafe.sysusers.conf "$root/usr/lib/sysusers.d/clonesafe.conf"
-sed "s|^tools_directory=.*|tools_directory=\${CLONESAFE_TOOLS_DIRECTORY:-$tools_directory}|" \
-    scripts/install-ha-tools.sh | install -D /dev/stdin "$root/usr/lib/clonesafe/install-ha-tools.sh"
 for entry in bash:bash-completion/completions/clonesafe zsh:zsh/vendor-completions/_clonesafe \
     fish:fish/vendor_completions.d/clonesafe.fish; do
     "$root/usr/bin/clonesafe" completions "${entry%%:*}" |

@@ -21,7 +21,7 @@ for package in "${packages[@]}"; do
 done
 compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing_packages+=(postgresql)
 
-# install-ha-tools.sh downloads etcd-server, so it needs package lists even if nothing is missing.
+# install-released-tools.sh downloads etcd-server, so it needs package lists even if nothing is missing.
 has_etcd_source() {
     [[ -x $(dirname "$0")/../.tools/etcd ]] || apt-cache show etcd-server &>/dev/null
 }

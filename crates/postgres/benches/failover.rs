@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::cluster::Cluster;
 use crate::writer::{Writer, start_writing};
 
-/// Lets the Patroni of a member that has just rejoined start.
+/// Separates the rounds, so that each fault meets a steady cluster.
 const SETTLING_PERIOD: Duration = Duration::from_secs(4);
 const BUSY_THREADS_PER_CORE: usize = 8;
 

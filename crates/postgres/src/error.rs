@@ -9,10 +9,6 @@ use std::time::Duration;
 pub enum PostgresError {
     #[error("PostgreSQL 15 or later was not found; run `make setup`, or add its programs to PATH")]
     ServerNotFound,
-    #[error(
-        "etcd and Patroni were not found in {directory}; run install-ha-tools.sh (`make setup` in a checkout), or set CLONESAFE_TOOLS_DIRECTORY"
-    )]
-    ToolsNotFound { directory: PathBuf },
     #[error("PostgreSQL refuses to run as root, and neither user `postgres` nor `nobody` exists")]
     AccountNotFound,
     #[error("cannot {operation} {path}: {cause}")]
@@ -58,8 +54,6 @@ pub enum PostgresError {
     InvalidConfig { reason: String },
     #[error("cannot generate a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
-    #[error("a request to etcd failed: {0}")]
-    Etcd(#[from] reqwest::Error),
 }
 
 pub(crate) type Result<T> = std::result::Result<T, PostgresError>;

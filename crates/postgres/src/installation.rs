@@ -31,21 +31,6 @@ pub fn find_postgres_directory(data_directory: &Path) -> Result<PathBuf> {
         .ok_or(PostgresError::ServerNotFound)
 }
 
-/// Returns the directory that `scripts/install-ha-tools.sh` filled with etcd and Patroni.
-pub fn find_tools_directory() -> Result<PathBuf> {
-    // A package sets the variable at compile time.
-    let default_directory = option_env!("CLONESAFE_DEFAULT_TOOLS_DIRECTORY")
-        .unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools"));
-    let directory = env::var_os("CLONESAFE_TOOLS_DIRECTORY").unwrap_or(default_directory.into());
-    Path::new(&directory)
-        .canonicalize()
-        .ok()
-        .filter(|path| path.join("etcd").exists() && path.join("patroni/bin/patroni").exists())
-        .ok_or(PostgresError::ToolsNotFound {
-            directory: directory.into(),
-        })
-}
-
 /// Returns the canonical path of the first file named `program` in `PATH`.
 fn find_in_path(program: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?)

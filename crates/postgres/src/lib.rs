@@ -22,7 +22,7 @@ mod writeback;
 
 pub use election::{DiskState, MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
-pub use installation::{find_postgres_directory, find_tools_directory};
+pub use installation::find_postgres_directory;
 pub use member::{
     MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, has_accepted_data_loss,
     read_postmaster_pid, run_member,

@@ -42,15 +42,15 @@ enum Command {
             default_value = "127.0.0.1,127.0.0.1,127.0.0.1"
         )]
         members: Vec<IpAddr>,
-        /// PostgreSQL's port. A member uses five consecutive ports, and a further member at the
-        /// same address the next five
+        /// PostgreSQL's port. A member uses two consecutive ports, and a further member at the
+        /// same address the next two
         #[arg(long, default_value_t = 5440, value_parser = clap::value_parser!(u16).range(1..=65000))]
         port: u16,
         /// Give PostgreSQL 64 MiB of buffers instead of an eighth of the machine's memory
         #[arg(long)]
         small_database: bool,
     },
-    /// Run one member: PostgreSQL, Patroni and etcd
+    /// Run one member: PostgreSQL and its agent
     Run {
         #[command(flatten)]
         config: ConfigOption,

@@ -26,7 +26,7 @@ pub(crate) enum Action {
     Follow {
         primary_index: usize,
     },
-    /// Permit one promotion, to the timeline `term`.
+    /// Promote the server to the timeline `term`.
     Promote {
         term: u32,
     },

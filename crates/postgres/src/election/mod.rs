@@ -14,7 +14,7 @@
 //!   If no peer has, it replays that WAL on a copy of a peer's data.
 //! - A standby receives WAL only once its own is known to be a prefix of the primary's.
 //!
-//! Safety does not depend on timing, on how stale a peer's status is, or on etcd and Patroni.
+//! Safety depends neither on timing nor on how stale a peer's status is.
 
 mod action;
 mod elector;

@@ -17,41 +17,29 @@ use crate::readiness::wait_for_connection;
 use crate::settings::{ServerSize, USER_NAME};
 
 /// Where one member listens. Only `heartbeat` is UDP.
+///
+/// Files of releases up to 0.2.0 have three more addresses, which are ignored.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct MemberAddress {
     pub postgres: SocketAddr,
     pub heartbeat: SocketAddr,
-    pub patroni: SocketAddr,
-    pub etcd_client: SocketAddr,
-    pub etcd_peer: SocketAddr,
 }
 
 impl MemberAddress {
     /// The number of ports that a member uses.
-    pub const PORT_COUNT: usize = 5;
+    pub const PORT_COUNT: usize = 2;
 
     /// Assigns `ports` to the fields in their order.
     pub fn new(ip_address: IpAddr, ports: [u16; Self::PORT_COUNT]) -> Self {
-        let [postgres, heartbeat, patroni, etcd_client, etcd_peer] =
-            ports.map(|port| SocketAddr::new(ip_address, port));
+        let [postgres, heartbeat] = ports.map(|port| SocketAddr::new(ip_address, port));
         Self {
             postgres,
             heartbeat,
-            patroni,
-            etcd_client,
-            etcd_peer,
         }
     }
 
     fn list_addresses(&self) -> [SocketAddr; Self::PORT_COUNT] {
-        [
-            self.postgres,
-            self.heartbeat,
-            self.patroni,
-            self.etcd_client,
-            self.etcd_peer,
-        ]
+        [self.postgres, self.heartbeat]
     }
 }
 
@@ -138,7 +126,7 @@ impl ReplicationConfig {
     }
 }
 
-/// Returns a member's name in PostgreSQL, Patroni and etcd.
+/// Returns a member's name in PostgreSQL.
 pub(super) fn format_member_name(member_index: usize) -> String {
     format!("member_{member_index}")
 }

@@ -4,6 +4,8 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use tokio_postgres::{Client, Config, NoTls};
+
 use super::config::{MemberAddress, ReplicationConfig};
 use super::process_group::ProcessGroup;
 use crate::account::Account;
@@ -11,7 +13,7 @@ use crate::election::MEMBER_COUNT;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{LockedDirectory, create_private_directory, remove_path, stage_file};
 pub(super) use crate::initdb::DATA_DIRECTORY;
-use crate::installation::{find_postgres_directory, find_tools_directory};
+use crate::installation::find_postgres_directory;
 use crate::settings::USER_NAME;
 
 /// Exists while the operator accepts this member's data as the database's.
@@ -28,14 +30,13 @@ pub(super) const PASSWORD_FILE: &str = "run/password";
 /// The password in libpq's format.
 pub(super) const PASSFILE: &str = "run/passfile";
 /// Overrides a database's or role's default of `serializable`, with which a standby refuses every query.
-pub(super) const SESSION_OPTIONS: &str = r"-c default_transaction_isolation=read\ committed";
+const SESSION_OPTIONS: &str = r"-c default_transaction_isolation=read\ committed";
 
 pub(super) struct Context {
     pub(super) config: ReplicationConfig,
     pub(super) member_index: usize,
     pub(super) account: Account,
     pub(super) program_directory: PathBuf,
-    pub(super) tools_directory: PathBuf,
     directory: LockedDirectory,
 }
 
@@ -50,26 +51,23 @@ impl Context {
             let reason = format!("member index {member_index} is not below {MEMBER_COUNT}");
             return Err(PostgresError::InvalidConfig { reason });
         };
-        let tools_directory = find_tools_directory()?;
         let directory = LockedDirectory::open(directory)?;
         let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
-        let account = Account::select(
-            &program_directory,
-            [directory.path.clone(), tools_directory.clone()],
-        )?;
+        let account = Account::select(&program_directory, [directory.path.clone()])?;
         let context = Self {
             config,
             member_index,
             account,
             program_directory,
-            tools_directory,
             directory,
         };
         remove_path(&context.get_path(RUN_DIRECTORY))?;
         create_private_directory(&context.get_path(RUN_DIRECTORY), &context.account)?;
         context.write_file(CERTIFICATE_FILE, &member.certificate)?;
         context.write_file(KEY_FILE, &member.private_key)?;
-        context.write_file(MEMBERS_FILE, &context.join_certificates(0..MEMBER_COUNT))?;
+        let members = context.config.members.iter();
+        let certificates: String = members.map(|member| member.certificate.as_str()).collect();
+        context.write_file(MEMBERS_FILE, &certificates)?;
         context.write_file(PASSWORD_FILE, &context.config.password)?;
         context.write_file(PASSFILE, &format!("*:*:*:*:{}\n", context.config.password))?;
         Ok(context)
@@ -113,10 +111,15 @@ impl Context {
         [1, 2].map(|offset| (self.member_index + offset) % MEMBER_COUNT)
     }
 
-    pub(super) fn join_certificates(&self, member_indexes: impl Iterator<Item = usize>) -> String {
-        member_indexes
-            .map(|index| self.config.members[index].certificate.as_str())
-            .collect()
+    /// Opens a superuser's session on the server of the member `server_index`.
+    pub(super) async fn connect_member(
+        &self,
+        server_index: usize,
+    ) -> std::result::Result<Client, tokio_postgres::Error> {
+        let mut config: Config = self.config.format_member_url(server_index).parse()?;
+        let (client, connection) = config.options(SESSION_OPTIONS).connect(NoTls).await?;
+        tokio::spawn(connection);
+        Ok(client)
     }
 
     /// Returns a command for a [`ProcessGroup`].

@@ -1,32 +1,51 @@
-//! The two files through which the election restricts Patroni.
+//! Decides from which member a standby can receive WAL.
 //!
-//! Patroni points a standby at whichever member etcd names, and promotes that member. But the
-//! standby's WAL receiver accepts only the certificates in [`UPSTREAM_FILE`], and Patroni's
-//! `pre_promote` command fails unless it can remove [`PERMIT_FILE`].
+//! A server applies a new `primary_conninfo` asynchronously, and `ALTER SYSTEM` overrides it. The
+//! fence depends on neither: a WAL receiver accepts only the certificates in [`UPSTREAM_FILE`].
 
-use super::context::Context;
-use super::timeline::reserve_timelines_before;
+use std::path::Path;
+
+use super::config::format_member_name;
+use super::context::{Context, PASSFILE};
+use crate::election::MEMBER_COUNT;
 use crate::error::Result;
-use crate::files::remove_path;
+use crate::settings::USER_NAME;
 
-pub(super) const UPSTREAM_FILE: &str = "run/upstream.crt";
-pub(super) const PERMIT_FILE: &str = "run/promotion-permit";
+const UPSTREAM_FILE: &str = "run/upstream.crt";
 
 /// Lets later WAL receivers connect to `primary_index` only, or to no peer.
 pub(super) fn allow_upstream(context: &Context, primary_index: Option<usize>) -> Result<()> {
-    // Patroni also opens replication connections to its own server.
-    let member_indexes = primary_index.into_iter().chain([context.member_index]);
-    context.write_file(UPSTREAM_FILE, &context.join_certificates(member_indexes))
+    let member_index = primary_index.unwrap_or(context.member_index);
+    let certificate = &context.config.members[member_index].certificate;
+    context.write_file(UPSTREAM_FILE, certificate)
 }
 
-/// Permits one promotion, to the timeline `term`.
-pub(super) fn permit_promotion(context: &Context, term: u32) -> Result<()> {
-    reserve_timelines_before(context, term)?;
-    context.write_file(PERMIT_FILE, "")
+/// Returns the configuration line with which the member `standby_index`, whose files are in
+/// `standby_directory`, streams from `primary_index` if its fence allows that.
+pub(super) fn format_upstream_setting(
+    context: &Context,
+    standby_index: usize,
+    standby_directory: &Path,
+    primary_index: usize,
+) -> String {
+    let quote_text = |text: &str| format!("'{}'", text.replace('\\', r"\\").replace('\'', r"\'"));
+    let [passfile, certificate] = [PASSFILE, UPSTREAM_FILE]
+        .map(|file| quote_text(&standby_directory.join(file).to_string_lossy()));
+    let connection_string = format!(
+        "{}user={USER_NAME} application_name={} passfile={passfile} sslmode=verify-ca \
+         sslrootcert={certificate}",
+        format_address(context, primary_index),
+        format_member_name(standby_index),
+    );
+    format!("primary_conninfo = {}", quote_text(&connection_string))
 }
 
-/// Forbids promotion and streaming.
-pub(super) fn close_fence(context: &Context) -> Result<()> {
-    remove_path(&context.get_path(PERMIT_FILE))?;
-    allow_upstream(context, None)
+/// Returns the member that a value of `primary_conninfo` names.
+pub(super) fn find_upstream(context: &Context, connection_string: &str) -> Option<usize> {
+    (0..MEMBER_COUNT).find(|index| connection_string.contains(&format_address(context, *index)))
+}
+
+fn format_address(context: &Context, member_index: usize) -> String {
+    let address = context.get_address(member_index).postgres;
+    format!("host={} port={} ", address.ip(), address.port())
 }

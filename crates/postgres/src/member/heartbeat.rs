@@ -22,7 +22,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STATUS_AGE: Duration = Duration::from_millis(1500);
 const MAX_DATAGRAM_BYTES: usize = 4096;
 
-/// A member's status, and the identities of its database and of its etcd cluster.
+/// A member's status, and the identity of its database.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Report {
     pub(super) status: Status,
@@ -31,7 +31,11 @@ pub(super) struct Report {
     pub(super) database_id: Option<u64>,
     #[serde(default)]
     pub(super) has_had_data: bool,
-    /// Zero until the member has started an etcd.
+    /// False for a member of release 0.2.0, which leaves that to Patroni.
+    #[serde(default)]
+    pub(super) controls_server: bool,
+    /// Only members of release 0.2.0 read it.
+    #[serde(default)]
     pub(super) etcd_epoch: u64,
 }
 

@@ -1,4 +1,4 @@
-//! One member of a replicated database: PostgreSQL, Patroni, etcd and the agent that runs them.
+//! One member of a replicated database: PostgreSQL and the agent that runs it.
 
 mod agent;
 mod archive_end;
@@ -8,8 +8,6 @@ mod context;
 mod control_data;
 mod data;
 mod disk;
-mod etcd;
-mod etcd_client;
 mod fence;
 mod file_check;
 mod file_monitor;
@@ -18,11 +16,10 @@ mod flush_record;
 mod fork_segment;
 mod heartbeat;
 mod identity;
-mod leadership;
+mod legacy_peers;
 mod page_lsns;
 mod page_schedule;
 mod pages;
-mod patroni;
 mod postmaster;
 mod probe;
 mod process_group;
@@ -80,14 +77,13 @@ async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()
 
     // A task of its own, so that a slow disk operation of the agent delays no response.
     let mut tasks = tokio::task::JoinSet::new();
-    let report_sender = agent.get_report_sender();
-    let (responder, reports) = (heartbeat.clone(), report_sender.subscribe());
+    let (responder, reports) = (heartbeat.clone(), agent.subscribe_to_reports());
     tasks.spawn(async move { responder.exchange_reports(Some(reports)).await });
 
     tokio::select! {
         () = shutdown.cancelled() => {}
         () = agent.run_incarnations() => {}
-        () = etcd::supervise_etcd(context, &heartbeat, report_sender) => {}
+        () = legacy_peers::control_legacy_peers(context, &heartbeat) => {}
     }
     agent.shut_down().await;
     tasks.shutdown().await;

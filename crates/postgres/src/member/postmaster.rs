@@ -10,19 +10,20 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::config::format_member_name;
-use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE, PASSFILE};
-use super::fence::{self, UPSTREAM_FILE};
-use super::patroni::SCOPE_NAME;
+use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE};
+use super::fence;
 use super::timeline::trim_history_files;
 use crate::error::{IoContext, Result};
-use crate::settings::{ServerSize, USER_NAME, build_settings};
+use crate::restored_settings::remove_settings;
+use crate::settings::{ServerSize, build_settings};
 use crate::writeback::TableWriteback;
 
 const HBA_FILE: &str = "data/pg_hba.conf";
 const PROMOTION_FILE: &str = "data/promote";
-const SETTINGS_FILE: &str = "data/postgresql.conf";
-/// Patroni includes this file from the one that it writes.
-const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
+pub(super) const SETTINGS_FILE: &str = "data/postgresql.conf";
+/// Prefixes of the settings in a backup or from `ALTER SYSTEM` that would name another upstream or a
+/// missing slot, or would end the recovery without an election.
+const RESERVED_SETTINGS: [&str; 3] = ["primary_", "promote_trigger_file", "recovery_target"];
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
@@ -57,19 +58,20 @@ pub(super) struct Postmaster {
 }
 
 impl Postmaster {
-    /// Starts a standby that can neither stream nor be promoted. No earlier server may be running.
+    /// Starts a standby that cannot stream. No earlier server may be running.
     pub(super) fn start(context: &Context) -> Result<Self> {
-        fence::close_fence(context)?;
+        fence::allow_upstream(context, None)?;
         trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
         // Copied data has the source's `primary_conninfo`, which names the source's fence.
-        for path in [SETTINGS_FILE, BASE_SETTINGS_FILE, "data/standby.signal"] {
+        for path in [SETTINGS_FILE, "data/standby.signal"] {
             context.write_file(path, "")?;
         }
+        remove_settings(&context.get_path(""), &context.account, &RESERVED_SETTINGS)?;
         let program = context.program_directory.join("postgres");
         let mut command = context.account.create_command(program, "QUIT");
         command.arg("-D").arg(context.get_path(DATA_DIRECTORY));
-        // Neither Patroni's configuration file nor `ALTER SYSTEM` overrides the command line.
+        // `ALTER SYSTEM` does not override the command line.
         command.args(list_settings(context).map(|(name, value)| format!("--{name}={value}")));
         let child = Command::from(command)
             .stdout(Stdio::null())
@@ -85,31 +87,16 @@ impl Postmaster {
         })
     }
 
-    /// Points the server at a primary. Patroni does so only once the server accepts connections,
-    /// which rewound data does only after it has received more WAL.
+    /// Points the server at the member `primary_index`.
     pub(super) fn set_upstream(&mut self, context: &Context, primary_index: usize) -> Result<()> {
-        let address = context.get_address(primary_index).postgres;
-        let quote = |text: &str| format!("'{}'", text.replace('\\', r"\\").replace('\'', r"\'"));
-        let parameters = [
-            format!(
-                "host={} port={} user={USER_NAME}",
-                address.ip(),
-                address.port()
-            ),
-            format!(
-                "application_name={}",
-                format_member_name(context.member_index)
-            ),
-            format!("passfile={}", quote(&context.format_path(PASSFILE))),
-            format!(
-                "sslmode=verify-ca sslrootcert={}",
-                quote(&context.format_path(UPSTREAM_FILE))
-            ),
-        ];
-        context.write_file(
-            SETTINGS_FILE,
-            &format!("primary_conninfo = {}\n", quote(&parameters.join(" "))),
-        )?;
+        let directory = context.get_path("");
+        let setting = fence::format_upstream_setting(
+            context,
+            context.member_index,
+            &directory,
+            primary_index,
+        );
+        context.write_file(SETTINGS_FILE, &setting)?;
         self.send_signal(Signal::HUP);
         Ok(())
     }
@@ -189,7 +176,7 @@ fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, Strin
         ("listen_addresses", address.ip().to_string()),
         ("port", address.port().to_string()),
         ("log_line_prefix", format!("%m {name} [%p] ")),
-        ("cluster_name", SCOPE_NAME.to_owned()),
+        ("cluster_name", "clonesafe".to_owned()),
         ("ssl_cert_file", context.format_path(CERTIFICATE_FILE)),
         ("ssl_key_file", context.format_path(KEY_FILE)),
         ("synchronous_standby_names", standby_names),

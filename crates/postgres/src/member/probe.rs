@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::types::PgLsn;
-use tokio_postgres::{Client, Config, NoTls, Row, Statement};
+use tokio_postgres::{Client, Row, Statement};
 
-use super::context::{Context, DATA_DIRECTORY, SESSION_OPTIONS};
+use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::read_control_data;
+use super::fence::find_upstream;
 use super::flush_record::read_flushed_lsn;
 use super::identity::is_seed;
 use super::page_lsns::judge_files;
@@ -18,7 +19,7 @@ use super::replay_stall::ReplayMonitor;
 use super::retained_wal::{REPAIR_MARKER, is_repair_incomplete};
 use super::timeline::{parse_lsn, read_history};
 use super::wal_files::WalFiles;
-use crate::election::{MEMBER_COUNT, Position, ServerState, StandbyState};
+use crate::election::{Position, ServerState, StandbyState};
 use crate::orphans::{is_server_process, list_pids};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -169,10 +170,7 @@ impl Probe {
         wal_files: &WalFiles,
     ) -> Option<ServerState> {
         if self.connection.is_none() {
-            let url = context.config.format_member_url(context.member_index);
-            let mut config: Config = url.parse().ok()?;
-            let (client, connection) = config.options(SESSION_OPTIONS).connect(NoTls).await.ok()?;
-            tokio::spawn(connection);
+            let client = context.connect_member(context.member_index).await.ok()?;
             let statement = client.prepare(PROBE_QUERY).await.ok()?;
             self.connection = Some((client, statement));
             (self.has_connected, self.is_repair_incomplete) = (true, false);
@@ -337,11 +335,4 @@ fn read_recovery_segment(context: &Context) -> Option<u64> {
 fn get_lsn(row: &Row, column_name: &str) -> u64 {
     row.get::<_, Option<PgLsn>>(column_name)
         .map_or(0, u64::from)
-}
-
-fn find_upstream(context: &Context, connection_string: &str) -> Option<usize> {
-    (0..MEMBER_COUNT).find(|index| {
-        let address = context.get_address(*index).postgres;
-        connection_string.contains(&format!("host={} port={} ", address.ip(), address.port()))
-    })
 }

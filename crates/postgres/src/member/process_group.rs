@@ -21,14 +21,14 @@ pub(super) struct ProcessGroup {
 }
 
 impl ProcessGroup {
-    /// Returns a command for [`Self::spawn`] or [`Self::run_command`].
+    /// Returns a command for [`Self::run_command`].
     pub(super) fn create_command(account: &Account, program: impl AsRef<OsStr>) -> Command {
         let mut command = account.create_command("sh", "TERM");
         command.args(["-c", LEADER_SCRIPT, "sh"]).arg(program);
         command
     }
 
-    pub(super) fn spawn(program: &str, command: Command) -> Result<Self> {
+    fn spawn(program: &str, command: Command) -> Result<Self> {
         let leader = tokio::process::Command::from(command)
             .spawn()
             .with_path("run", program)?;
@@ -54,7 +54,7 @@ impl ProcessGroup {
         )
     }
 
-    pub(super) async fn wait_for_exit(&mut self) -> std::io::Result<ExitStatus> {
+    async fn wait_for_exit(&mut self) -> std::io::Result<ExitStatus> {
         let group_id = self.get_group_id();
         let status = self.leader.wait().await;
         // A leader that got SIGKILL has left its program running. The kernel does not reuse the ID

@@ -71,7 +71,6 @@ impl ReplayMonitor {
             return Ok(());
         };
         let (startup_pid, is_paused): (i32, bool) = (row.get(0), row.get(1));
-        // Patroni does so too, but only while it has etcd.
         if is_paused {
             tracing::warn!("resuming the paused replay, which commits and elections need");
             client.execute("SELECT pg_wal_replay_resume()", &[]).await?;

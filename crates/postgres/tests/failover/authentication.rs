@@ -20,26 +20,4 @@ async fn listeners_refuse_clients_without_the_cluster_secrets() {
         .err()
         .unwrap();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
-
-    let read_file = |name| std::fs::read(cluster.get_directory(0).join("run").join(name)).unwrap();
-    let create_builder = || {
-        let certificates = reqwest::Certificate::from_pem_bundle(&read_file("members.crt"));
-        reqwest::Client::builder()
-            .no_proxy()
-            .http1_only()
-            .tls_certs_only(certificates.unwrap())
-    };
-    let identity =
-        reqwest::Identity::from_pem(&["member.crt", "member.key"].map(read_file).concat());
-    let member_client = create_builder()
-        .identity(identity.unwrap())
-        .build()
-        .unwrap();
-    let anonymous_client = create_builder().build().unwrap();
-    let address = cluster.addresses[0];
-    for address in [address.patroni, address.etcd_client, address.etcd_peer] {
-        let url = format!("https://{address}/version");
-        member_client.get(&url).send().await.unwrap();
-        assert!(anonymous_client.get(&url).send().await.is_err(), "{url}");
-    }
 }

@@ -18,6 +18,13 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::processes::{list_process_tree, release_shared_memory, send_signal, watch_processes};
 
+/// `scripts/build-released-version.sh` provides it.
+const RELEASED_PROGRAM: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../target/released/clonesafe"
+);
+/// The addresses that only the released version has in its configuration.
+const RELEASED_ADDRESS_NAMES: [&str; 3] = ["patroni", "etcd_client", "etcd_peer"];
 const TIMEOUT: Duration = Duration::from_secs(120);
 pub const POLLER: Poller = Poller::new(TIMEOUT, Duration::from_millis(50));
 
@@ -26,17 +33,39 @@ pub type Statuses = [Option<Status>; MEMBER_COUNT];
 pub struct Cluster {
     pub config: ReplicationConfig,
     pub addresses: [MemberAddress; MEMBER_COUNT],
+    /// Whether each member's next start runs the released version.
+    pub is_released: [bool; MEMBER_COUNT],
     agents: [Option<Child>; MEMBER_COUNT],
     fault_names: &'static str,
     directory: TempDir,
-    _ports: [[ReservedPort; MemberAddress::PORT_COUNT]; MEMBER_COUNT],
+    ports: Vec<ReservedPort>,
 }
 
 impl Cluster {
     /// Starts a new database whose members have the faults `fault_names`.
     pub async fn start(fault_names: &'static str) -> Self {
-        let ports = [(); MEMBER_COUNT]
-            .map(|()| std::array::from_fn(|_| ReservedPort::pick().expect("port")));
+        Self::new(fault_names).start_members().await
+    }
+
+    /// Starts a new database whose members run the released version.
+    pub async fn start_released() -> Self {
+        let mut cluster = Self::new("");
+        cluster.is_released = [true; MEMBER_COUNT];
+        let mut config = serde_json::to_value(&cluster.config).expect("encode");
+        for index in 0..MEMBER_COUNT {
+            for name in RELEASED_ADDRESS_NAMES {
+                let port = ReservedPort::pick().expect("port");
+                config["members"][index]["address"][name] = port.get_address().to_string().into();
+                cluster.ports.push(port);
+            }
+        }
+        fs::write(cluster.get_config_path(), config.to_string()).expect("save");
+        cluster.start_members().await
+    }
+
+    fn new(fault_names: &'static str) -> Self {
+        let ports = [[(); MemberAddress::PORT_COUNT]; MEMBER_COUNT]
+            .map(|ports| ports.map(|()| ReservedPort::pick().expect("port")));
         let addresses = ports.each_ref().map(|ports| {
             MemberAddress::new(
                 Ipv4Addr::LOCALHOST.into(),
@@ -45,21 +74,26 @@ impl Cluster {
         });
         let config = ReplicationConfig::generate(addresses, ServerSize::Small).expect("generate");
         let directory = TempDir::new().expect("directory");
-        config
-            .save_file(&directory.path().join("config.json"))
-            .expect("save");
-        let agents = Default::default();
-        let mut cluster = Self {
+        let cluster = Self {
             config,
             addresses,
-            agents,
+            is_released: [false; MEMBER_COUNT],
+            agents: Default::default(),
             fault_names,
             directory,
-            _ports: ports,
+            ports: ports.into_iter().flatten().collect(),
         };
-        (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
-        cluster.wait_until_healthy().await;
         cluster
+            .config
+            .save_file(&cluster.get_config_path())
+            .expect("save");
+        cluster
+    }
+
+    async fn start_members(mut self) -> Self {
+        (0..MEMBER_COUNT).for_each(|index| self.start_member(index));
+        self.wait_until_healthy().await;
+        self
     }
 
     pub fn start_member(&mut self, index: usize) {
@@ -67,9 +101,17 @@ impl Cluster {
             .create(true)
             .append(true)
             .open(self.get_log_path(index));
-        let agent = Command::new(env!("CARGO_BIN_EXE_test-member"))
-            .arg(self.directory.path().join("config.json"))
+        let mut command = Command::new(env!("CARGO_BIN_EXE_test-member"));
+        if self.is_released[index] {
+            command = Command::new("setpriv");
+            command.args(["--pdeathsig=KILL", RELEASED_PROGRAM, "database", "run"]);
+        }
+        let agent = command
+            .arg("--config")
+            .arg(self.get_config_path())
+            .arg("--member-index")
             .arg(index.to_string())
+            .arg("--data-dir")
             .arg(self.get_directory(index))
             .env("CLONESAFE_FAULTS", self.fault_names)
             .stderr(log.expect("log"))
@@ -134,16 +176,6 @@ impl Cluster {
                 .is_ok_and(|text| text.contains(argument))
         });
         send_signal(pid.expect("a matching process"), signal);
-    }
-
-    /// Stops a member's Patroni, if it has started. The agent would replace one that exits.
-    pub fn stop_patroni(&self, index: usize) {
-        for pid in self.list_processes(index) {
-            let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-            if command.contains("patroni.json") {
-                send_signal(pid, Signal::STOP);
-            }
-        }
     }
 
     /// Returns a member's agent and its descendants, parents first.
@@ -248,6 +280,10 @@ impl Cluster {
 
     pub fn read_log(&self, index: usize) -> String {
         fs::read_to_string(self.get_log_path(index)).expect("log")
+    }
+
+    fn get_config_path(&self) -> PathBuf {
+        self.directory.path().join("config.json")
     }
 
     fn get_log_path(&self, index: usize) -> PathBuf {

@@ -1,4 +1,4 @@
-//! A replicated database under faults, with real PostgreSQL, Patroni and etcd processes.
+//! A replicated database under faults, with real PostgreSQL processes.
 
 #![allow(clippy::unwrap_used)]
 
@@ -10,9 +10,9 @@ mod cluster;
 mod damaged_files;
 mod damaged_pages;
 mod divergence;
-mod failed_tools;
 mod fork_segment;
 mod missing_position;
+mod mixed_versions;
 mod outages;
 mod processes;
 mod rebuild;

@@ -1,4 +1,4 @@
-//! Runs one member: `test-member CONFIG_FILE MEMBER_INDEX DIRECTORY`.
+//! Runs one member: `test-member --config FILE --member-index INDEX --data-dir DIR`.
 
 use std::path::Path;
 
@@ -15,7 +15,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         .with_writer(std::io::stderr)
         .init();
     let arguments: Vec<String> = std::env::args().collect();
-    let config = ReplicationConfig::load(Path::new(&arguments[1]))?;
+    let config = ReplicationConfig::load(Path::new(&arguments[2]))?;
     let shutdown = CancellationToken::new();
     let (mut termination, guard) = (
         signal(SignalKind::terminate())?,
@@ -27,8 +27,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     });
     Ok(run_member(
         config,
-        arguments[2].parse()?,
-        Path::new(&arguments[3]),
+        arguments[4].parse()?,
+        Path::new(&arguments[6]),
         shutdown,
     )
     .await?)

@@ -23,28 +23,13 @@ async fn postmaster_that_gets_sigterm_is_restarted() {
 }
 
 #[tokio::test]
-async fn patroni_stops_no_server_when_it_exits_or_loses_etcd() {
+async fn primary_without_standbys_keeps_its_server() {
     let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
-    cluster.signal_child(primary, "patroni.json", Signal::TERM);
-    let has_exited = async || cluster.read_log(primary).contains("Patroni exited");
-    POLLER.wait_until("Patroni to exit", has_exited).await;
-    // Patroni opens this connection once it has read etcd.
-    let client = cluster.connect_member(primary).await;
-    let query = "SELECT FROM pg_stat_activity WHERE application_name = 'Patroni heartbeat'";
-    let has_patroni = async || !client.query(query, &[]).await.unwrap().is_empty();
-    POLLER.wait_until("the next Patroni", has_patroni).await;
-
     cluster.kill_member(first);
     cluster.signal_member(second, Signal::STOP);
-    let log_offset = cluster.read_log(primary).len();
-    let has_lost_etcd = async || {
-        cluster.read_log(primary)[log_offset..]
-            .matches("Error communicating with DCS")
-            .count()
-            >= 2
-    };
+    let has_timed_out = async || cluster.read_log(primary).contains("replication timeout");
     POLLER
-        .wait_until("two of Patroni's cycles without etcd", has_lost_etcd)
+        .wait_until("the end of the last stream", has_timed_out)
         .await;
     cluster.signal_member(second, Signal::CONT);
     writer.wait_for_writes().await;

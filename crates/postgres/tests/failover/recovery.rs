@@ -27,12 +27,7 @@ async fn paused_primary_is_replaced_and_rejoins() {
 
 #[tokio::test]
 async fn failure_of_one_process_of_the_primary_is_repaired() {
-    let (cluster, writer, [primary, ..]) = start_writing("").await;
-    cluster.signal_child(primary, "patroni.json", Signal::KILL);
-    cluster.signal_child(primary, "--initial-cluster", Signal::KILL);
-    writer.assert_recovery(&cluster).await;
-    assert_eq!(cluster.wait_until_healthy().await[0], primary);
-
+    let (cluster, writer, _) = start_writing("").await;
     for signal in [Signal::KILL, Signal::STOP] {
         let [primary, other, _] = cluster.wait_until_healthy().await;
         let get_term = |statuses: &Statuses| Some(statuses[other].as_ref()?.term);
@@ -47,39 +42,6 @@ async fn failure_of_one_process_of_the_primary_is_repaired() {
         cluster.signal_member(primary, Signal::CONT);
         writer.assert_recovery(&cluster).await;
     }
-}
-
-/// Returns the PIDs of its process group's leader and of Patroni.
-async fn wait_for_patroni(cluster: &Cluster, index: usize) -> Vec<u32> {
-    let is_patroni = |pid: &u32| {
-        std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
-            .is_ok_and(|text| text.contains("patroni.json"))
-    };
-    POLLER
-        .wait_for_value("Patroni and its group's leader", async || {
-            let pids: Vec<u32> = cluster
-                .list_processes(index)
-                .into_iter()
-                .filter(is_patroni)
-                .collect();
-            (pids.len() >= 2).then_some(pids)
-        })
-        .await
-}
-
-/// A second Patroni would outlive the server, and act on the data directory during a rebuild.
-#[tokio::test]
-async fn patroni_ends_with_the_leader_of_its_process_group() {
-    let (cluster, writer, [_, standby, _]) = start_writing("").await;
-    let pids = wait_for_patroni(&cluster, standby).await;
-    let is_any_running = watch_processes(&pids);
-    send_signal(pids[0], Signal::KILL);
-    POLLER
-        .wait_for_value("Patroni to exit", async || {
-            (!is_any_running()).then_some(())
-        })
-        .await;
-    writer.assert_recovery(&cluster).await;
 }
 
 #[tokio::test]
@@ -104,11 +66,10 @@ async fn whole_cluster_recovers_from_a_crash_and_from_a_shutdown() {
     writer.assert_recovery(&cluster).await;
 }
 
-/// The kernel sends SIGHUP to a stopped process group whose parent exits, and Patroni survives that.
+/// The kernel sends SIGHUP to a stopped process group whose parent exits, and PostgreSQL survives that.
 #[tokio::test]
-async fn paused_patroni_ends_with_its_agent() {
+async fn paused_server_ends_with_its_agent() {
     let mut cluster = Cluster::start("").await;
-    wait_for_patroni(&cluster, 0).await;
     cluster.signal_member(0, Signal::STOP);
     let pids = cluster.list_processes(0);
     let is_any_running = watch_processes(&pids);

@@ -47,10 +47,9 @@ impl Reader {
 }
 
 #[tokio::test]
-async fn paused_replay_of_the_only_standby_is_resumed_without_patroni() {
+async fn paused_replay_of_the_only_standby_is_resumed() {
     let (mut cluster, writer, [_, standby, other]) = start_writing("").await;
     cluster.kill_member(other);
-    cluster.stop_patroni(standby);
     let client = cluster.connect_member(standby).await;
     let statement = "SELECT pg_wal_replay_pause()";
     client.batch_execute(statement).await.unwrap();

@@ -3,13 +3,11 @@
 
 use std::time::Duration;
 
-use clonesafe_postgres::{MEMBER_COUNT, Role};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, find_primary};
 use crate::writer::{Writer, start_writing};
 
-const PATRONI_ARGUMENT: &str = "patroni.json";
 /// How long a test keeps offering writes that must not be acknowledged.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
 
@@ -32,34 +30,35 @@ async fn wait_for_stop_or_writes(cluster: &Cluster, writer: &Writer, missing_ind
     count_writes() == 0
 }
 
-/// The primary's server outlives its agent and its Patroni, and one standby's Patroni is slow.
+/// The primary's server outlives its agent, and the standbys' `primary_conninfo` keeps naming it.
 async fn promote_while_old_primary_runs(fault_names: &'static str) -> i64 {
     let (cluster, writer, [primary, first, second]) = start_writing(fault_names).await;
     writer.set_paused(true);
+    let mut standby_clients = Vec::new();
+    for index in [first, second] {
+        let client = cluster.connect_member(index).await;
+        let query = "SELECT format('ALTER SYSTEM SET primary_conninfo = %L', \
+                     current_setting('primary_conninfo'))";
+        let statement = client.query_one(query, &[]).await.unwrap();
+        client.batch_execute(statement.get(0)).await.unwrap();
+        standby_clients.push(client);
+    }
     cluster.signal_agent(primary, Signal::STOP);
-    (0..MEMBER_COUNT).for_each(|index| cluster.signal_child(index, PATRONI_ARGUMENT, Signal::STOP));
-    let [elected, other] = cluster
-        .wait_for_statuses("an election", |statuses| {
-            let is_elected = |index: usize| {
-                statuses[index]
-                    .as_ref()
-                    .is_some_and(|s| s.role == Role::Elected)
-            };
-            [[first, second], [second, first]]
-                .into_iter()
-                .find(|pair| is_elected(pair[0]))
-        })
-        .await;
-    cluster.signal_child(elected, PATRONI_ARGUMENT, Signal::CONT);
     cluster
-        .wait_for_statuses("the promotion", find_primary)
+        .wait_for_statuses("the promotion", |statuses| {
+            find_primary(statuses).filter(|index| *index != primary)
+        })
         .await;
 
     writer.set_paused(false);
     tokio::time::sleep(OBSERVATION_PERIOD).await;
     let lost_row_count = writer.count_lost_rows(&cluster).await;
     if lost_row_count == 0 {
-        cluster.signal_member(other, Signal::CONT);
+        for client in standby_clients {
+            for statement in ["ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()"] {
+                client.batch_execute(statement).await.unwrap();
+            }
+        }
         cluster.signal_member(primary, Signal::CONT);
         writer.assert_recovery(&cluster).await;
     }

@@ -21,8 +21,8 @@ pub const CLIENT_ADDRESS: &str = "10.0.0.1";
 /// The default of systemd.
 const STOP_TIMEOUT: Duration = Duration::from_secs(90);
 const DISK_SIZE: &str = "32G";
-/// Keeps the disk full for as long as the filler exists. etcd exits on a full disk, and that frees
-/// its 64 MiB of preallocated WAL. If the run is interrupted, its PID namespace ends the loop.
+/// Keeps the disk full for as long as the filler exists. A checkpoint frees space when it removes
+/// old WAL. If the run is interrupted, its PID namespace ends the loop.
 const REFILL_COMMAND: &str = "while [ -e disk/filler ]; do
         dd if=/dev/zero of=disk/filler bs=1M count=128 oflag=append conv=nocreat,notrunc || true
         sleep 0.1

@@ -52,7 +52,7 @@ pub async fn run_checks(namespace_error: Option<String>) -> Vec<Check> {
         ),
     ]);
     checks.extend(MIN_SETTINGS.map(check_setting));
-    checks.extend(check_database_programs());
+    checks.push(check_postgres());
     checks
 }
 
@@ -222,25 +222,14 @@ fn check_setting((name, minimum): (&'static str, u64)) -> Check {
     )
 }
 
-fn check_database_programs() -> [Check; 2] {
-    let describe = |result: Result<std::path::PathBuf, clonesafe_postgres::PostgresError>, user| {
-        let result = result.map(|path| path.display().to_string());
-        result.map_err(|_| format!("not found; only {user} needs it"))
-    };
-    let server = clonesafe_postgres::find_postgres_directory(Path::new("/nonexistent"));
-    let tools = clonesafe_postgres::find_tools_directory();
-    [
-        Check::new(
-            "PostgreSQL",
-            Status::Warning,
-            describe(server, "`clonesafe up` or `clonesafe database`"),
-            "apt-get install postgresql (version 15 or later)",
-        ),
-        Check::new(
-            "etcd and Patroni",
-            Status::Warning,
-            describe(tools, "a replicated database"),
-            "run `make setup` in a checkout, or /usr/lib/clonesafe/install-ha-tools.sh from the package",
-        ),
-    ]
+fn check_postgres() -> Check {
+    let result = clonesafe_postgres::find_postgres_directory(Path::new("/nonexistent"))
+        .map(|path| path.display().to_string())
+        .map_err(|_| "not found; only `clonesafe up` or `clonesafe database` needs it".to_owned());
+    Check::new(
+        "PostgreSQL",
+        Status::Warning,
+        result,
+        "apt-get install postgresql (version 15 or later)",
+    )
 }

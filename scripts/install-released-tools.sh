@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
-# Installs etcd and Patroni, which a replicated database needs, into .tools/ (or
-# $CLONESAFE_TOOLS_DIRECTORY). The directory can be copied to another machine with the same
-# distribution. Needs the python3-venv package and current apt lists, but not root.
+# Installs etcd and Patroni into .tools/. Only the upgrade tests need them, for database members of
+# the released versions. Needs the python3-venv package and current apt lists, but not root.
 set -euo pipefail
 
 # The database account runs these programs.
 umask 022
-tools_directory=${CLONESAFE_TOOLS_DIRECTORY:-$(dirname "$0")/../.tools}
+tools_directory=$(dirname "$0")/../.tools
 mkdir -p "$tools_directory"
 chmod 755 "$tools_directory"
 cd "$tools_directory"

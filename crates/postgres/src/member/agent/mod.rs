@@ -1,0 +1,147 @@
+//! Feeds observations to the [`Elector`] and performs its actions.
+
+mod condition;
+mod control;
+mod integrity;
+mod rebuild;
+mod report;
+mod startup;
+
+use std::time::Duration;
+
+use clonesafe_faults::is_injected;
+use rustix::process::Signal;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use self::condition::DataCondition;
+use self::integrity::Integrity;
+use super::context::{Context, DATA_DIRECTORY, DATA_MARKER};
+use super::disk::DiskMonitor;
+use super::heartbeat::{Heartbeat, Report};
+use super::identity::{Contents, read_identity};
+use super::postmaster::Postmaster;
+use super::probe::Probe;
+use super::timeline;
+use crate::election::{Action, Elector, Incarnation, Safeguards, Statuses};
+use crate::error::Result;
+use crate::orphans::kill_server_processes;
+
+const STEP_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+pub(super) struct Agent<'a> {
+    context: &'a Context,
+    heartbeat: &'a Heartbeat,
+    elector: Elector,
+    report: watch::Sender<Report>,
+    postmaster: Option<Postmaster>,
+    probe: Probe,
+    disk_monitor: DiskMonitor,
+    integrity: Integrity,
+    /// `None` if the data is not recognized.
+    contents: Option<Contents>,
+    database_id: Option<u64>,
+    condition: DataCondition,
+    start_failure_count: u32,
+    /// Whether the server has not run since its data was replaced, so another copy would not help.
+    has_new_data: bool,
+    /// The primary from which the data was copied just before this incarnation.
+    copied_primary: Option<Incarnation>,
+    /// A reachable member whose data belongs to another database or history.
+    foreign_index: Option<usize>,
+    /// The statuses on which the elector's last step was based.
+    peers: Statuses,
+    /// When the previous server was known to have stopped.
+    incarnation_start: Instant,
+    step_time: Instant,
+}
+
+impl<'a> Agent<'a> {
+    pub(super) fn new(context: &'a Context, heartbeat: &'a Heartbeat) -> Result<Self> {
+        kill_server_processes(&context.get_path(DATA_DIRECTORY))?;
+        let incarnation = Incarnation {
+            member_index: context.member_index,
+            id: fastrand::u64(..),
+        };
+        let safeguards = Safeguards {
+            distrusts_restarted_member: !is_injected("trust_restarted_member"),
+            rebuilds_after_stalled_replay: !is_injected("ignore_stalled_replay"),
+            verifies_history: true,
+        };
+        // Peers adopt a reported term unless the report shows that it is another database's.
+        let (contents, database_id) = read_identity(&context.get_path(""))?;
+        let term = match database_id {
+            Some(_) => timeline::trim_history_files(context)?,
+            None => 1,
+        };
+        let elector = Elector::new(incarnation, term, safeguards);
+        Ok(Self {
+            context,
+            heartbeat,
+            report: watch::Sender::new(Report {
+                status: elector.get_status().clone(),
+                database_id,
+                has_had_data: context.get_path(DATA_MARKER).exists(),
+                controls_server: true,
+                etcd_epoch: 0,
+            }),
+            elector,
+            postmaster: None,
+            probe: Probe::default(),
+            disk_monitor: DiskMonitor::start(context)?,
+            integrity: Integrity::default(),
+            contents,
+            database_id,
+            condition: DataCondition::Usable,
+            start_failure_count: 0,
+            has_new_data: false,
+            copied_primary: None,
+            foreign_index: None,
+            peers: Statuses::default(),
+            incarnation_start: Instant::now(),
+            step_time: Instant::now(),
+        })
+    }
+
+    pub(super) fn subscribe_to_reports(&self) -> watch::Receiver<Report> {
+        self.report.subscribe()
+    }
+
+    /// Runs one incarnation after another. Returns when the member needs a new agent, because its
+    /// programs, files or data have changed: the term belongs to the data that was there.
+    pub(super) async fn run_incarnations(&mut self) {
+        while !self.context.is_outdated(self.has_new_data) && !self.has_data_changed() {
+            self.incarnation_start = Instant::now();
+            self.probe = Probe::default();
+            if !self.condition.is_damaged() {
+                self.condition = DataCondition::Usable;
+            }
+            let action = self.run_incarnation().await;
+            let is_replacing_data = !matches!(action, Ok(Action::Restart) | Err(_));
+            if let Err(error) = self.end_incarnation(action).await {
+                tracing::error!(%error, "the member failed and starts again");
+                sleep(RETRY_DELAY).await;
+            }
+            if is_replacing_data && let Ok(identity) = read_identity(&self.context.get_path("")) {
+                (self.contents, self.database_id) = identity;
+            }
+        }
+    }
+
+    fn has_data_changed(&self) -> bool {
+        read_identity(&self.context.get_path("")).ok() != Some((self.contents, self.database_id))
+    }
+
+    /// Stops the server after the future of [`Self::run_incarnations`] was dropped.
+    pub(super) async fn shut_down(&mut self) {
+        self.elector.start_incarnation();
+        self.publish_report();
+        if let Some(postmaster) = &mut self.postmaster {
+            postmaster.send_signal(Signal::CONT);
+            postmaster.stop_server(SHUTDOWN_GRACE_PERIOD).await;
+        }
+        self.integrity.record_shutdown(self.context).await;
+    }
+}

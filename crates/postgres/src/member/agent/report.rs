@@ -1,0 +1,63 @@
+//! Passes the peers' reports to the elector, and publishes its status.
+
+use clonesafe_faults::is_injected;
+use tokio::time::Instant;
+
+use super::Agent;
+use crate::election::{Action, ServerState};
+use crate::member::heartbeat::Report;
+use crate::member::legacy_peers::compute_etcd_epoch;
+
+impl Agent<'_> {
+    pub(super) fn run_step(&mut self, state: &ServerState) -> Option<Action> {
+        let reports = self.heartbeat.get_reports(self.incarnation_start);
+        let mut peer_ids = reports
+            .iter()
+            .flatten()
+            .filter_map(|report| report.database_id);
+        let do_peers_differ = peer_ids
+            .next()
+            .zip(peer_ids.next())
+            .is_some_and(|(a, b)| a != b);
+        let is_foreign = |report: &Report| match (self.database_id, report.database_id) {
+            (Some(own_id), Some(peer_id)) => own_id != peer_id,
+            // A member without data must neither choose between two histories, nor pass the terms of
+            // one to the leader of the other.
+            (None, Some(_)) => do_peers_differ && !report.status.is_leader(),
+            (_, None) => false,
+        };
+        self.foreign_index = reports
+            .iter()
+            .position(|report| report.as_ref().is_some_and(is_foreign));
+        self.peers =
+            reports.map(|report| Some(report.filter(|report| !is_foreign(report))?.status));
+        if !is_injected("ignore_disk_state") {
+            self.elector.set_disk_state(self.disk_monitor.get_state());
+        }
+        let previous_time = std::mem::replace(&mut self.step_time, Instant::now());
+        self.elector
+            .run_step(state, &self.peers, self.step_time - previous_time)
+    }
+
+    pub(super) fn publish_report(&self) {
+        let mut status = self.elector.get_status().clone();
+        if let Some(problem) = self.condition.describe_problem() {
+            status.waiting_reason = Some(match status.waiting_reason {
+                Some(reason) => format!("{problem}; {reason}"),
+                None => problem,
+            });
+        } else if let Some(index) = self.foreign_index {
+            status.waiting_reason = Some(format!(
+                "ignoring member {index}, which has the data of another database, or of this one on \
+                 the other side of a restore or accept-data-loss; move the wrong directory aside"
+            ));
+        }
+        if status.to_string() != self.report.borrow().status.to_string() {
+            tracing::info!(member_index = self.context.member_index, "{status}");
+        }
+        self.report.send_modify(|report| {
+            report.etcd_epoch = compute_etcd_epoch(status.term);
+            (report.status, report.database_id) = (status, self.database_id);
+        });
+    }
+}
