@@ -24,6 +24,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
         )
         .type_attribute(
+            ".clonesafe.HttpConfig",
+            "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
+        )
+        .type_attribute(
             ".clonesafe.BuildConfig",
             "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
         )

@@ -9,7 +9,7 @@ use std::time::Duration;
 use clonesafe_engine::{CacheDirectory, Engine, EngineError, Limits, LoadedImage};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::OutboundError;
-use clonesafe_protocol::rpc::FunctionConfig;
+use clonesafe_protocol::rpc::{FunctionConfig, HttpConfig};
 use clonesafe_sql_endpoint::ImageSessions;
 use clonesafe_transport::ReplicaSet;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,7 @@ pub struct Version {
     pub log: Arc<FunctionLog>,
     pub routes: Routes,
     pub unique_fields: Vec<String>,
+    pub http: Option<HttpConfig>,
     pub secrets: Arc<FunctionSecrets>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
     pub is_retired: AtomicBool,
@@ -112,6 +113,7 @@ impl Version {
             guest,
             routes,
             unique_fields: config.unique_fields.clone(),
+            http: config.http.clone(),
             limits: create_lifecycle_limits(config),
             log: Arc::new(FunctionLog::new(function_name, secrets.clone())),
             secrets,

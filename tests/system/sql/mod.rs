@@ -56,7 +56,11 @@ fn create_request_id() -> String {
 }
 
 /// Returns an acknowledgement or a function error.
-async fn invoke_until_answered(cluster: &Cluster, function_name: &str, payload: Value) -> Response {
+pub async fn invoke_until_answered(
+    cluster: &Cluster,
+    function_name: &str,
+    payload: Value,
+) -> Response {
     let request_id = create_request_id();
     crate::harness::wait_for_value("the request has a final response", async || {
         let response = cluster

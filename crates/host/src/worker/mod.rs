@@ -4,6 +4,7 @@
 //! it sent can be credited to another generation.
 
 mod execution;
+mod http_status;
 mod lifecycle;
 
 use std::pin::{Pin, pin};
@@ -89,6 +90,8 @@ pub struct Worker {
     /// The connection that waits in `invocation/next`.
     pending_poll: Option<ConnectionId>,
     execution: Option<Execution>,
+    /// The payload of `execution`.
+    event: Bytes,
     /// With `[sql]`, how many of the image's connections had an unread reset at the last check.
     unread_reset_count: usize,
     are_threads_held: bool,
@@ -134,6 +137,7 @@ impl Worker {
             lifecycle,
             pending_poll: None,
             execution: None,
+            event: Bytes::new(),
             unread_reset_count: 0,
             are_threads_held: version.image.holds_threads(),
         };
@@ -186,6 +190,7 @@ impl Worker {
         } else {
             payload
         };
+        self.event = payload.clone();
         let response = Response::new("200 OK", payload)
             .add_header("Lambda-Runtime-Aws-Request-Id", &execution.id)
             .add_header("Lambda-Runtime-Deadline-Ms", deadline_unix_ms)
@@ -210,6 +215,7 @@ impl Worker {
                 if let Some(sql) = &self.sql {
                     output.transaction = sql.end_invocation().await;
                 }
+                self.apply_http_status(&mut output);
                 return self.check_lease().map(|()| output);
             }
         }
@@ -375,6 +381,21 @@ impl Worker {
             self.session.server.send_response(connection, response);
         }
         Ok(output)
+    }
+
+    fn apply_http_status(&mut self, output: &mut HandlerOutput) {
+        let (config, event) = (self.version.http.as_ref(), std::mem::take(&mut self.event));
+        if let HandlerResult::Response(body) = &output.result
+            && let Some(status) = http_status::find_error_status(config, &event, body)
+            && !is_injected("ignore_http_status")
+        {
+            if !output.entries.is_empty() || output.transaction.is_some() {
+                let generation = self.get_grant().claims.generation;
+                let text = format!("HTTP status {status} discarded a handler's entries and SQL");
+                self.version.log.report_failure(Some(generation), text);
+            }
+            output.result = HandlerResult::Error(http_status::encode_status_error(status, body));
+        }
     }
 
     fn apply_input(&mut self, input: Input) -> Result<(), WorkerError> {

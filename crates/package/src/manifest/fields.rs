@@ -205,3 +205,18 @@ impl TryFrom<String> for Address {
         text.parse().map(Self)
     }
 }
+
+#[derive(Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub(super) struct ErrorStatus(pub u32);
+
+impl TryFrom<toml::Value> for ErrorStatus {
+    type Error = &'static str;
+
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        match value.try_into() {
+            Ok(status @ 400..600) => Ok(Self(status)),
+            _ => Err("expected an integer from 400 to 599; lower statuses always commit"),
+        }
+    }
+}

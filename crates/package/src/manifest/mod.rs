@@ -9,10 +9,10 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use clonesafe_protocol::outbound::{OutboundError, parse_destinations};
-use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig, OutboundDestination};
+use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig, HttpConfig, OutboundDestination};
 use serde::Deserialize;
 
-use self::fields::{Address, CommandLine, Handler, JsonPointer, Runtime, Timeout};
+use self::fields::{Address, CommandLine, ErrorStatus, Handler, JsonPointer, Runtime, Timeout};
 pub use self::fields::{FunctionName, SecretName, VariableName, VariableValue};
 
 pub(crate) const MANIFEST_FILE_NAME: &str = "function.toml";
@@ -69,6 +69,7 @@ pub struct Manifest {
     outbound: Vec<Outbound>,
     hedge: Option<bool>,
     pub(crate) sql: Option<Sql>,
+    http: Option<Http>,
     #[serde(default)]
     secrets: Vec<SecretName>,
     #[serde(default)]
@@ -96,6 +97,20 @@ struct Probe {
 #[serde(deny_unknown_fields, expecting = "an [sql] table")]
 pub(crate) struct Sql {
     pub(crate) migrations: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "an [http] table")]
+struct Http {
+    commit_statuses: Vec<ErrorStatus>,
+}
+
+impl Default for Http {
+    /// A decline commits, so that its retry cannot become a charge.
+    fn default() -> Self {
+        let commit_statuses = vec![ErrorStatus(402)];
+        Self { commit_statuses }
+    }
 }
 
 #[derive(Deserialize)]
@@ -215,6 +230,9 @@ impl Manifest {
                 .collect(),
             allows_hedging: self.hedge.unwrap_or(self.outbound.is_empty()),
             has_sql_endpoint: self.sql.is_some(),
+            http: self.http.as_ref().map(|http| HttpConfig {
+                commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),
+            }),
         }
     }
 

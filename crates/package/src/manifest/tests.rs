@@ -78,6 +78,11 @@ fn a_byte_order_mark_crlf_and_stray_spaces_change_nothing() {
 #[test]
 fn errors_name_the_line_the_field_and_the_remedy() {
     let cases = [
+        (
+            "[env]",
+            "[http]\ncommit_statuses = [402, 600]\n[env]",
+            "line 8: `http.commit_statuses[1]`: expected an integer from 400 to 599",
+        ),
         ("= 512", "=\u{a0}512", "replace the character U+00A0"),
         (
             "\"tokenize\"",

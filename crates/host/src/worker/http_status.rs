@@ -1,0 +1,152 @@
+//! Turns an error status in the response to an HTTP event into a function error.
+//!
+//! A web framework catches the handler's exceptions and returns status 500, so the runtime reports a
+//! success for a request whose writes are incomplete.
+
+use std::fmt;
+
+use bytes::Bytes;
+use clonesafe_protocol::rpc::HttpConfig;
+use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+/// An event is an HTTP request if it has all members of one element.
+const HTTP_EVENT_MEMBERS: [&[&str]; 10] = [
+    // API Gateway's format 1.0, Application Load Balancer and Bedrock Agents.
+    &["httpMethod"],
+    &["requestContext/httpMethod"],
+    &["requestContext/elb"],
+    // API Gateway's format 2.0 and function URLs.
+    &["requestContext/http"],
+    &["rawPath"],
+    // API Gateway's WebSocket API.
+    &["requestContext/connectionId"],
+    // VPC Lattice's formats 1 and 2.
+    &["method", "raw_path"],
+    &["method", "path"],
+    // The Serverless Framework's non-proxy integration.
+    &["method", "requestPath"],
+    // Lambda@Edge.
+    &["Records/0/cf"],
+];
+
+/// The first member that exists has the status. Lambda@Edge uses the last one.
+const STATUS_MEMBERS: [&str; 3] = ["statusCode", "response/httpStatusCode", "status"];
+
+/// Returns the status of `response` if it must not commit. `config` is the manifest's `[http]`.
+pub fn find_error_status(
+    config: Option<&HttpConfig>,
+    event: &[u8],
+    response: &[u8],
+) -> Option<u32> {
+    let status = (STATUS_MEMBERS.iter()).find_map(|path| find_value(response, path))?;
+    let status = parse_status(status)?;
+    let is_error = match config {
+        Some(config) => (400..600).contains(&status) && !config.commit_statuses.contains(&status),
+        None => (500..600).contains(&status),
+    };
+    let has_members = |paths: &[&str]| paths.iter().all(|path| find_value(event, path).is_some());
+    (is_error && HTTP_EVENT_MEMBERS.into_iter().any(has_members)).then_some(status)
+}
+
+/// Returns the error document. It includes `response` if that is JSON.
+pub fn encode_status_error(status: u32, response: &[u8]) -> Bytes {
+    let response = serde_json::from_slice(response).map_or("null", RawValue::get);
+    let message = format_args!(
+        "the handler answered an HTTP event with status {status}, so nothing was committed; to \
+         commit that status, list it in `commit_statuses` under [http] in function.toml"
+    );
+    let fields =
+        format_args!(r#""errorMessage":"{message}","statusCode":{status},"response":{response}"#);
+    format!(r#"{{"errorType":"Function.HttpErrorStatus",{fields}}}"#).into()
+}
+
+/// Adapters write `500`, `500.0`, `"500"` or `"500 Internal Server Error"`.
+fn parse_status(json: &[u8]) -> Option<u32> {
+    let text = str::from_utf8(json).ok()?.trim_matches('"');
+    text.split([' ', '.']).next()?.parse().ok()
+}
+
+/// Returns text that starts with the value at `path`, where `0` selects an array's first element.
+/// A `serde_json::Value` of the whole text could take 16 times its size.
+fn find_value<'a>(json: &'a [u8], path: &str) -> Option<&'a [u8]> {
+    path.split('/').try_fold(json, |json, name| {
+        if name == "0" {
+            return json.strip_prefix(b"[");
+        }
+        let mut finder = MemberFinder { name, value: None };
+        // Text after the member may be invalid: Python's `NaN`, or the body of a streamed response.
+        let _ = serde_json::Deserializer::from_slice(json).deserialize_map(&mut finder);
+        Some(finder.value?.get().as_bytes())
+    })
+}
+
+struct MemberFinder<'a, 'json> {
+    name: &'a str,
+    value: Option<&'json RawValue>,
+}
+
+impl<'json> Visitor<'json> for &mut MemberFinder<'_, 'json> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'json>>(self, mut members: A) -> Result<(), A::Error> {
+        while let Some(name) = members.next_key::<String>()? {
+            if name == self.name {
+                self.value = Some(members.next_value()?);
+            } else {
+                members.next_value::<IgnoredAny>()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EVENT: &[u8] = br#"{"httpMethod": "POST"}"#;
+
+    #[test]
+    fn status_is_found_in_each_encoding() {
+        for (response, expected) in [
+            (r#" {"body": "\ud800", "statusCode" : 500}"#, Some(500)),
+            (r#"{"statusCode": 599.0, "body": NaN}"#, Some(599)),
+            (r#"{"status\u0043ode": "502 Bad Gateway"}"#, Some(502)),
+            ("{\"statusCode\":503}\0\0\0\0\0\0\0\0body", Some(503)),
+            (r#"{"statusCode": 200, "statusCode": 500}"#, Some(500)),
+            (r#"{"response": {"httpStatusCode": 500}}"#, Some(500)),
+            (r#"{"status": "500"}"#, Some(500)),
+            (r#"{"statusCode": 200, "status": 500}"#, None),
+            (r#"{"body": {"statusCode": 500}}"#, None),
+            (r#"{"statusCode": 5000}"#, None),
+            ("[500]", None),
+            ("", None),
+        ] {
+            let status = find_error_status(None, EVENT, response.as_bytes());
+            assert_eq!(status, expected, "{response}");
+            let document = encode_status_error(500, response.as_bytes());
+            serde_json::from_slice::<IgnoredAny>(&document).unwrap();
+        }
+    }
+
+    #[test]
+    fn only_an_http_event_has_an_error_status() {
+        for (event, is_http) in [
+            (r#"{"requestContext": {"connectionId": "a"}}"#, true),
+            (r#"{"Records": [ {"cf": {}}, 1]}"#, true),
+            (r#"{"Records": [{"s3": {}}]}"#, false),
+            (r#"{"Records": []}"#, false),
+            (r#"{"version": "1.0", "requestContext": {}}"#, false),
+            (r#"{"method": "card", "body": {"httpMethod": 1}}"#, false),
+            ("httpMethod", false),
+        ] {
+            let status = find_error_status(None, event.as_bytes(), br#"{"statusCode":500}"#);
+            assert_eq!(status.is_some(), is_http, "{event}");
+        }
+    }
+}

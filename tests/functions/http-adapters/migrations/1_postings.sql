@@ -1,0 +1,1 @@
+CREATE TABLE postings (amount_minor integer NOT NULL);
