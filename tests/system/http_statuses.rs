@@ -76,7 +76,11 @@ async fn count_payment_writes(cluster: &Cluster, is_error_expected: bool) -> [i6
 #[tokio::test]
 async fn exception_that_a_framework_converts_to_status_500_commits_nothing() {
     let counts = count_payment_writes(&Cluster::start_default().await, true).await;
-    assert_eq!(counts, [2 * list_events("/").len() as i64; 2]);
+    assert_eq!(
+        counts,
+        [20, 20],
+        "expected two writes for each of 10 events"
+    );
 }
 
 /// The negative control of the test above.
@@ -84,7 +88,11 @@ async fn exception_that_a_framework_converts_to_status_500_commits_nothing() {
 async fn debit_commits_without_its_credit_if_the_status_is_ignored() {
     let cluster = Cluster::start_with_faults(&["ignore_http_status"]).await;
     let counts = count_payment_writes(&cluster, false).await;
-    assert_eq!(counts, [3 * list_events("/").len() as i64; 2]);
+    assert_eq!(
+        counts,
+        [30, 30],
+        "expected three writes for each of 10 events"
+    );
 }
 
 async fn deploy_status_function(cluster: &Cluster, name: &str, table: &str) {

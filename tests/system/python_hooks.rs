@@ -11,7 +11,7 @@ use crate::harness::{Cluster, find_repository_path, wait_for_value, wait_until};
 const WORKER_COUNT: usize = 4;
 const SETTINGS: &str = "max_invocations_per_worker = 1\n[[probes]]\npayload = '{}'";
 
-fn write_aws_function(cluster: &Cluster, name: &str, source: &str) -> PathBuf {
+pub fn write_aws_function(cluster: &Cluster, name: &str, source: &str) -> PathBuf {
     let directory = cluster.write_python_function(name, source, "");
     let command = r#"["python3", "-m", "awslambdaric", "app.handler"]"#;
     let manifest = format!("name = '{name}'\nruntime = 'python'\ncommand = {command}\n{SETTINGS}");

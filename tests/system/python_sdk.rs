@@ -22,7 +22,10 @@ async fn worker_runs_hooks_in_order_and_serves_requests() {
         .await;
     let expected = json!({
         "events": ["import", "aws_before", "before_2", "before_1", "after_1", "after_2", "aws_after"],
-        "identity": [response.get_generation(), response.get_header("clonesafe-worker-id")],
+        "identity": {
+            "generation": response.get_generation(),
+            "worker_id": response.get_header("clonesafe-worker-id"),
+        },
         "request_id": "stage",
         "function_name": "python-sdk",
         "has_time_left": true,
@@ -90,7 +93,7 @@ async fn image_with_threads_that_compete_for_the_gil_resumes_under_load() {
                 .invoke_until_acknowledged("python-sdk", &request_id, json!({"action": "describe"}))
                 .await;
             let generation = response.get_generation();
-            assert_eq!(response.parse_json()["identity"][0], generation);
+            assert_eq!(response.parse_json()["identity"]["generation"], generation);
             generation
         };
         let resumes = stream::iter(0..resume_count).map(resume_worker);

@@ -61,6 +61,13 @@ pub enum PackageError {
     InvalidArchive { path: PathBuf, error: io::Error },
     #[error("`root_filesystem` has no {0}, which the function needs in order to start")]
     NotInPinnedRoot(String),
+    #[error(
+        "{} imports Powertools' idempotency, which a function with the ledger or [sql] cannot use: \
+         its store would replay the results of executions that never committed. Make clients send \
+         the decorator's key as Idempotency-Key, and then remove the decorator and its import",
+        .0.display()
+    )]
+    PowertoolsIdempotency(PathBuf),
     #[error("{} already exists; choose another directory", .0.display())]
     AlreadyExists(PathBuf),
 }

@@ -6,6 +6,7 @@ mod bundle;
 mod cache;
 mod elf_file;
 mod error;
+mod idempotency_check;
 mod libraries;
 mod manifest;
 mod migrations;

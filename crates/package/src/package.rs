@@ -9,6 +9,7 @@ use clonesafe_protocol::rpc::BuildConfig;
 use tempfile::TempDir;
 
 use crate::bundle::{Bundle, MOUNT_POINTS};
+use crate::idempotency_check::check_idempotency;
 use crate::libraries::add_libraries;
 use crate::process::run_command;
 use crate::programs::Programs;
@@ -69,6 +70,7 @@ pub fn build_package(
         Some(path) => assemble_on_pinned_root(&mut bundle, manifest, path)?,
         None => assemble_from_this_machine(&mut bundle, manifest)?,
     };
+    check_idempotency(&bundle, &build_config, manifest.sql.is_some())?;
     add_hosts_file(&mut bundle, manifest)?;
     for mount_point in MOUNT_POINTS {
         bundle.add_entry(mount_point, SourceEntry::Directory)?;

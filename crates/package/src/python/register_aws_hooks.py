@@ -1,4 +1,11 @@
-"""The end of `sitecustomize`: gives a function under `awslambdaric` the SDK's reseeding."""
+"""The end of `sitecustomize`: gives a function under `awslambdaric` the SDK's protections."""
+
+import os
+
+if "_CLONESAFE_SQL" in os.environ:
+    from clonesafe._powertools import forbid_idempotency
+
+    forbid_idempotency()
 
 try:
     _aws_hooks = __import__("snapshot_restore_py")

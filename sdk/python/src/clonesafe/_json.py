@@ -16,6 +16,37 @@ def _refuse_value(value: object) -> object:
 
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_refuse_value)
+_SCALAR_TYPES = (str, int, float, type(None))
+
+
+def encode_response(result: object) -> bytes:
+    """Encode a handler's `result` as `awslambdaric` does, but without spaces or `NaN`."""
+    return result if isinstance(result, bytes) else encode_json(_convert_aws_types(result))
+
+
+def _convert_aws_types(value: object) -> object:
+    """Convert `bytes` to text, and named tuples and other types with `_asdict` to dictionaries.
+
+    The encoder never passes a tuple or a key to `default`. Comprehensions would halve the depth
+    that the recursion limit allows.
+    """
+    if isinstance(value, _SCALAR_TYPES):
+        return value
+    if isinstance(value, bytes):
+        return value.decode()
+    if convert_to_dict := getattr(type(value), "_asdict", None):
+        value = convert_to_dict(value)
+    if isinstance(value, dict):
+        members = {}
+        for key, item in value.items():
+            members[key.decode() if isinstance(key, bytes) else key] = _convert_aws_types(item)
+        return members
+    if isinstance(value, (list, tuple)):
+        items = []
+        for item in value:
+            items.append(_convert_aws_types(item))
+        return items
+    return value
 
 
 def encode_json(value: object) -> bytes:

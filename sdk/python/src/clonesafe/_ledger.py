@@ -7,6 +7,7 @@ from ._context import Context
 from ._credential import Credential, fetch_credential, get_credential
 from ._errors import HostRefusedError
 from ._json import encode_json
+from ._powertools import forbid_idempotency
 
 # These mark a mapping or data frame, a named tuple or row, and a Pydantic model.
 _RECORD_ATTRIBUTES = ("keys", "_fields", "__pydantic_fields_set__", "__fields_set__")
@@ -21,6 +22,7 @@ class Ledger:
 
     def __init__(self, connection_count: int = 1) -> None:
         """Open and check `connection_count` connections."""
+        forbid_idempotency()
         for connection in [acquire_connection() for _ in range(connection_count)]:
             connection.send_request("/clonesafe/v1/ping").check_status()
             release_connection(connection)

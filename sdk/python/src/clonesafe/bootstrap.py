@@ -19,7 +19,8 @@ from ._context import Context
 from ._credential import accept_credential
 from ._errors import HostRefusedError
 from ._generation_page import map_page, read_epoch
-from ._json import encode_json
+from ._json import encode_json, encode_response
+from ._powertools import forbid_idempotency
 
 Handler = Callable[[Any, Context], object]
 
@@ -75,6 +76,7 @@ def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
             has_failed = outcome == "error"
             report = _background.create_report(package_name, earlier_work, consumers, has_failed)
 
+    forbid_idempotency()
     _background.track_work()
     return serve_invocations
 
@@ -95,7 +97,7 @@ def _import_handler(handler_name: str) -> Handler:
 def _prepare_checkpoint(connection: Connection) -> None:
     """Do once, for all workers, whatever each of them would otherwise do on first use."""
     connection.send_request("/clonesafe/v1/ping")
-    json.loads(encode_json({"key": [1, 1.5, "text"]}))
+    json.loads(encode_response({"key": [1, 1.5, "text"]}))
     _reseeding.prepare_reseeding()
     # Every worker would write the buffered text again.
     _flush_output()
@@ -139,7 +141,7 @@ def _serve_invocation(handler: Handler, request: Response) -> str:
     request_epoch = read_epoch()
     try:
         result = handler(json.loads(request.body or b"{}"), context)
-        outcome, body = "response", result if isinstance(result, bytes) else encode_json(result)
+        outcome, body = "response", encode_response(result)
     except BaseException as error:
         # A forked child that calls `sys.exit` must not answer in its parent's place.
         if request_epoch != read_epoch():
