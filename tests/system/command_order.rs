@@ -3,13 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use clonesafe_protocol::api::COMMAND_AGE_HEADER;
 use clonesafe_protocol::rpc::FunctionTraffic;
-use reqwest::Method;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Binary, Cluster, CommandOutput, ExtraNode, Pause, wait_until};
+use crate::harness::{Cluster, CommandOutput, ExtraNode, Pause, wait_until};
 
 const SOURCE: &str = "def handler(event, context):\n    return {}\n";
 const PROBE: &str = "[[probes]]\npayload = '{}'";
@@ -264,24 +262,5 @@ async fn idle_time_before_a_tls_handshake_does_not_count_toward_the_deadline() {
             tokio::join!(gateway.invoke_function(&address), forward_connection).0 == Some(404)
         },
     )
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the delayed command replaced a later value")]
-async fn known_issue_delayed_command_undoes_one_through_a_released_gateway() {
-    let builder = Cluster::create_builder().set_binary(Binary::FirstRelease);
-    let cluster = builder.set_host_count(1).start_cluster().await;
-    let gateway = cluster.start_extra_node("gateway", "current", |_| {}).await;
-    let client = gateway.create_client(&cluster.get_client().api_token);
-    let output = cluster.set_secret("app", "KEY", "replacement").await;
-    output.assert_success();
-    wait_until("the delayed command is refused", async || {
-        let request = client.build_request(Method::PUT, "/v1/functions/app/secrets/KEY");
-        let request = request.header(COMMAND_AGE_HEADER, 3_600_000).body("leaked");
-        let status = request.send().await.unwrap().status();
-        assert_ne!(status, 200, "the delayed command replaced a later value");
-        status == 409
-    })
     .await;
 }

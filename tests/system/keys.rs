@@ -7,8 +7,8 @@ use futures::future::join_all;
 use serde_json::Value;
 
 use crate::harness::{
-    Binary, Client, Cluster, Pause, Response, Signal, build_payment, find_files, is_running,
-    run_command, wait_until,
+    Client, Cluster, Pause, Response, Signal, build_payment, find_files, is_running, run_command,
+    wait_until,
 };
 
 const KEY_NAMES: [&str; 5] = ["credential", "fingerprint", "response", "image", "secret"];
@@ -296,42 +296,4 @@ async fn root_key_is_not_rotated_while_a_node_lacks_the_new_one() {
         try_rotation().await.exit_code == Some(0)
     })
     .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the response is not replayed")]
-async fn known_issue_released_node_that_stops_before_it_repairs_a_restored_ring_loses_a_response() {
-    let builder = Cluster::create_builder().set_binary(Binary::FirstRelease);
-    let mut cluster = builder.set_host_count(1).start_cluster().await;
-    cluster.deploy_example(&[]).await;
-    let invoke_function = async |cluster: &Cluster, request_id| {
-        let client = cluster.get_client();
-        client
-            .invoke_until_acknowledged("tokenize", request_id, build_payment())
-            .await
-    };
-    let earlier_response = invoke_function(&cluster, "earlier").await;
-    let (revision, encrypted_ring) = read_stored_ring(&cluster).await;
-    rotate_key(&cluster, "response").await;
-    // Every node has loaded the rotation after this restart.
-    cluster.restart_nodes().await;
-    // The constraint extends the second in which no node has written its ring back.
-    let script = format!(
-        "LOCK clonesafe.key_ring;
-        UPDATE clonesafe.key_ring SET revision = {revision}, encrypted_ring = decode('{}', 'hex');
-        ALTER TABLE clonesafe.key_ring ADD CHECK (revision <= {revision})",
-        hex::encode(encrypted_ring)
-    );
-    let database = cluster.connect_database().await;
-    database.batch_execute(&script).await.unwrap();
-    let response = invoke_function(&cluster, "later").await;
-    cluster.restart_nodes().await;
-
-    let replay = invoke_function(&cluster, "earlier").await;
-    assert_eq!(replay.body, earlier_response.body, "the control differs");
-    let client = cluster.get_client();
-    let replay = client
-        .invoke_function("tokenize", "later", build_payment())
-        .await;
-    assert_eq!(replay.body, response.body, "the response is not replayed");
 }

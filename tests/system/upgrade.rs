@@ -1,5 +1,5 @@
-//! The current version opens what the last released version stored, and the reverse.
-//! `scripts/build-released-version.sh` provides that version's binary and source tree.
+//! The current version opens what each released version stored, and the last one opens what it stores.
+//! `make build-released-version` provides their binaries and source trees.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
@@ -47,12 +47,12 @@ impl Deployment {
         }
     }
 
-    async fn deploy_version(self, cluster: &Cluster) {
+    async fn deploy_version(self, scenario: &Scenario) {
         // Every request is a resume.
         let common_options = ["--env=MODEL_MIB=8", "--max-invocations-per-worker=1"];
         let options = [&common_options, self.options].concat();
-        let directory = Binary::Released.find_source_path(self.directory);
-        cluster.deploy_directory(directory, &options).await;
+        let directory = scenario.release.find_source_path(self.directory);
+        scenario.cluster.deploy_directory(directory, &options).await;
     }
 }
 
@@ -85,6 +85,7 @@ impl Request {
 /// A cluster that the released version created, and what it must still hold.
 struct Scenario {
     cluster: Cluster,
+    release: Binary,
     /// Of a credential that the released version created.
     bearer_token: String,
     commits: Vec<(Request, Response)>,
@@ -92,8 +93,8 @@ struct Scenario {
 }
 
 impl Scenario {
-    async fn start_released_cluster(up_arguments: &[&str]) -> Self {
-        let builder = Cluster::create_builder().set_binary(Binary::Released);
+    async fn start_released_cluster(release: Binary, up_arguments: &[&str]) -> Self {
+        let builder = Cluster::create_builder().set_binary(release);
         let cluster = builder.add_arguments(up_arguments).start_cluster().await;
         for (name, value) in [
             ("API_KEY", "replaced"),
@@ -108,6 +109,7 @@ impl Scenario {
             .await;
         Self {
             cluster,
+            release,
             bearer_token: credential["token"].as_str().unwrap().to_owned(),
             commits: Vec::new(),
             expected_state: BTreeMap::new(),
@@ -141,7 +143,7 @@ impl Scenario {
         let report: Value = self.cluster.run_json_command("audit").await;
         assert_eq!(report["violation_count"], 0, "{report}");
         assert_eq!(report["request_count"], commit_count, "{report}");
-        self.expected_state = read_state(&self.cluster).await;
+        self.expected_state = read_state(&self.cluster, self.release).await;
     }
 
     async fn restart_and_verify(&mut self, binary: Binary) {
@@ -153,7 +155,7 @@ impl Scenario {
     /// Describes each part of the state that has changed, and each request that does not replay.
     async fn find_differences(&self) -> BTreeMap<&str, String> {
         let mut differences = BTreeMap::new();
-        let state = read_state(&self.cluster).await;
+        let state = read_state(&self.cluster, self.release).await;
         for (name, expected) in &self.expected_state {
             let actual = state.get(name).unwrap_or(&Value::Null);
             if actual != expected {
@@ -182,7 +184,7 @@ impl Scenario {
 }
 
 /// Returns the rows of the tables that users read, and the output of the released client's commands.
-async fn read_state(cluster: &Cluster) -> BTreeMap<String, Value> {
+async fn read_state(cluster: &Cluster, release: Binary) -> BTreeMap<String, Value> {
     let mut state = BTreeMap::new();
     for arguments in [
         "credentials list",
@@ -191,7 +193,7 @@ async fn read_state(cluster: &Cluster) -> BTreeMap<String, Value> {
         "retention",
         "secrets list secrets",
     ] {
-        let mut command = Binary::Released.create_command();
+        let mut command = release.create_command();
         command.env("CLONESAFE_CLUSTER", cluster.find_cluster_file());
         command.args(arguments.split(' ')).arg("--json");
         let output = run_command(command).await.assert_success().stdout;
@@ -226,7 +228,7 @@ async fn read_state(cluster: &Cluster) -> BTreeMap<String, Value> {
 async fn assert_data_loss_is_detected(scenario: &Scenario) {
     let script = "
         DELETE FROM clonesafe.requests WHERE request_id = 'released-aws-python-1-0';
-        UPDATE clonesafe.requests SET fingerprint = (
+        UPDATE clonesafe.requests SET canonical_fingerprint = '', fingerprint = (
             SELECT fingerprint FROM clonesafe.requests WHERE request_id = 'released-secrets-1-0')
             WHERE request_id = 'released-tokenize-1-0';
         DELETE FROM clonesafe.ledger_entries WHERE request_id = 'released-tokenize-2-0';
@@ -257,17 +259,17 @@ async fn released_data_survives_an_upgrade_and_a_downgrade() {
         Deployment::new("examples/tokenize", 3, &["--no-traffic"]),
     ];
     let deployments = [&first_versions[..], &later_versions].concat();
-    let mut scenario = Scenario::start_released_cluster(&[]).await;
-    join_all(first_versions.map(|item| item.deploy_version(&scenario.cluster))).await;
+    let mut scenario = Scenario::start_released_cluster(Binary::Released, &[]).await;
+    join_all(first_versions.map(|item| item.deploy_version(&scenario))).await;
     for deployment in later_versions {
-        deployment.deploy_version(&scenario.cluster).await;
+        deployment.deploy_version(&scenario).await;
     }
     scenario.commit_requests("released", &deployments).await;
 
     scenario.restart_and_verify(Binary::Current).await;
     // The released source still deploys, over its own SQL migrations.
     let new_image = Deployment::new(RUST_SQL.directory, 2, &[]);
-    new_image.deploy_version(&scenario.cluster).await;
+    new_image.deploy_version(&scenario).await;
     scenario.commit_requests("upgraded", &[new_image]).await;
     let output = scenario.cluster.run_client(&["rollback", "tokenize-sql"]);
     output.await.assert_success();
@@ -286,8 +288,8 @@ async fn released_data_survives_an_upgrade_and_a_downgrade() {
 #[tokio::test]
 async fn released_ha_cluster_survives_an_upgrade_and_a_downgrade() {
     let deployments = [RUST_SQL, PYTHON_SECRETS];
-    let mut scenario = Scenario::start_released_cluster(&["--ha"]).await;
-    join_all(deployments.map(|item| item.deploy_version(&scenario.cluster))).await;
+    let mut scenario = Scenario::start_released_cluster(Binary::Released, &["--ha"]).await;
+    join_all(deployments.map(|item| item.deploy_version(&scenario))).await;
     scenario.commit_requests("released", &deployments).await;
     let config_path = (scenario.cluster.get_data_directory()).join("replication.json");
     let expected_config = fs::read(&config_path).unwrap();
@@ -313,12 +315,75 @@ async fn released_ha_cluster_survives_an_upgrade_and_a_downgrade() {
     }
 }
 
+#[tokio::test]
+async fn first_release_data_opens_replays_and_passes_the_audit() {
+    check_first_release_upgrade(&[]).await;
+}
+
+#[tokio::test]
+async fn first_release_ha_cluster_opens_replays_and_passes_the_audit() {
+    check_first_release_upgrade(&["--ha"]).await;
+}
+
+async fn check_first_release_upgrade(up_arguments: &[&str]) {
+    let deployments = [RUST_SQL, PYTHON_SECRETS];
+    let mut scenario = Scenario::start_released_cluster(Binary::FirstRelease, up_arguments).await;
+    join_all(deployments.map(|item| item.deploy_version(&scenario))).await;
+    scenario.commit_requests("released", &deployments).await;
+
+    scenario.cluster.allow_error("deploy");
+    scenario.restart_and_verify(Binary::Current).await;
+    let deployments = deployments.map(|item| Deployment::new(item.directory, 2, &[]));
+    join_all(deployments.map(|item| item.deploy_version(&scenario))).await;
+    scenario.commit_requests("upgraded", &deployments).await;
+}
+
+#[tokio::test]
+async fn running_first_release_nodes_change_nothing_after_the_migration() {
+    let mut scenario = Scenario::start_released_cluster(Binary::FirstRelease, &[]).await;
+    RUST_SQL.deploy_version(&scenario).await;
+    scenario.commit_requests("released", &[RUST_SQL]).await;
+    let cluster = &scenario.cluster;
+    let refusal = "refusing database member";
+    cluster.allow_error(refusal);
+    let _current_node = cluster.start_extra_node("lease", "current", |_| {}).await;
+    for name in ["gateway-0", "lease-0", "ledger-0"] {
+        let is_refused = async || cluster.read_log(name).contains(refusal);
+        wait_until("the old node stops using the database", is_refused).await;
+    }
+
+    let client = cluster.get_client();
+    let response = client.invoke_function("tokenize-sql", "late", build_payment());
+    let response = response.await;
+    assert!(matches!(response.status, 429 | 503 | 504), "{response:?}");
+    // A paused ledger node can still send this on a connection that it has opened before.
+    let commit = format!(
+        "CALL clonesafe.commit_requests(NULL{})",
+        ", '{}'".repeat(15)
+    );
+    let database = cluster.connect_database().await;
+    let error = database.batch_execute(&commit).await.unwrap_err();
+    let message = error.as_db_error().unwrap().message();
+    assert!(message.contains("0.1.0 cannot commit"), "{message}");
+
+    let mut command = Binary::FirstRelease.create_command();
+    command.args(["ledger", "--listen=127.0.0.1:0", "--secrets-dir"]);
+    command.arg(cluster.get_data_directory().join("secrets"));
+    command.env(
+        "CLONESAFE_DATABASE_URL",
+        cluster.read_cluster_file().database_url,
+    );
+    run_command(command)
+        .await
+        .assert_failure("refuses release 0.1.0");
+}
+
 #[test]
 fn released_migrations_are_unchanged() {
     let directory = "crates/database/migrations";
     let entries =
         Vec::from_iter(fs::read_dir(Binary::Released.find_source_path(directory)).unwrap());
-    assert!(entries.len() >= 11, "{entries:?}");
+    assert!(entries.len() >= 24, "{entries:?}");
     for entry in entries.into_iter().map(Result::unwrap) {
         let path = find_repository_path(directory).join(entry.file_name());
         assert!(

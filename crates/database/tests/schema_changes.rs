@@ -49,45 +49,6 @@ async fn pool_runs_no_statement_on_a_database_whose_ring_lacks_its_keys() {
 }
 
 #[tokio::test]
-async fn first_release_repairs_a_restored_ring_but_does_not_replace_a_later_rotation() {
-    let server = TemporaryServer::start().await.unwrap();
-    let database = Database::connect(server.get_url()).await.unwrap();
-    let offer_ring = async |revision: i64, ring: &str| {
-        let parameters = parameters![revision, ring.as_bytes().to_vec()];
-        let call = database.call_procedure("clonesafe.exchange_key_ring", parameters, TIMEOUT);
-        let row = call.await.unwrap();
-        let ring = String::from_utf8(row.get("encrypted_ring")).unwrap();
-        (row.get::<_, i64>("revision"), ring)
-    };
-    let restore_backup = async || {
-        let sql = "UPDATE clonesafe.key_ring SET revision = 1, encrypted_ring = 'backup'";
-        database
-            .query_rows(sql, parameters![], TIMEOUT)
-            .await
-            .unwrap();
-    };
-    let (mut revision, _) = offer_ring(1, "backup").await;
-    for _ in 0..2 {
-        (revision, _) = offer_ring(revision + 1, "abandoned").await;
-    }
-    restore_backup().await;
-    assert_eq!(
-        offer_ring(revision, "abandoned").await.1,
-        "abandoned",
-        "the node's keys were not stored"
-    );
-
-    restore_backup().await;
-    offer_ring(2, "rotated").await;
-    let (stored_revision, stored_ring) = offer_ring(revision, "abandoned").await;
-    assert_eq!(stored_ring, "rotated", "a later rotation was replaced");
-    assert!(
-        stored_revision > revision,
-        "the node would not load the stored ring"
-    );
-}
-
-#[tokio::test]
 async fn prepared_statement_outlasts_a_change_of_its_result_type() {
     let server = TemporaryServer::start().await.unwrap();
     let database = Database::connect_pool(server.get_url(), 1).await.unwrap();

@@ -18,7 +18,6 @@ use crate::CALL_TIMEOUT;
 use crate::commit_batch::{CommitRow, Outcome};
 use crate::lookup::{Lookups, Record};
 use crate::unique_values::backfill::Backfill;
-use crate::unique_values::released_hosts::{PointerCache, convert_result};
 use crate::validation::{ValidCommit, build_result, validate_item};
 
 /// An item that is undecided after this many sends has an unknown outcome.
@@ -39,7 +38,6 @@ pub(crate) struct Commits {
     pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) backfill: Arc<Backfill>,
-    pub(crate) pointers: PointerCache,
     pub(crate) shares: ByteShares,
 }
 
@@ -52,15 +50,7 @@ impl Commits {
         let mut results = vec![build_result(CommitStatus::Unspecified); items.len()];
         let mut pending = Vec::with_capacity(items.len());
         let keys = self.keys.get_ring();
-        let mut released_indexes = Vec::new();
-        for (index, mut item) in items.into_iter().enumerate() {
-            if self
-                .pointers
-                .add_pointers(&self.database, &mut item)
-                .await?
-            {
-                released_indexes.push(index);
-            }
+        for (index, item) in items.into_iter().enumerate() {
             match validate_item(&keys, host_id, item) {
                 Ok(commit) => pending.push((index, Arc::new(commit))),
                 Err(result) => results[index] = result,
@@ -87,9 +77,6 @@ impl Commits {
             if pending.is_empty() {
                 break;
             }
-        }
-        for index in released_indexes {
-            convert_result(&mut results[index]);
         }
         Ok(results)
     }

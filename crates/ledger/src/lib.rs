@@ -76,7 +76,6 @@ pub async fn run_service(
         let backfill = Arc::new(Backfill::start_batcher(database.clone(), keys.clone()));
         let commits = commit::Commits {
             backfill: Arc::clone(&backfill),
-            pointers: Default::default(),
             shares: Default::default(),
             batcher: commit_batch::start_batcher(database.clone()).await?,
             database: database.clone(),

@@ -29,7 +29,6 @@ use crate::commit_batch::{CommitRow, Outcome, build_parameters};
 use crate::fairness::commit_transaction_in_share;
 use crate::lookup::Record;
 use crate::sql_drain::SqlDrain;
-use crate::unique_values::released_hosts::convert_result;
 use crate::validation::{build_result, validate_item};
 
 type Call = (SqlRequest, oneshot::Sender<SqlResponse>);
@@ -184,15 +183,9 @@ impl SqlService {
         host_id: &str,
         mut transaction: Transaction,
         statements: &[SqlStatement],
-        mut item: CommitItem,
+        item: CommitItem,
         deadline: Instant,
     ) -> SqlResponse {
-        let Commits {
-            pointers, database, ..
-        } = &*self.commits;
-        let Ok(is_released) = pointers.add_pointers(database, &mut item).await else {
-            return report_failure(SqlError::IncompleteIndex);
-        };
         let keys = self.commits.keys.get_ring();
         let commit = match validate_item(&keys, host_id, item) {
             Ok(commit) => Arc::new(commit),
@@ -207,7 +200,7 @@ impl SqlService {
         let verdict = transaction.commit_request(statements, build_parameters(vec![row]));
         let verdict = commit_transaction_in_share(
             &self.commits.shares,
-            database,
+            &self.commits.database,
             function_name,
             byte_count,
             deadline,
@@ -238,11 +231,7 @@ impl SqlService {
         };
         let record = self.find_record(commit.key.clone()).await;
         let result = record.and_then(|record| decide_result(&commit, outcome, record));
-        let mut result = result.unwrap_or_else(|| build_result(CommitStatus::Unspecified));
-        if is_released {
-            convert_result(&mut result);
-        }
-        report_result(result)
+        report_result(result.unwrap_or_else(|| build_result(CommitStatus::Unspecified)))
     }
 
     /// An execution can fail because another one of the same request has committed, for example on

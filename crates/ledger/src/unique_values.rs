@@ -1,7 +1,6 @@
 //! The keys of a response's unique values in the database's index. See journal/bugs/10-unique-values.md.
 
 pub(crate) mod backfill;
-pub(crate) mod released_hosts;
 
 use clonesafe_clone_check::unique_values::list_unique_values;
 use clonesafe_protocol::keys::{KeyPurpose, KeyRing};

@@ -28,10 +28,9 @@ pub(crate) struct ValidCommit {
 }
 
 impl ValidCommit {
-    /// Returns whether a stored row is that of this execution. A node of release 0.1.0 stores no
-    /// attempt ID.
+    /// Returns whether a stored row is that of this execution.
     pub(crate) fn is_stored_as(&self, stored: &StoredResponse, deadline_ms: i64) -> bool {
-        let is_same_attempt = [0, self.key.attempt_id].contains(&stored.attempt_id);
+        let is_same_attempt = stored.attempt_id == self.key.attempt_id;
         (is_same_attempt || is_injected("ignore_attempt_id"))
             && deadline_ms == self.deadline_ms
             && stored.generation == self.response.generation
@@ -61,6 +60,11 @@ pub(crate) fn validate_item(
             build_result(status)
         },
     )?;
+    // Nodes of that release forward neither an attempt ID nor `unique_fields`.
+    if key.attempt_id == 0 {
+        tracing::warn!(host = %host_id, "refused a commit from a host or gateway of release 0.1.0");
+        return Err(build_result(CommitStatus::Unspecified));
+    }
     let reject = |message| CommitResult {
         message,
         ..build_result(CommitStatus::InvalidEntry)

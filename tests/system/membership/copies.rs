@@ -285,7 +285,7 @@ async fn only_a_new_removal_covers_the_key_with_which_a_host_has_joined_again_si
         "INSERT INTO clonesafe.additional_host_keys SELECT host_id, sha256(public_key) FROM clonesafe.host_keys",
         // The end of a lease has this effect.
         "SELECT clonesafe.revoke_host(host_id) FROM clonesafe.additional_host_keys",
-        "CALL clonesafe.set_host_state(NULL, 'active', 'removed')",
+        "CALL clonesafe.set_host_state_in_order(NULL, 'active', 'removed', NULL)",
     ] {
         client.batch_execute(statement).await.unwrap();
     }

@@ -1,4 +1,4 @@
--- Called by guard_commit, and by ledger nodes of release 0.1.0, whose commits get the attempt ID 0.
+-- Called by guard_commit. A ledger node of release 0.1.0 calls it directly, and enforces no unique_fields.
 CREATE OR REPLACE PROCEDURE clonesafe.commit_requests(
     INOUT marker bigint[], host_ids text[], slot_indexes integer[], generations bigint[],
     credential_expiries_ms bigint[], deadlines_ms bigint[], function_names text[],
@@ -12,11 +12,13 @@ DECLARE
 BEGIN
     DELETE FROM clonesafe.authorized_requests
     WHERE transaction_id = pg_current_xact_id_if_assigned() RETURNING * INTO added;
+    IF NOT FOUND THEN
+        RAISE insufficient_privilege USING MESSAGE = 'a node of release 0.1.0 cannot commit; upgrade it';
+    END IF;
     CALL clonesafe.commit_requests_v2(
         marker, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,
         encrypted_responses, entry_items, entry_indexes, entry_texts,
-        coalesce(added.attempt_ids, array_fill(0::bigint, ARRAY[cardinality(host_ids)])),
-        coalesce(added.canonical_fingerprints, array_fill(''::bytea, ARRAY[cardinality(host_ids)])),
+        added.attempt_ids, added.canonical_fingerprints,
         added.value_items, added.value_hashes, outcomes, errors);
 END $$;

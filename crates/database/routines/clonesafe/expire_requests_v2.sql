@@ -12,7 +12,7 @@ DECLARE
     row_ids tid[];
     highest_tick integer;
 BEGIN
-    -- Orders this call with set_retention_period. Ticks and commits never wait for this lock.
+    -- Orders this call with set_retention_period_in_order. Ticks and commits never wait for this lock.
     PERFORM pg_advisory_xact_lock(hashtext('clonesafe.retention'), 0);
     SELECT * INTO state FROM clonesafe.retention;
     -- The extra ticks cover the rest of a request's own tick, and the time to its acknowledgement.

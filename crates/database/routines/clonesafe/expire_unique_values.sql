@@ -17,7 +17,7 @@ BEGIN
     END IF;
     -- A lost deletion is repeated by the next sweep.
     SET LOCAL synchronous_commit = off;
-    -- The lock orders the deletion with set_retention_period.
+    -- The lock orders the deletion with set_retention_period_in_order.
     SELECT * INTO state FROM clonesafe.retention FOR SHARE;
     -- A value outlasts its request, so that the audit finds no repeat that the commit accepted.
     last_due_tick := least(tick - state.period_s - 10, (

@@ -94,20 +94,8 @@ async fn primary_with_an_old_disk_is_refused_until_the_restore_is_accepted() {
 }
 
 /// Passes a marker that no database has, as a node with `restored_at_us` would. Returns `is_lost`.
-async fn check_history(
-    database: &Database,
-    procedure: &str,
-    sequence: i64,
-    restored_at_us: i64,
-) -> bool {
-    let cluster_id = if procedure.ends_with("_v2") {
-        ", 0"
-    } else {
-        ""
-    };
-    let sql = format!(
-        "CALL clonesafe.{procedure}('{{7}}', '{{{sequence}}}', {restored_at_us}{cluster_id})"
-    );
+async fn check_history(database: &Database, restored_at_us: i64) -> bool {
+    let sql = format!("CALL clonesafe.check_history_v2('{{7}}', '{{1}}', {restored_at_us}, 0)");
     let rows = database.query_rows(&sql, parameters![], TIMEOUT).await;
     rows.unwrap()[0].get("is_lost")
 }
@@ -132,7 +120,7 @@ async fn restore_with_a_clock_that_is_behind_is_accepted_by_a_second_call() {
     );
 
     sql.execute_script("CALL clonesafe.accept_restore()").await;
-    let is_lost = check_history(&database, "check_history_v2", 1, earlier_restore_us).await;
+    let is_lost = check_history(&database, earlier_restore_us).await;
     assert!(!is_lost, "the node still refuses the database");
     let generation = sql
         .query_number("SELECT first_generation FROM clonesafe.history")
@@ -165,34 +153,6 @@ async fn saved_marker_of_a_later_restore_stops_no_other_node_and_dates_the_next_
         sql.count_rows(&history).await,
         1,
         "the node would still refuse the database"
-    );
-}
-
-#[tokio::test]
-async fn released_node_that_missed_a_restore_and_a_rotation_is_refused_alone() {
-    let (_server, url, sql) = start_database().await;
-    let database = Database::connect(&url).await.unwrap();
-    sql.execute_script("INSERT INTO clonesafe.key_ring VALUES (true, 1, 'backup')")
-        .await;
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
-    assert!(
-        !check_history(&database, "check_history", 1, 0).await,
-        "a running node was refused"
-    );
-
-    sql.execute_script("UPDATE clonesafe.key_ring SET revision = 2")
-        .await;
-    assert!(
-        check_history(&database, "check_history", 1, 0).await,
-        "a paused node was accepted"
-    );
-    assert!(
-        !check_history(&database, "check_history", 0, 0).await,
-        "a restarted node was refused"
-    );
-    assert!(
-        !check_history(&database, "check_history_v2", 1, 0).await,
-        "a current node was refused"
     );
 }
 
