@@ -1,7 +1,7 @@
 //! SigV4. The input's lines are the parameters, the URI, and then headers as `name:value`.
 #![no_main]
 
-#[path = "../../crates/gateway/src/access/signature.rs"]
+#[path = "../../crates/invoke/src/access/signature.rs"]
 mod signature;
 
 use aws_lc_rs::digest::{SHA256, digest};

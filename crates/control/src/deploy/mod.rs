@@ -1,0 +1,219 @@
+//! A deployment: build the image on one host, publish the version, load it and move traffic to it.
+
+mod build;
+mod readiness;
+mod reload;
+mod rollout;
+mod traffic;
+mod validation;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError};
+use clonesafe_invoke::InvokePath;
+use clonesafe_invoke::http::Caller;
+use clonesafe_invoke::routing::{Host, RoutingTable};
+use clonesafe_invoke::versions::VersionError;
+use clonesafe_protocol::api::{DeployEvent, DeployRequest};
+use clonesafe_protocol::rpc::{BuildImageRequest, FunctionVersion};
+use clonesafe_protocol::versions::TrafficRequest;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tonic::Status;
+
+pub use self::reload::reload_current_versions;
+use self::traffic::TrafficShift;
+pub use self::validation::validate_request;
+use crate::image_store::ImageStore;
+use crate::versions::FunctionState;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+enum DeployError {
+    #[error("{0}")]
+    Database(#[from] DatabaseError),
+    #[error("no host is available to build the image; check that hosts and the lease service run")]
+    NoHost,
+    /// The function is at fault, and the host's message is for the user.
+    #[error("{0}")]
+    Function(String),
+    #[error("host {host_id} could not build the image: {cause}")]
+    Build { host_id: String, cause: String },
+    #[error("cannot keep the image: {0}")]
+    Store(#[from] clonesafe_image::TreeError),
+    #[error(transparent)]
+    Version(#[from] VersionError),
+    #[error("function {0} was deleted during the build; deploy again to create it")]
+    Deleted(String),
+    #[error("version {number} of {name} was revoked or deleted during its rollout")]
+    Discarded { name: String, number: u32 },
+    #[error(
+        "only {ready_count} of {responsive_count} hosts have reported the image as ready, so the \
+         traffic is unchanged; check the hosts and the lease service, and then give version \
+         {number} of {name} traffic with `clonesafe promote` or `clonesafe canary`"
+    )]
+    TooFewHosts {
+        name: String,
+        number: u32,
+        ready_count: usize,
+        responsive_count: usize,
+    },
+    #[error("{0}; `clonesafe functions` shows whether the traffic has moved")]
+    SwitchUnknown(DatabaseError),
+    #[error("the credential has expired or is revoked, so the traffic is unchanged")]
+    NotPermitted,
+}
+
+/// The client's view of a deployment. Sending fails only after the client has disconnected.
+pub struct Reporter<'a> {
+    pub events: &'a mpsc::Sender<DeployEvent>,
+    pub caller: &'a Caller,
+    pub invoke_path: &'a InvokePath,
+}
+
+impl Reporter<'_> {
+    /// Precedes each change. The end of a revoked credential's stream cancels the task only later,
+    /// and not at all while the client does not read.
+    async fn confirm_permission(&self) -> Result<(), DeployError> {
+        let is_permitted = self.caller.wait_for_validation(self.invoke_path).await;
+        is_permitted.then_some(()).ok_or(DeployError::NotPermitted)
+    }
+
+    async fn report_result(&self, result: Result<DeployEvent, DeployError>) {
+        let last_event = result.unwrap_or_else(|error| DeployEvent::Failed {
+            message: error.to_string(),
+            is_outcome_unknown: matches!(error, DeployError::SwitchUnknown(_)),
+        });
+        let _ = self.events.send(last_event).await;
+    }
+
+    async fn report_progress(&self, message: String) {
+        let _ = self.events.send(DeployEvent::Progress { message }).await;
+    }
+
+    async fn report_notice(&self, message: String) {
+        let _ = self.events.send(DeployEvent::Notice { message }).await;
+    }
+}
+
+/// Reports events, of which the last is `Published` or `Failed`.
+pub async fn run_deployment(
+    database: &Database,
+    routing: &RoutingTable,
+    store: &ImageStore,
+    ticket: u64,
+    function_name: String,
+    request: DeployRequest,
+    reporter: &Reporter<'_>,
+) {
+    let result = deploy_version(
+        database,
+        routing,
+        store,
+        ticket,
+        function_name,
+        request,
+        reporter,
+    )
+    .await;
+    reporter.report_result(result).await;
+}
+
+/// Reports the same events as [`run_deployment`].
+pub async fn run_traffic_change(
+    database: &Database,
+    routing: &RoutingTable,
+    ticket: u64,
+    function_name: &str,
+    request: TrafficRequest,
+    reporter: &Reporter<'_>,
+) {
+    let switch = TrafficShift {
+        database,
+        routing,
+        reporter,
+        ticket,
+    };
+    reporter
+        .report_result(switch.apply_request(function_name, request).await)
+        .await;
+}
+
+async fn deploy_version(
+    database: &Database,
+    routing: &RoutingTable,
+    store: &ImageStore,
+    ticket: u64,
+    function_name: String,
+    request: DeployRequest,
+    reporter: &Reporter<'_>,
+) -> Result<DeployEvent, DeployError> {
+    let percent = request.traffic_percent.unwrap_or(100.0);
+    if percent > 0.0 && percent < 100.0 {
+        let state = FunctionState::load_function(database, &function_name).await?;
+        state.check_canary_baseline()?;
+    }
+    let mut runtime_only_secret_names = request.config.secret_names.clone();
+    runtime_only_secret_names.retain(|name| !request.build.init_secret_names.contains(name));
+    let mut build_request = BuildImageRequest {
+        function_name,
+        version_id: ticket,
+        version_number: 0,
+        root_id: request.root_id,
+        config: Some(request.config),
+        build: Some(request.build),
+    };
+    let image_id = build::build_image(database, routing, &mut build_request, reporter).await?;
+    let version_id = build_request.version_id;
+    let tree_ids = [&*build_request.root_id, &image_id];
+    store.pin_version(version_id, tree_ids).await?;
+    let mut version = FunctionVersion {
+        runtime_only_secret_names,
+        function_name: build_request.function_name,
+        version_id,
+        image_id,
+        config: build_request.config,
+        number: 0,
+    };
+    reporter.confirm_permission().await?;
+    let number = database
+        .publish_version_with_ticket(ticket, &version)
+        .await?;
+    version.number = number.ok_or_else(|| DeployError::Deleted(version.function_name.clone()))?;
+    tracing::info!(
+        version.function_name,
+        version.number,
+        version_id,
+        "published a version"
+    );
+    let message = format!("Published version {}", version.number);
+    reporter.report_progress(message).await;
+    let switch = TrafficShift {
+        database,
+        routing,
+        reporter,
+        ticket,
+    };
+    switch.move_traffic(&version, percent).await
+}
+
+/// Runs `call`, and fails it once `host` has been unresponsive for `silence_timeout`.
+async fn call_host<T>(
+    host: &Arc<Host>,
+    silence_timeout: Duration,
+    call: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    let _call = host.start_call();
+    let wait_for_failure = async {
+        while host.get_unresponsive_duration() < Some(silence_timeout) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = call => result,
+        () = wait_for_failure => Err(Status::unavailable("the host does not respond")),
+    }
+}

@@ -1,0 +1,50 @@
+//! Creating a function's database role and applying its migrations.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::{Extension, Json};
+use clonesafe_invoke::ApiError;
+use clonesafe_invoke::http::Caller;
+use clonesafe_protocol::api::{MigrationReport, MigrationRequest};
+use clonesafe_sql::{MigrationError, SqlError, apply_migrations};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::database::{get_database, get_keys};
+use super::document::read_document;
+use super::{ControlState, FunctionName};
+
+/// Each run has a database connection of its own.
+static RUN_PERMITS: Semaphore = Semaphore::const_new(2);
+
+pub(super) async fn migrate_function(
+    State(control): ControlState,
+    Extension(caller): Extension<Caller>,
+    FunctionName(function_name): FunctionName,
+    body: Body,
+) -> Result<Json<MigrationReport>, ApiError> {
+    let request: MigrationRequest = read_document(&control, body).await?;
+    let database = get_database(&control)?;
+    let _permit = RUN_PERMITS.acquire().await;
+    let ring = get_keys(&control)?.get_ring();
+    caller
+        .confirm_credential(&control.invoke_path, Instant::now())
+        .await?;
+    let is_permitted = || caller.wait_for_validation(&control.invoke_path);
+    let result = apply_migrations(
+        &database,
+        &ring,
+        &function_name,
+        &request.migrations,
+        is_permitted,
+    )
+    .await;
+    result.map(Json).map_err(|error| match error {
+        MigrationError::Sql(SqlError::PrivilegedRole(_) | SqlError::Suspended) => {
+            ApiError::InvalidRequest(error.to_string())
+        }
+        MigrationError::NotPermitted => ApiError::Forbidden(error.to_string()),
+        MigrationError::Sql(_) => ApiError::Unavailable(error.to_string()),
+        _ => ApiError::InvalidRequest(error.to_string()),
+    })
+}

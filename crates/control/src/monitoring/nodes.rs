@@ -1,0 +1,79 @@
+//! The nodes that a gateway can ask for their health and metrics.
+
+use std::time::Duration;
+
+use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::activity_client::ActivityClient;
+use clonesafe_protocol::rpc::telemetry_client::TelemetryClient;
+use clonesafe_protocol::rpc::{GatewayActivity, NodeHealth, TelemetryRequest};
+use clonesafe_protocol::status::NodeStatus;
+use clonesafe_transport::Role;
+use tonic::transport::Channel;
+use tonic::{Response, Status};
+
+use crate::ControlPlane;
+
+/// Longer than a node's own timeout for the database.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Node {
+    pub role: Role,
+    /// A host's name, or the address of any other node.
+    pub name: String,
+    channel: Channel,
+}
+
+/// Hosts are listed while they hold a lease, and other nodes until a minute after they stop.
+pub fn list_nodes(control: &ControlPlane, role: Role) -> Vec<Node> {
+    let channels = match role {
+        Role::Gateway => control.gateways.list_channels(),
+        Role::Lease => control.monitoring.leases.list_channels(),
+        Role::Ledger => control.ledger.list_channels(),
+        Role::Host => (control.routing.list_live_hosts().iter())
+            .map(|host| (host.get_id().to_owned(), host.get_channel().clone()))
+            .collect(),
+    };
+    let create_node = |(name, channel)| Node {
+        role,
+        name,
+        channel,
+    };
+    channels.into_iter().map(create_node).collect()
+}
+
+/// Each call returns `None` if the node does not answer.
+impl Node {
+    pub async fn fetch_metrics(&self) -> Option<String> {
+        let client = TelemetryClient::new(self.channel.clone());
+        let mut client = client.max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
+        Some(
+            await_call(client.get_metrics(TelemetryRequest {}))
+                .await?
+                .text,
+        )
+    }
+
+    pub async fn fetch_health(&self) -> Option<NodeHealth> {
+        let mut client = TelemetryClient::new(self.channel.clone());
+        await_call(client.get_health(TelemetryRequest {})).await
+    }
+
+    pub(super) async fn fetch_activity(&self) -> Option<GatewayActivity> {
+        let mut client = ActivityClient::new(self.channel.clone());
+        await_call(client.get_activity(TelemetryRequest {})).await
+    }
+
+    pub fn describe_health(&self, health: Option<NodeHealth>) -> NodeStatus {
+        NodeStatus {
+            role: self.role.to_string(),
+            name: self.name.clone(),
+            start_unix_ms: health.as_ref().map(|health| health.start_unix_ms),
+            problem: health.map_or(Some("it does not answer".into()), |health| health.problem),
+        }
+    }
+}
+
+async fn await_call<T>(call: impl Future<Output = Result<Response<T>, Status>>) -> Option<T> {
+    let result = tokio::time::timeout(CALL_TIMEOUT, call).await;
+    Some(result.ok()?.ok()?.into_inner())
+}

@@ -1,0 +1,212 @@
+//! What is wrong in a cluster's status, and what to do about it. It does no I/O.
+
+use std::time::SystemTime;
+
+use clonesafe_invoke::metrics::RequestOutcome::{FunctionError, Refused, TimedOut, Unavailable};
+use clonesafe_protocol::rpc::FunctionTraffic;
+use clonesafe_protocol::status::{ClusterStatus, HostCondition, Problem};
+use clonesafe_telemetry::Label;
+use clonesafe_transport::Role;
+
+use crate::image_store::INCOMPLETE_STORE_REMEDY;
+
+const MAX_LISTED_NAME_COUNT: usize = 5;
+const MAX_FAILURE_PERCENT: u64 = 1;
+const MAX_CONNECTION_PERCENT: u64 = 90;
+const MAX_TRANSACTION_ID_AGE: u64 = 1_000_000_000;
+
+#[derive(Default)]
+struct Problems(Vec<Problem>);
+
+/// What ends soon, as the answering gateway sees it.
+pub(super) struct Expiries {
+    pub credential_names: Vec<String>,
+    pub certificate_time: Option<SystemTime>,
+}
+
+pub(super) fn list_problems(
+    status: &ClusterStatus,
+    functions: &[FunctionTraffic],
+    expiries: Expiries,
+    incomplete_functions: impl Iterator<Item = String>,
+) -> Vec<Problem> {
+    let mut problems = Problems::default();
+    problems.check_database(status);
+    problems.check_nodes(status);
+    problems.check_hosts(status);
+    if let Some(names) = format_names(incomplete_functions) {
+        let summary = format!("Functions whose images the store lacks: {names}");
+        problems.add_problem(true, summary, INCOMPLETE_STORE_REMEDY);
+    }
+    problems.check_functions(status, functions);
+    problems.check_traffic(status);
+    problems.check_expiries(expiries);
+    problems.0.sort_by_key(|problem| !problem.is_critical);
+    problems.0
+}
+
+impl Problems {
+    fn add_problem(&mut self, is_critical: bool, summary: String, remedy: &str) {
+        self.0.push(Problem {
+            is_critical,
+            summary,
+            remedy: remedy.to_owned(),
+        });
+    }
+
+    fn check_database(&mut self, status: &ClusterStatus) {
+        let Some(database) = &status.database else {
+            let remedy = "A failover takes seconds. After that, read this gateway's log: it names an unreachable member, or one that it refuses for lost commits or unsafe settings.";
+            return self.add_problem(true, "The database does not answer".into(), remedy);
+        };
+        if database.is_synchronous && database.standby_count == 0 {
+            let summary = "The database has no standby, so no commit can finish";
+            self.add_problem(true, summary.into(), "Start another database member.");
+        }
+        let (count, limit) = (database.connection_count, database.max_connection_count);
+        if count * 100 > limit * MAX_CONNECTION_PERCENT {
+            let summary = format!("The database uses {count} of {limit} connections");
+            let remedy = "Raise max_connections, or lower --sql-connections on ledger nodes.";
+            self.add_problem(false, summary, remedy);
+        }
+        if database.transaction_id_age > MAX_TRANSACTION_ID_AGE {
+            let summary = "The database has used half of its transaction IDs without a vacuum";
+            let remedy = "End the oldest transaction in pg_stat_activity, then run VACUUM.";
+            self.add_problem(false, summary.into(), remedy);
+        }
+    }
+
+    fn check_nodes(&mut self, status: &ClusterStatus) {
+        for role in [Role::Gateway, Role::Lease, Role::Ledger] {
+            let nodes = (status.nodes.iter()).filter(|node| node.role == role.as_str());
+            let is_critical = nodes.clone().all(|node| node.problem.is_some());
+            if nodes.clone().next().is_none() {
+                let summary = format!("No {role} node is known");
+                self.add_problem(true, summary, &format!("Run `clonesafe {role}`."));
+            }
+            for node in nodes {
+                let Some(problem) = &node.problem else {
+                    continue;
+                };
+                let remedy = match node.start_unix_ms {
+                    Some(_) => {
+                        "Restore that dependency, or the network to it. The node recovers by itself."
+                    }
+                    None => {
+                        "Check that it runs, and read its log. If it was retired, it is forgotten after a minute."
+                    }
+                };
+                let summary = format!("The {role} node at {} is unhealthy: {problem}", node.name);
+                self.add_problem(is_critical, summary, remedy);
+            }
+        }
+    }
+
+    fn check_hosts(&mut self, status: &ClusterStatus) {
+        let list_names = |condition| {
+            let hosts = (status.hosts.iter()).filter(|host| host.condition == condition);
+            format_names(hosts.map(|host| host.name.clone()))
+        };
+        if list_names(HostCondition::Live).is_none() {
+            let remedy = "Start a host with `clonesafe host --join ADDRESS`, or undrain one.";
+            self.add_problem(true, "No host is live".into(), remedy);
+        }
+        if let Some(names) = list_names(HostCondition::Unresponsive) {
+            let remedy = "Check their load, and their network to gateways and ledger nodes.";
+            self.add_problem(false, format!("Unresponsive hosts: {names}"), remedy);
+        }
+        if let Some(names) = list_names(HostCondition::Offline) {
+            let remedy = "Start them and read their logs, or run `clonesafe hosts remove NAME`.";
+            self.add_problem(false, format!("Hosts without a lease: {names}"), remedy);
+        }
+    }
+
+    fn check_functions(&mut self, status: &ClusterStatus, functions: &[FunctionTraffic]) {
+        let list_functions = |predicate: fn(&FunctionTraffic) -> bool| {
+            let functions = functions.iter().filter(|function| predicate(function));
+            format_names(functions.map(|function| function.name.clone()))
+        };
+        if let Some(names) = list_functions(|function| function.is_current_version_revoked) {
+            let summary = format!("Functions whose current version is revoked: {names}");
+            let remedy = "Run `clonesafe rollback NAME`, or deploy another version.";
+            self.add_problem(true, summary, remedy);
+        }
+        if let Some(names) = list_functions(|function| function.is_paused) {
+            let remedy = "They refuse new requests until `clonesafe unpause NAME`.";
+            self.add_problem(false, format!("Paused functions: {names}"), remedy);
+        }
+        for (is_critical, extent) in [(true, "no host has"), (false, "some hosts have not")] {
+            let versions = status.versions.iter().filter(|version| {
+                version.traffic_percent > 0.0
+                    && version.ready_host_count < version.live_host_count
+                    && (version.ready_host_count == 0) == is_critical
+            });
+            let names = versions.map(|item| format!("{} {}", item.function, item.version));
+            if let Some(names) = format_names(names) {
+                let summary = format!("Versions with traffic that {extent} loaded: {names}");
+                let remedy = "A new host needs time to load them. Otherwise its log has the cause, such as too little memory.";
+                self.add_problem(is_critical, summary, remedy);
+            }
+        }
+    }
+
+    fn check_expiries(&mut self, expiries: Expiries) {
+        if let Some(names) = format_names(expiries.credential_names.into_iter()) {
+            let summary = format!("Credentials that expire within 7 days: {names}");
+            let remedy = "Replace them with `clonesafe credentials create`, and then revoke them.";
+            self.add_problem(false, summary, remedy);
+        }
+        if let Some(time) = expiries.certificate_time {
+            let time = humantime::format_rfc3339_seconds(time);
+            let summary = format!("This gateway's TLS certificate is valid only until {time}");
+            self.add_problem(
+                false,
+                summary,
+                "Replace its files; the gateway reloads them.",
+            );
+        }
+    }
+
+    fn check_traffic(&mut self, status: &ClusterStatus) {
+        let (counts, window_s) = (&status.traffic.outcome_counts, status.traffic.window_s);
+        let total_count: u64 = counts.values().sum();
+        for (outcomes, description, remedy) in [
+            (
+                &[Unavailable, TimedOut][..],
+                "had an unknown outcome",
+                "Fix the problems above, if any. `clonesafe logs NAME` shows crashes and timeouts. Clients can retry with the same ID.",
+            ),
+            (
+                &[Refused],
+                "were refused",
+                "The message of a 429 names the cause. For overload, add hosts or raise the limit that it names.",
+            ),
+            (
+                &[FunctionError],
+                "ended in a function error",
+                "Read `clonesafe logs NAME`. After a bad deploy, run `clonesafe rollback NAME`.",
+            ),
+        ] {
+            let count: u64 = (outcomes.iter().filter_map(|item| counts.get(item.as_str()))).sum();
+            if count * 100 > total_count * MAX_FAILURE_PERCENT {
+                let summary = format!(
+                    "{count} of {total_count} requests in the last {window_s} s {description}"
+                );
+                self.add_problem(false, summary, remedy);
+            }
+        }
+    }
+}
+
+/// Returns `None` if there are no names.
+fn format_names(names: impl Iterator<Item = String>) -> Option<String> {
+    let mut names = Vec::from_iter(names);
+    names.sort_unstable();
+    let omitted_count = names.len().saturating_sub(MAX_LISTED_NAME_COUNT);
+    names.truncate(MAX_LISTED_NAME_COUNT);
+    match omitted_count {
+        _ if names.is_empty() => None,
+        0 => Some(names.join(", ")),
+        _ => Some(format!("{} and {omitted_count} more", names.join(", "))),
+    }
+}

@@ -1,0 +1,153 @@
+//! An invocation's request ID, and what its headers say about earlier attempts.
+
+use axum::extract::Request;
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use clonesafe_faults::is_injected;
+use clonesafe_protocol::identifiers::is_valid_request_id;
+use uuid::Uuid;
+
+use crate::access::SIGNATURE_SCHEME;
+use crate::error::ApiError;
+
+pub(super) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
+pub(super) const EXECUTION_NAME: &str = "X-Amz-Durable-Execution-Name";
+/// AWS SDKs generate it for each call, and repeat it in each retry.
+pub(super) const SDK_INVOCATION_ID: &str = "Amz-Sdk-Invocation-Id";
+/// The same, from older PHP SDKs.
+const PHP_INVOCATION_ID: &str = "Aws-Sdk-Invocation-Id";
+/// As in `attempt=1; max=3`.
+const SDK_REQUEST: &str = "Amz-Sdk-Request";
+/// `RETRY_COUNT/DELAY`, from older PHP and Java SDKs.
+const RETRY_HEADERS: [&str; 2] = ["Aws-Sdk-Retry", "Amz-Sdk-Retry"];
+
+const RESPONSE_HEADERS: [HeaderName; 2] = [
+    HeaderName::from_static("clonesafe-request-id"),
+    HeaderName::from_static("x-amzn-requestid"),
+];
+
+#[derive(Clone)]
+pub struct RequestId {
+    pub text: String,
+    /// `None` if the gateway generated the ID.
+    header_name: Option<&'static str>,
+    /// From 1, if an AWS SDK has sent it.
+    attempt_number: Option<u32>,
+    is_signed: bool,
+}
+
+/// The extension of every invocation. An error is reported only after the authorization.
+pub type ParsedRequestId = Result<RequestId, String>;
+
+/// Precedes the authorization, so that its errors have the request ID too.
+pub async fn identify_request(mut request: Request, next: Next) -> Response {
+    let parsed_id: ParsedRequestId = RequestId::parse_headers(request.headers());
+    request.extensions_mut().insert(parsed_id.clone());
+    let mut response = next.run(request).await;
+    let Ok(request_id) = parsed_id else {
+        return response;
+    };
+    if response.status() == StatusCode::TOO_MANY_REQUESTS && request_id.is_sdk_retry() {
+        let refusal = ApiError::Refused("the gateway refused this retry".to_owned());
+        response = request_id.convert_refusal(refusal).into_response();
+    }
+    let headers = RESPONSE_HEADERS.map(|name| (name, request_id.text.clone()));
+    (headers, response).into_response()
+}
+
+impl RequestId {
+    fn parse_headers(headers: &HeaderMap) -> ParsedRequestId {
+        let header_name = [
+            IDEMPOTENCY_KEY,
+            EXECUTION_NAME,
+            SDK_INVOCATION_ID,
+            PHP_INVOCATION_ID,
+        ]
+        .into_iter()
+        .find(|name| headers.contains_key(*name))
+        .filter(|name| *name != SDK_INVOCATION_ID || !is_injected("ignore_sdk_invocation_id"));
+        let text = match header_name {
+            None => Uuid::now_v7().to_string(),
+            Some(name) => {
+                let mut values = headers.get_all(name).into_iter();
+                match (values.next().map(HeaderValue::to_str), values.next()) {
+                    (Some(Ok(text)), None) if is_valid_request_id(text) => text.to_owned(),
+                    _ => {
+                        return Err(format!(
+                            "{name} must appear once, with 1 to 255 visible ASCII characters"
+                        ));
+                    }
+                }
+            }
+        };
+        let authorization = headers.get(AUTHORIZATION).map(HeaderValue::as_bytes);
+        Ok(Self {
+            text,
+            header_name,
+            attempt_number: parse_attempt_number(headers),
+            is_signed: authorization
+                .is_some_and(|value| value.starts_with(SIGNATURE_SCHEME.as_bytes())),
+        })
+    }
+
+    pub fn is_generated(&self) -> bool {
+        self.header_name.is_none()
+    }
+
+    /// Refuses a signed request without an ID, because each of its client's retries would commit.
+    pub fn check_retry_safety(&self) -> Result<(), ApiError> {
+        if self.is_signed && self.is_generated() && !is_injected("ignore_sdk_invocation_id") {
+            return Err(ApiError::InvalidRequest(format!(
+                "a signed invocation needs a request ID, because AWS clients retry by themselves \
+                 and each retry would commit again; upgrade to an AWS SDK or CLI that sends \
+                 {SDK_INVOCATION_ID}, or send the header {IDEMPOTENCY_KEY}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns whether an AWS SDK generated the ID, and has not sent this call before. Callers that
+    /// were restored from one snapshot generate the same IDs, so another attempt's commit may be
+    /// another call's.
+    pub fn requires_own_response(&self) -> bool {
+        matches!(
+            self.header_name,
+            Some(SDK_INVOCATION_ID | PHP_INVOCATION_ID)
+        ) && self.attempt_number == Some(1)
+    }
+
+    fn is_sdk_retry(&self) -> bool {
+        self.attempt_number > Some(1)
+    }
+
+    /// An AWS SDK reports only the last attempt's error, and 429 would claim that no handler ran.
+    pub fn convert_refusal(&self, error: ApiError) -> ApiError {
+        match error {
+            ApiError::Refused(cause) if self.is_sdk_retry() => ApiError::OutcomeUnknown(format!(
+                "{cause}, and an earlier attempt of this call may have committed"
+            )),
+            error => error,
+        }
+    }
+
+    /// Returns the error for an ID that is committed with another payload.
+    pub fn describe_conflict(&self) -> ApiError {
+        match self.header_name {
+            Some(EXECUTION_NAME) => ApiError::ExecutionNameConflict,
+            _ if self.requires_own_response() => ApiError::InvocationIdConflict,
+            _ => ApiError::Conflict,
+        }
+    }
+}
+
+fn parse_attempt_number(headers: &HeaderMap) -> Option<u32> {
+    let get_text = |name| headers.get(name)?.to_str().ok();
+    if let Some(text) = get_text(SDK_REQUEST) {
+        let mut fields = text.split(';').map(str::trim);
+        return fields.find_map(|field| field.strip_prefix("attempt=")?.parse().ok());
+    }
+    let text = RETRY_HEADERS.into_iter().find_map(get_text)?;
+    text.split('/').next()?.parse::<u32>().ok()?.checked_add(1)
+}

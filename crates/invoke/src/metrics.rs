@@ -1,0 +1,169 @@
+//! The outcome and the latency of each invocation. Recording takes no lock and allocates nothing.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::http::HeaderMap;
+use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
+use clonesafe_telemetry::{
+    Counters, FinishedRequest, Histogram, Label, MetricSet, PendingTrace, define_label,
+};
+use tokio::time::Instant;
+
+define_label! {
+    /// `Invalid` is any 4xx but a refusal. `Cancelled` means that the client disconnected first.
+    pub enum RequestOutcome as "outcome" {
+        Committed = "committed",
+        Replayed = "replayed",
+        DryRun = "dry_run",
+        FunctionError = "function_error",
+        Invalid = "invalid",
+        Refused = "refused",
+        Unavailable = "unavailable",
+        TimedOut = "timed_out",
+        Cancelled = "cancelled",
+    }
+}
+
+impl RequestOutcome {
+    pub const FAILURES: [Self; 3] = [Self::FunctionError, Self::Unavailable, Self::TimedOut];
+}
+
+/// The names in `Server-Timing`, and `gateway` for the part of the total that is not on the host.
+pub const PHASES: [&str; 9] = [
+    "queue", "restore", "lease", "hooks", "resume", "handler", "commit", "gateway", "total",
+];
+pub const TOTAL_PHASE_INDEX: usize = PHASES.len() - 1;
+const GATEWAY_PHASE_INDEX: usize = TOTAL_PHASE_INDEX - 1;
+const RESUME_PHASE_INDEX: usize = 4;
+const COLD_PHASES: std::ops::RangeInclusive<usize> = 1..=RESUME_PHASE_INDEX;
+
+pub fn get_histogram_index(phase_index: usize, is_cold: bool) -> usize {
+    2 * phase_index + usize::from(is_cold)
+}
+
+#[derive(Default)]
+pub struct RequestMetrics {
+    pub outcomes: Counters<RequestOutcome>,
+    /// Of committed requests, by [`get_histogram_index`].
+    pub histograms: [Histogram; 2 * PHASES.len()],
+    /// Set only under the fault `export_request_headers`.
+    exported_headers: OnceLock<String>,
+}
+
+impl RequestMetrics {
+    fn record_phases(&self, timings: &[PhaseTiming], total: Duration) {
+        let is_cold = timings.iter().any(|timing| timing.name == "resume");
+        let get_histogram = |index| &self.histograms[get_histogram_index(index, is_cold)];
+        let mut host_duration_us = 0;
+        for timing in timings {
+            if let Some(index) = PHASES.iter().position(|name| *name == timing.name) {
+                get_histogram(index).record_microseconds(timing.duration_us);
+                // A resume contains the phases before it.
+                if !is_cold || index >= RESUME_PHASE_INDEX {
+                    host_duration_us += u64::from(timing.duration_us);
+                }
+            }
+        }
+        let remainder = total.saturating_sub(Duration::from_micros(host_duration_us));
+        get_histogram(GATEWAY_PHASE_INDEX).record_duration(remainder);
+        get_histogram(TOTAL_PHASE_INDEX).record_duration(total);
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut MetricSet) {
+        let help = "Authenticated invocations, by outcome.";
+        metrics.add_counters("clonesafe_requests", help, &[], &self.outcomes);
+        if let Some(headers) = self.exported_headers.get() {
+            metrics.add_labeled_gauge("clonesafe_headers", "", &[("headers", headers)], 1.0);
+        }
+        for (index, phase) in PHASES.into_iter().enumerate() {
+            for (is_cold, start) in [(true, "cold"), (false, "warm")] {
+                if is_cold || !COLD_PHASES.contains(&index) {
+                    metrics.add_histogram(
+                        "clonesafe_request_phase_seconds",
+                        "The phases of committed requests.",
+                        &[("start", start), ("phase", phase)],
+                        &self.histograms[get_histogram_index(index, is_cold)],
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Lives in the version's route, so only active versions have series.
+pub struct VersionMetrics {
+    function_name: String,
+    pub number: u32,
+    outcomes: Counters<RequestOutcome>,
+}
+
+impl VersionMetrics {
+    pub fn new(version: &FunctionVersion) -> Self {
+        Self {
+            function_name: version.function_name.clone(),
+            number: version.number,
+            outcomes: Counters::new(),
+        }
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut MetricSet) {
+        let number = self.number.to_string();
+        let labels = [("function", &*self.function_name), ("version", &number)];
+        let help = "The invocations that were routed to an active version, by outcome.";
+        metrics.add_counters("clonesafe_version_requests", help, &labels, &self.outcomes);
+    }
+}
+
+/// One invocation, which is recorded when this is dropped.
+pub struct Observation<'a> {
+    metrics: &'a RequestMetrics,
+    trace: Option<PendingTrace>,
+    pub start_time: Instant,
+    pub outcome: RequestOutcome,
+    pub version: Option<Arc<VersionMetrics>>,
+    pub timings: Vec<PhaseTiming>,
+}
+
+impl RequestMetrics {
+    pub fn observe_request(&self, headers: &HeaderMap, start_time: Instant) -> Observation<'_> {
+        if clonesafe_faults::is_injected("export_request_headers") {
+            let values = headers.values().filter_map(|value| value.to_str().ok());
+            let _ = self.exported_headers.set(values.collect());
+        }
+        Observation {
+            metrics: self,
+            trace: PendingTrace::start_trace(headers),
+            start_time,
+            outcome: RequestOutcome::Cancelled,
+            version: None,
+            timings: Vec::new(),
+        }
+    }
+}
+
+impl Drop for Observation<'_> {
+    fn drop(&mut self) {
+        let (outcome, duration) = (self.outcome, self.start_time.elapsed());
+        let version = self.version.as_deref();
+        self.metrics.outcomes.increment_counter(outcome);
+        version.inspect(|version| version.outcomes.increment_counter(outcome));
+        // The timings of a replay belong to another request.
+        let timings = match outcome {
+            RequestOutcome::Committed => &self.timings[..],
+            _ => &[],
+        };
+        if !timings.is_empty() {
+            self.metrics.record_phases(timings, duration);
+        }
+        if let Some(trace) = self.trace.take() {
+            trace.export_spans(&FinishedRequest {
+                duration,
+                outcome: outcome.as_str(),
+                is_error: RequestOutcome::FAILURES.contains(&outcome),
+                version: version.map(|version| (&*version.function_name, version.number)),
+                timings,
+            });
+        }
+    }
+}

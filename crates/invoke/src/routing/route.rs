@@ -1,0 +1,170 @@
+//! What one gateway knows about one version: its hosts, its latency and its budgets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
+use clonesafe_protocol::versions::compute_attempt_timeout;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::backlog::BacklogWindow;
+use super::budget::{Budget, BudgetKind};
+use super::host::{Host, HostCall};
+use super::latency::LatencyEstimate;
+use super::selection::HostSelector;
+use crate::metrics::VersionMetrics;
+
+/// A host that refuses at once has few calls in flight, and would otherwise attract all traffic.
+const REFUSAL_PENALTY: Duration = Duration::from_millis(100);
+const STALL_PENALTY: Duration = Duration::from_millis(500);
+/// The phases whose duration depends on the function rather than on load.
+const EXECUTION_PHASES: [&str; 3] = ["restore", "hooks", "handler"];
+/// The phases in which a host waits for services that all hosts share.
+const SHARED_PHASES: [&str; 2] = ["lease", "commit"];
+
+pub struct Route {
+    pub backlog: BacklogWindow,
+    pub metrics: Arc<VersionMetrics>,
+    version_id: u64,
+    attempt_timeout: Duration,
+    allows_hedging: bool,
+    max_concurrent_requests: usize,
+    selector: Mutex<HostSelector>,
+    latency: Mutex<LatencyEstimate>,
+    /// Indexed by [`BudgetKind`].
+    budgets: Mutex<[Budget; 2]>,
+}
+
+impl Route {
+    pub fn new(version: &FunctionVersion) -> Self {
+        let now = Instant::now();
+        Self {
+            backlog: BacklogWindow::default(),
+            metrics: Arc::new(VersionMetrics::new(version)),
+            version_id: version.version_id,
+            attempt_timeout: compute_attempt_timeout(version),
+            max_concurrent_requests: (version.config.as_ref())
+                .map_or(0, |config| config.max_concurrent_requests as usize),
+            allows_hedging: (version.config.as_ref()).is_some_and(|config| config.allows_hedging),
+            selector: Mutex::default(),
+            latency: Mutex::default(),
+            budgets: Mutex::new([Budget::new(now), Budget::new(now)]),
+        }
+    }
+
+    pub fn allows_hedging(&self) -> bool {
+        self.allows_hedging
+    }
+
+    pub fn get_version_id(&self) -> u64 {
+        self.version_id
+    }
+
+    pub fn get_max_concurrent_requests(&self) -> usize {
+        self.max_concurrent_requests
+    }
+
+    pub fn get_attempt_timeout(&self) -> Duration {
+        if clonesafe_faults::is_injected("extend_attempt_deadline") {
+            return self.attempt_timeout * 2;
+        }
+        self.attempt_timeout
+    }
+
+    pub fn add_host(&self, host: &Arc<Host>) {
+        self.selector.lock().add_host(host, Instant::now());
+    }
+
+    pub fn remove_host(&self, host: &Host) {
+        self.selector.lock().remove_host(host);
+    }
+
+    pub fn has_available_host(&self) -> bool {
+        self.selector.lock().has_available_host()
+    }
+
+    pub fn has_accepting_host(&self) -> bool {
+        self.selector.lock().has_accepting_host(Instant::now())
+    }
+
+    /// Selects a host, and one for which `is_tried` holds only if there is no other.
+    pub fn start_call(
+        &self,
+        requires_new_worker: bool,
+        is_tried: impl Fn(&Host) -> bool,
+    ) -> Option<HostCall> {
+        let now = Instant::now();
+        let mut selector = self.selector.lock();
+        let warm_host = (!requires_new_worker).then(|| selector.select_warm_host(now, &is_tried));
+        let host = warm_host
+            .flatten()
+            .or_else(|| selector.select_any_host(now, &is_tried))?;
+        drop(selector);
+        Some(host.start_call())
+    }
+
+    pub fn record_idle_workers(&self, host: &Host, count: u32) {
+        self.selector.lock().set_idle_worker_count(host, count);
+    }
+
+    pub fn record_refusal(&self, host: &Host) {
+        let time = Instant::now() + REFUSAL_PENALTY;
+        self.selector.lock().avoid_host(host, time);
+    }
+
+    /// Records that a dispatch to `host` lost to its hedge.
+    pub fn record_stall(&self, host: &Host) {
+        let now = Instant::now();
+        let mut selector = self.selector.lock();
+        selector.avoid_host(host, now + STALL_PENALTY);
+        selector.record_slowdown(host, now, f64::INFINITY);
+    }
+
+    pub fn record_latency(
+        &self,
+        host: &Host,
+        total: Duration,
+        timings: &[PhaseTiming],
+        is_cold_start: bool,
+    ) {
+        let sum_phases = |names: &[&str]| {
+            let phases = timings
+                .iter()
+                .filter(|timing| names.contains(&timing.name.as_str()));
+            phases
+                .map(|timing| Duration::from_micros(timing.duration_us.into()))
+                .sum()
+        };
+        let now = Instant::now();
+        self.latency
+            .lock()
+            .record_latency(now, total, sum_phases(&EXECUTION_PHASES));
+        let host_latency = total.saturating_sub(sum_phases(&SHARED_PHASES));
+        let mut selector = self.selector.lock();
+        let log_ratio = selector
+            .baseline
+            .record_latency(host_latency, is_cold_start);
+        selector.record_slowdown(host, now, log_ratio);
+    }
+
+    pub fn get_hedge_delay(&self) -> Duration {
+        if clonesafe_faults::is_injected("skip_slow_dispatch_hedge") {
+            return self.attempt_timeout;
+        }
+        self.latency.lock().get_hedge_delay(Instant::now())
+    }
+
+    pub fn record_attempt(&self) {
+        let mut budgets = self.budgets.lock();
+        budgets.iter_mut().for_each(Budget::record_attempt);
+    }
+
+    pub fn acquire_token(&self, kind: BudgetKind) -> bool {
+        self.budgets.lock()[kind as usize].acquire_token(Instant::now())
+    }
+
+    pub fn refund_token(&self, kind: BudgetKind) {
+        self.budgets.lock()[kind as usize].refund_token();
+    }
+}
