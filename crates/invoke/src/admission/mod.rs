@@ -351,7 +351,7 @@ mod tests {
     #[test]
     fn burst_takes_all_capacity_without_the_share() {
         clonesafe_test_support::assert_test_fails(
-            "http::admission::tests::burst_leaves_capacity_for_other_functions_and_returns_its_own",
+            "admission::tests::burst_leaves_capacity_for_other_functions_and_returns_its_own",
             "skip_function_share",
             "[100, 0, 0]",
         );

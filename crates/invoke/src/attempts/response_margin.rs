@@ -278,7 +278,7 @@ mod tests {
 
     #[test]
     fn starved_gateway_admits_every_attempt_without_the_limit() {
-        let path = "invoke::response_margin::tests::only_repeated_stalls_limit_open_attempts";
+        let path = "attempts::response_margin::tests::only_repeated_stalls_limit_open_attempts";
         clonesafe_test_support::assert_test_fails(path, "skip_starvation_limit", "wrong limit");
     }
 
@@ -288,7 +288,7 @@ mod tests {
             "lasting_lag_gives_no_late_response",
             "sudden_lag_gives_a_backlog_no_late_response",
         ] {
-            let path = format!("invoke::response_margin::tests::{name}");
+            let path = format!("attempts::response_margin::tests::{name}");
             clonesafe_test_support::assert_test_fails(&path, "skip_response_margin", "late:");
         }
     }
