@@ -16,6 +16,7 @@ const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 // The offsets of the fields of `struct seccomp_data`. The low word of a field comes first.
 const NUMBER_OFFSET: u32 = 0;
 const ARCHITECTURE_OFFSET: u32 = 4;
+pub(crate) const INSTRUCTION_POINTER_OFFSET: u32 = 8;
 pub(crate) const ARGUMENT_OFFSETS: [u32; 3] = [16, 24, 32];
 
 /// The first and last block of each range, in ascending order.
@@ -77,7 +78,8 @@ impl Target {
 
 const NEXT: Target = Target::Skip(0);
 
-/// A conjunction of conditions on one system call.
+/// A conjunction of conditions on one system call. The default has none.
+#[derive(Default)]
 pub(crate) struct CallSelector(Vec<(u32, u32, Target, Target)>);
 
 impl CallSelector {
@@ -91,6 +93,13 @@ impl CallSelector {
     /// Requires the 32-bit word at `offset` to be one of `values`.
     pub(crate) fn require_value(self, offset: u32, values: &[u32]) -> Self {
         self.load_word(offset).compare_values(values)
+    }
+
+    /// Requires the 64-bit field at `offset` to be `address`.
+    #[expect(clippy::cast_possible_truncation, reason = "both halves are compared")]
+    pub(crate) fn require_address(self, offset: u32, address: u64) -> Self {
+        self.require_value(offset, &[address as u32])
+            .require_value(offset + 4, &[(address >> 32) as u32])
     }
 
     /// Requires the address and length in the first two arguments to overlap `ranges`. It must be
@@ -120,7 +129,32 @@ impl CallSelector {
     /// Returns instructions that return `action` if all conditions hold, and otherwise continue
     /// after their end.
     pub(crate) fn compile_instructions(self, action: u32) -> Vec<sock_filter> {
-        let steps = self.add_statement(BPF_RET, action).0;
+        self.add_statement(BPF_RET, action).resolve_jumps()
+    }
+
+    /// As [`Self::compile_instructions`], but the instructions `exceptions` run before the return.
+    pub(crate) fn compile_with_exceptions(
+        self,
+        exceptions: Vec<sock_filter>,
+        action: u32,
+    ) -> Vec<sock_filter> {
+        let body = [exceptions, Self::default().compile_instructions(action)].concat();
+        let body_length = u32::try_from(body.len()).expect("a filter has at most 4096 steps");
+        let end_with_skip = |selector: Self, count| {
+            selector
+                .add_statement(BPF_JMP | BPF_JA, count)
+                .resolve_jumps()
+        };
+        [
+            end_with_skip(self, 1),
+            end_with_skip(Self::default(), body_length),
+            body,
+        ]
+        .concat()
+    }
+
+    fn resolve_jumps(self) -> Vec<sock_filter> {
+        let steps = self.0;
         let following_counts = (0..steps.len()).rev();
         (steps.into_iter().zip(following_counts))
             .map(|((code, k, yes, no), following_count)| sock_filter {

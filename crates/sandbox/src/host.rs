@@ -15,6 +15,7 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
 use crate::cgroup::CgroupParent;
 use crate::error::{Context, SandboxError, SystemError};
 use crate::guest_user::GuestUsers;
+use crate::memory_calls::detect_listener_flags;
 use crate::mount_template::MountTemplate;
 use crate::seccomp;
 use crate::subordinate_ids::IdMapper;
@@ -78,6 +79,7 @@ pub struct Host {
     pub(crate) guest_users: &'static GuestUsers,
     pub(crate) cgroup_parent: Option<CgroupParent>,
     pub(crate) seccomp_filter: seccompiler::BpfProgram,
+    pub(crate) listener_flags: libc::c_ulong,
     /// `None` where `/proc/sys` is read-only.
     pub(crate) last_pid_file: Option<File>,
 }
@@ -121,6 +123,7 @@ impl Host {
             memory_directory,
             guest_users: GUEST_USERS.get().expect("enter_host_namespaces was called"),
             seccomp_filter: seccomp::compile_filter(cgroup_parent.is_some(), limits_shared_memory)?,
+            listener_flags: detect_listener_flags()?,
             cgroup_parent,
             last_pid_file: (File::options().write(true))
                 .open("/proc/sys/kernel/ns_last_pid")

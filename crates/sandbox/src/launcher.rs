@@ -18,6 +18,7 @@ use rustix::process::{
 use rustix::thread::futex;
 
 use crate::control::{COMMAND, FAILURE_REPORT, SETUP_TIMEOUT, SIGNAL_EXIT_CODE_BASE};
+use crate::discard_trap::HANDLER_CODE;
 use crate::error::{Context, SystemError};
 use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
 use crate::program::{STEP_SIZE, StepKind};
@@ -131,11 +132,10 @@ unsafe extern "C" {
     safe static INTERPRETER: [u8; INTERPRETER_SIZE];
 }
 
-/// Returns a static x86-64 ELF file with the interpreter and `program`.
+/// Returns a static x86-64 ELF file with the interpreter, the `SIGSYS` handler and `program`.
 fn build_executable(program: &[u8]) -> Vec<u8> {
     const HEADERS_SIZE: u64 = 64 + 3 * 56;
     let segment_type = |kind: u32, flags: u32| u64::from(kind) | (u64::from(flags) << 32);
-    let code_size = HEADERS_SIZE + INTERPRETER_SIZE as u64;
     let read_write = libc::PF_R | libc::PF_W;
     #[rustfmt::skip]
     let headers = [
@@ -146,7 +146,7 @@ fn build_executable(program: &[u8]) -> Vec<u8> {
         (64 << 32) | (56 << 48), 3,
         // Each segment: type and flags, offset, two addresses, file size, memory size, alignment.
         segment_type(libc::PT_LOAD, libc::PF_R | libc::PF_X),
-        0, CODE_ADDRESS, 0, code_size, code_size, PAGE_SIZE,
+        0, CODE_ADDRESS, 0, PAGE_SIZE, PAGE_SIZE, PAGE_SIZE,
         segment_type(libc::PT_LOAD, read_write),
         PAGE_SIZE, PROGRAM_ADDRESS, 0, program.len() as u64, PROGRAM_CAPACITY, PAGE_SIZE,
         segment_type(libc::PT_GNU_STACK, read_write),
@@ -154,7 +154,8 @@ fn build_executable(program: &[u8]) -> Vec<u8> {
     ];
     let mut file: Vec<u8> = headers.iter().flat_map(|word| word.to_le_bytes()).collect();
     file.extend_from_slice(&INTERPRETER);
-    file.resize(4096, 0);
+    file.resize(4096 - HANDLER_CODE.len(), 0);
+    file.extend_from_slice(&HANDLER_CODE);
     file.extend_from_slice(program);
     file
 }

@@ -10,6 +10,7 @@ mod call_selector;
 mod cgroup;
 mod control;
 mod cpu_info;
+mod discard_trap;
 mod error;
 mod filesystem;
 mod generation_page;

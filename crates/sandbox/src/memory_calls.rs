@@ -5,56 +5,62 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use libc::*;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use seccompiler::sock_filter;
 
-use crate::call_selector::{ARGUMENT_OFFSETS, BlockRanges, CallSelector};
+use crate::call_selector::{
+    ARGUMENT_OFFSETS, BlockRanges, CallSelector, INSTRUCTION_POINTER_OFFSET,
+};
+use crate::discard_trap::HANDLER_RETURN_ADDRESS;
+use crate::error::{Context, SystemError};
 
-/// The flags of `seccomp` that create a listener, or 0. The kernel allows one listener in a chain of
-/// filters, and a container's runtime may have it.
-static LISTENER_FLAGS: LazyLock<c_ulong> = LazyLock::new(|| {
-    // From Linux 5.19 on, signals can be deferred once the host has received a call.
-    let candidates = [SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, 0];
-    let find_flags = move || {
-        (candidates
-            .map(|flag| flag | SECCOMP_FILTER_FLAG_NEW_LISTENER)
-            .into_iter())
-        .find(|flags| create_thread_listener(*flags).is_ok())
+/// Bounds the filter's length. Discards from further addresses are trapped.
+const MAX_RETRY_ADDRESS_COUNT: usize = 128;
+const DISCARD_ADVICE: [u32; 3] = [
+    MADV_DONTNEED as u32,
+    MADV_DONTNEED_LOCKED as u32,
+    MADV_FREE as u32,
+];
+
+/// Returns the flags of `seccomp` that create a listener.
+pub(crate) fn detect_listener_flags() -> Result<c_ulong, SystemError> {
+    let check_flags = |flag| {
+        let flags = flag | SECCOMP_FILTER_FLAG_NEW_LISTENER;
+        create_thread_listener(flags).map(|_| flags)
     };
-    let flags = std::thread::spawn(find_flags).join();
-    flags
-        .expect("creating a listener does not panic")
-        .unwrap_or_else(|| {
-            tracing::warn!(
-                "no seccomp listener: mremap and MADV_DONTNEED fail on an image's memory"
-            );
-            0
-        })
-});
+    // From Linux 5.19 on, signals can be deferred once the host has received a call.
+    let find_flags =
+        move || check_flags(SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV).or_else(|_| check_flags(0));
+    let result = std::thread::spawn(find_flags).join();
+    result.expect("creating a listener does not panic").context(
+        "create a seccomp listener, which serves workers' mremap and MADV_DONTNEED (Linux allows a \
+         process only one, so run the host outside any container runtime that has its own)",
+    )
+}
 
 /// Selects the memory calls that the kernel does not execute directly. The default selects none.
 #[derive(Default)]
 pub struct MemoryCallFilter {
     emulated_ranges: BlockRanges,
-    /// If 0, selected calls fail with `ENOSYS`.
-    pub(crate) listener_flags: c_ulong,
+    retry_addresses: Vec<u64>,
 }
 
 impl MemoryCallFilter {
-    /// Selects the calls that overlap the ranges, which are in ascending order, and some near them.
-    pub fn intercept_ranges(ranges: &[Range<u64>]) -> Self {
+    /// Selects the calls that overlap `ranges`, which are in ascending order, and some near them.
+    /// Each of `retry_addresses` follows a `syscall` instruction whose code retries after `EINTR`.
+    pub fn intercept_ranges(ranges: &[Range<u64>], mut retry_addresses: Vec<u64>) -> Self {
+        retry_addresses.truncate(MAX_RETRY_ADDRESS_COUNT);
         Self {
             emulated_ranges: BlockRanges::cover_ranges(ranges),
-            listener_flags: if ranges.is_empty() {
-                0
-            } else {
-                *LISTENER_FLAGS
-            },
+            retry_addresses,
         }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.emulated_ranges.is_empty()
     }
 
     /// Returns whether an `mremap` of a range of user addresses is selected.
@@ -65,33 +71,46 @@ impl MemoryCallFilter {
     /// Returns instructions that continue after their end unless the call is selected. The host may
     /// let the kernel execute a selected call, so the allowlist must contain each.
     pub(crate) fn compile_instructions(&self) -> Vec<sock_filter> {
-        if self.emulated_ranges.is_empty() {
+        if self.is_empty() {
             return Vec::new();
         }
-        // The kernel itself refuses MADV_FREE on a file mapping.
-        let (action, discards): (_, &[_]) = match self.listener_flags != 0 {
-            true => (
-                SECCOMP_RET_USER_NOTIF,
-                &[
-                    MADV_DONTNEED as u32,
-                    MADV_DONTNEED_LOCKED as u32,
-                    MADV_FREE as u32,
-                ],
-            ),
-            false => (
-                SECCOMP_RET_ERRNO | ENOSYS as u32,
-                &[MADV_DONTNEED as u32, MADV_DONTNEED_LOCKED as u32],
-            ),
-        };
-        let selectors = [
-            CallSelector::new(SYS_mremap),
-            CallSelector::new(SYS_madvise).require_value(ARGUMENT_OFFSETS[2], discards),
-        ];
-        let compile = |selector: CallSelector| {
-            (selector.require_overlap(&self.emulated_ranges)).compile_instructions(action)
-        };
-        selectors.map(compile).concat()
+        let remaps = CallSelector::new(SYS_mremap).require_overlap(&self.emulated_ranges);
+        [
+            remaps.compile_instructions(SECCOMP_RET_USER_NOTIF),
+            self.compile_discard_filter(),
+            compile_sigsys_filter(),
+        ]
+        .concat()
     }
+
+    fn compile_discard_filter(&self) -> Vec<sock_filter> {
+        let addresses = self.retry_addresses.iter().chain([&HANDLER_RETURN_ADDRESS]);
+        let exceptions = addresses.flat_map(|address| {
+            let callers =
+                CallSelector::default().require_address(INSTRUCTION_POINTER_OFFSET, *address);
+            callers.compile_instructions(SECCOMP_RET_USER_NOTIF)
+        });
+        let action = match clonesafe_faults::is_injected("keep_madvise") {
+            true => SECCOMP_RET_USER_NOTIF,
+            false => SECCOMP_RET_TRAP,
+        };
+        CallSelector::new(SYS_madvise)
+            .require_value(ARGUMENT_OFFSETS[2], &DISCARD_ADVICE)
+            .require_overlap(&self.emulated_ranges)
+            .compile_with_exceptions(exceptions.collect(), action)
+    }
+}
+
+/// Ignores a new action for `SIGSYS`, because another handler would return from a trapped discard
+/// without making it. An error would abort the runtimes that install a handler for every signal.
+fn compile_sigsys_filter() -> Vec<sock_filter> {
+    let queries = CallSelector::default().require_address(ARGUMENT_OFFSETS[1], 0);
+    CallSelector::new(SYS_rt_sigaction)
+        .require_value(ARGUMENT_OFFSETS[0], &[SIGSYS as u32])
+        .compile_with_exceptions(
+            queries.compile_instructions(SECCOMP_RET_ALLOW),
+            SECCOMP_RET_ERRNO,
+        )
 }
 
 /// Installs a filter that allows everything on the calling thread, which should then exit.
@@ -206,5 +225,21 @@ impl MemoryCallListener {
         let request = SECCOMP_IOCTL_NOTIF_SEND;
         // SAFETY: the request reads one response. It fails only if the call was cancelled.
         unsafe { ioctl(self.as_raw_fd(), request, &raw const response) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listener_of_a_container_runtime_is_named() {
+        let detect_under_listener = || {
+            detect_listener_flags().unwrap();
+            let _listener = create_thread_listener(SECCOMP_FILTER_FLAG_NEW_LISTENER).unwrap();
+            detect_listener_flags().unwrap_err().to_string()
+        };
+        let message = std::thread::spawn(detect_under_listener).join().unwrap();
+        assert!(message.contains("container runtime"), "{message}");
     }
 }

@@ -291,8 +291,11 @@ impl Slot {
         let filter = Vec::from_iter(filter.map(encode_instruction));
         let instructions = self.program.add_words(&filter);
         let header = self.program.add_words(&[filter.len() as u64, instructions]);
-        let flags = memory_filter.listener_flags;
-        let (mut routine, mut listener) = (Routine::default(), None);
+        let (mut routine, mut listener, mut flags) = (Routine::default(), None, 0);
+        if !memory_filter.is_empty() {
+            routine.install_discard_handler(&mut self.program);
+            flags = self.host.listener_flags;
+        }
         let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), flags, header];
         routine.add_call("install the seccomp filter", libc::SYS_seccomp, &arguments);
         if flags != 0 {

@@ -3,7 +3,12 @@
 //! A signal ends the wait for the host with `EINTR`, which `madvise` never returns on Linux and
 //! allocators ignore. Each *site*, a `syscall` instruction that can make this call, gets a jump to a
 //! trampoline that repeats it. Sites are found by their code, so no symbol is needed.
+//!
+//! The sandbox traps a discard from any other code. That would kill a thread that blocks `SIGSYS`, as
+//! glibc's does when it discards its stack.
 
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -14,6 +19,7 @@ use memchr::memmem;
 use super::modules::Modules;
 use super::tracer::{SYSCALL_INSTRUCTION, Tracer};
 use crate::error::CheckpointError;
+use crate::format::{Backing, Mapping};
 
 /// `mov eax, SYS_madvise`
 const LOAD_NUMBER: [u8; 5] = *b"\xb8\x1c\0\0\0";
@@ -32,6 +38,7 @@ const RETRY_LOOP: [u8; 12] = *b"\xb8\x1c\0\0\0\x0f\x05\x8d\x48\x04\xe3\xf4";
 const JUMP_OPCODE: u8 = 0xe9;
 const JUMP_LENGTH: usize = 5;
 const TRAMPOLINE_LENGTH: u64 = 128;
+const TRAMPOLINE_PROTECTION: u64 = (libc::PROT_READ | libc::PROT_EXEC) as u64;
 const BLOCK_SIZE: u64 = 1 << 20;
 /// Leaves a margin below the range of a jump.
 const MAX_DISTANCE: u64 = (1 << 31) - (1 << 20);
@@ -72,6 +79,28 @@ pub(super) fn make_madvise_retry(
         range.start += TRAMPOLINE_LENGTH;
     }
     Ok(())
+}
+
+/// Returns the address after the `syscall` of each trampoline in an image, whose bytes are in `data`.
+pub(crate) fn find_retry_addresses(mappings: &[Mapping], data: &File) -> io::Result<Vec<u64>> {
+    const RETURN_OFFSET: usize = LOAD_NUMBER.len() + SYSCALL_INSTRUCTION.len();
+    let can_hold_trampolines = |mapping: &&Mapping| {
+        mapping.backing == Backing::Zeros && mapping.protection == TRAMPOLINE_PROTECTION
+    };
+    let extents = mappings
+        .iter()
+        .filter(can_hold_trampolines)
+        .flat_map(|mapping| &mapping.extents);
+    let (mut addresses, mut page) = (Vec::new(), [0; 4096]);
+    for extent in extents {
+        for page_offset in (0..extent.length).step_by(page.len()) {
+            data.read_exact_at(&mut page, extent.data_offset + page_offset)?;
+            let offsets = memmem::find_iter(&page, &RETRY_LOOP);
+            let page_address = extent.position + page_offset;
+            addresses.extend(offsets.map(|offset| page_address + (offset + RETURN_OFFSET) as u64));
+        }
+    }
+    Ok(addresses)
 }
 
 fn find_sites(tracer: &Tracer, range: Range<u64>) -> Vec<Site> {
@@ -190,14 +219,13 @@ fn map_page_near(tracer: &Tracer, address: u64) -> Result<u64, CheckpointError> 
         (distance >= MAX_DISTANCE, *page > address, distance)
     };
     let page = candidates.min_by_key(rank_page).unwrap_or_default();
-    let protection = (libc::PROT_READ | libc::PROT_EXEC) as u64;
     let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE) as u64;
     let thread = &tracer.threads[0];
     let signal_mask = thread.block_signals()?;
     tracer.inject_call(
         thread,
         libc::SYS_mmap,
-        &[page, PAGE_SIZE, protection, flags],
+        &[page, PAGE_SIZE, TRAMPOLINE_PROTECTION, flags],
     )?;
     thread.set_signal_mask(signal_mask)?;
     Ok(page)

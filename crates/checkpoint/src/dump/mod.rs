@@ -37,6 +37,7 @@ use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, list_proc_entries, r
 use self::data_writer::DataWriter;
 pub use self::generators::Generators;
 pub use self::init_tracer::InitTracer;
+pub(crate) use self::madvise_retry::find_retry_addresses;
 use self::modules::Modules;
 pub use self::runtimes::ForeignRuntime;
 use self::tmp::TmpSnapshot;

@@ -8,7 +8,7 @@ use clonesafe_sandbox::{Context, MemoryCallFilter};
 use rustix::fs::{fstat, major, minor};
 
 use super::format_1::list_denied_ranges;
-use crate::dump::convert_to_guest_path;
+use crate::dump::{convert_to_guest_path, find_retry_addresses};
 use crate::error::CheckpointError;
 use crate::format::{Backing, Extent, Mapping, ProcessImage};
 use crate::proc_maps::{MemoryArea, read_overlapping_areas};
@@ -75,7 +75,9 @@ impl ImageLayout {
         let filter = if clonesafe_faults::is_injected("skip_memory_call_emulation") {
             MemoryCallFilter::default()
         } else {
-            MemoryCallFilter::intercept_ranges(&ranges)
+            let retry_addresses = find_retry_addresses(&process.mappings, data)
+                .context("read the image's trampolines")?;
+            MemoryCallFilter::intercept_ranges(&ranges, retry_addresses)
         };
         let mut file_ids = Vec::new();
         for file in files {
