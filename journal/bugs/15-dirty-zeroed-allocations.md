@@ -84,13 +84,20 @@ It costs an image one more page and mapping, and a deploy one read of all code. 
 
 Its images denied both calls on all memory. A copy of a file is always one extent from the mapping's start, so every other mapping is anonymous, and now gets the
 emulation. A mapping that is stored whole cannot be told from a deleted file: zeros would corrupt the one, and killing the worker would end images that serve today, so it keeps `ENOSYS`. So do
-glibc's heaps, which need no zeros, and whose untrimmed chunks would make `malloc_trim` slow. `tests/system/released_workers.rs` builds such an image with 0.1.0.
+glibc's heaps, which need no zeros, and whose untrimmed chunks would make `malloc_trim` slow.
 
-## What remains
+That left two cases for which no rule is right, because 0.1.0 stores a mapping of a deleted file and an allocator's arena as identical records. A conversion lacks that information,
+and a rebuild lacks the build settings, which are not stored. Hosts therefore now refuse format 1. A gateway reads the manifest of a version that no host has loaded, so that requests and `status` name the cause.
+A column in the catalog would be wrong during a rolling upgrade, in which a host of one release builds for a gateway of another.
 
-Other code that computes the call's number can still be interrupted (`interrupted_discards.rs`), perhaps also musl's `syscall` from another compiler, and so can any call in an image of format 1.
+## Code that the trampolines miss
 
-In format 1, a writable mapping that extends beyond the end of a deleted and closed file is taken for anonymous memory, and a discard zeroes it (`released_workers.rs`). No rule is right for it:
-0.1.0 stores such a mapping and an arena with the same written prefix as identical records, keeps no trace of a deleted file, and does not store the time of `/tmp` itself. Denying the call returns old data as zeros under snmalloc.
-Ending the worker is never wrong, but would end the workers of every such image whose allocator purges its arena, which serve correctly today. The call always failed under 0.1.0, so no program that worked there needs the file's bytes back.
-Those images keep the denial for the mappings above, which the same file tests. So does a host whose container runtime has the only seccomp listener, where killing would end every program that trims its heap.
+Code that computes the call's number, or that a worker loads, could still be interrupted. The filter now traps a selected discard unless it comes from a trampoline, and a `SIGSYS` handler in the launcher's code page repeats it with all signals blocked.
+So a discard completes or its process dies.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which callers skip the trap? | One stub at a fixed address needs a new checkpoint format, and leaves the images of 0.2.0 unfixed. | The host finds the trampolines in the image when it loads it. |
+| A program with its own `SIGSYS` handler, such as Go | Its handler would return without the discard, every time. An error from `sigaction` aborts such runtimes. | The filter ignores the new action. A guest cannot install a filter, so it has no other use for the signal. |
+| An executed program, which loses the handler | Notifying for its addresses would bring back `EINTR`. | `ADDR_COMPAT_LAYOUT` moves its mappings away from the image's. A discard in an overlapping `brk` heap kills it. |
+| A host without a seccomp listener | It failed discards with `ENOSYS`, which is the original bug. | It refuses to start. |

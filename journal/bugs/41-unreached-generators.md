@@ -98,9 +98,8 @@ that each draw N values overlap with a probability of N / 2^47. Another multipli
 
 - A stripped file has no symbol for `fastrand`, Polars or Arrow, nor a stripped library for `bson` or `xid`. `tempfile` links the first, so a refusal would reach ordinary programs.
   Without a symbol, each is a flag next to a few random words, like the keys of a `HashMap` or any static key, so the proof for a plain state applies.
-- `fastrand` is found only in the executable. In a library, such as a Python extension, it also repeats with symbols. Finding it needs each C library's table of dynamic thread-local storage, and was not built.
 - In a stripped static program, a libc generator that was never seeded has a constant seed, and repeats.
-- An unproven ChaCha state is missed if its counter has over five distinct bytes, or a word of its key is below 2^48 (1 key in 16,000; with the clone check, that must happen in both initializations). Accepting those would accept pointers.
+- An unproven ChaCha state is missed if its counter has over five distinct bytes. Accepting those would accept pointers.
 - A stored ChaCha generator that serves as a shared key differs between workers. No search can tell that use from the other, so the changelog has an upgrade step.
 
 `tests/system/native_generators.rs`, `hidden_generators.rs`, `deploy/pinned_generators.rs` and `foreign_runtimes.rs` show the fixes, with controls in which every generator repeats.

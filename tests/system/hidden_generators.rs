@@ -8,10 +8,10 @@ use serde_json::json;
 use crate::harness::{Cluster, CommandOutput, find_repository_path};
 use crate::native_generators::{SETTINGS, list_c_repeats, list_repeating_rows};
 
-const SHAPE_REFUSAL: &str = "the shape of a `rand_chacha` generator";
+pub const SHAPE_REFUSAL: &str = "the shape of a `rand_chacha` generator";
 
 /// `command` runs on a copy of the executable of `native-generators`.
-async fn try_deploy_rust(cluster: &Cluster, command: &str, settings: &str) -> CommandOutput {
+pub async fn try_deploy_rust(cluster: &Cluster, command: &str, settings: &str) -> CommandOutput {
     let package = find_repository_path("tests/functions/native-generators/Cargo.toml");
     let script = format!(
         "cargo build --release --locked --target-dir=target --manifest-path {package:?} && \
@@ -69,14 +69,15 @@ async fn known_issue_generator_that_needs_a_symbol_repeats_in_a_stripped_file() 
 }
 
 #[tokio::test]
-async fn record_with_the_bytes_of_a_new_generator_is_kept_in_a_process_without_rust() {
-    const SOURCE: &str = "import hashlib, mmap, os
+async fn record_with_the_bytes_of_a_new_generator_is_kept_if_only_a_library_is_rust() {
+    const SOURCE: &str = "import cryptography.hazmat.bindings._rust, hashlib, mmap, os
 record = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE)
 record.write(bytes(512) + (64).to_bytes(256, 'little') + os.urandom(32))
 expected_digest = hashlib.sha256(record).digest()
 def handler(event, context): return hashlib.sha256(record).digest() == expected_digest";
     let cluster = Cluster::start_default().await;
     let directory = cluster.write_python_function("record", SOURCE, SETTINGS);
+    fs::write(directory.join("requirements.txt"), "cryptography==51.0.1").unwrap();
     cluster.deploy_directory(directory, &[]).await;
     let response = (cluster.get_client()).invoke_until_acknowledged("record", "request", "{}");
     assert_eq!(

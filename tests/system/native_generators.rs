@@ -106,6 +106,29 @@ async fn generators_of_each_c_library_are_distinct() {
     }
 }
 
+#[tokio::test]
+async fn thread_local_generator_of_a_library_is_distinct() {
+    /// Has the symbol and the layout of `fastrand`'s variable.
+    const LIBRARY_SOURCE: &str = r#"
+static __thread volatile unsigned long words[2] asm("_ZN8fastrand10global_rng3RNG");
+void seed_state(unsigned seed) { words[0] = 1, words[1] = seed; }
+int draw_value(void) { return (words[1] = words[1] * 6364136223846793005 + 1) >> 33; }"#;
+    let cluster = Cluster::start_default().await;
+    for compiler in ["cc", "musl-gcc"] {
+        fs::write(
+            cluster.create_directory(compiler).join("state.c"),
+            LIBRARY_SOURCE,
+        )
+        .unwrap();
+        let command = format!(
+            "{compiler} -shared -fPIC -o libstate.so state.c && {compiler} -Drand=draw_value \
+             -Dsrand=seed_state -Wl,--no-as-needed,-rpath,\\$ORIGIN -L. -lstate"
+        );
+        let repeats = list_c_repeats(&cluster, compiler, &command).await;
+        assert_eq!(repeats, [].into(), "{compiler}");
+    }
+}
+
 /// Version 2 knows no SnapStart hooks.
 #[tokio::test]
 async fn python_generators_are_distinct_under_awslambdaric_2() {

@@ -24,13 +24,6 @@ pub enum CheckpointError {
     Corrupt(&'static str),
     #[error("the image has format version {found}, and this build reads up to version {supported}")]
     UnknownVersion { found: String, supported: u32 },
-    #[error(
-        "the process cannot be checkpointed because {0} has calibrated a clock against this host's \
-         time-stamp counter (rdtsc), which differs on other hosts and after a reboot; use \
-         clock_gettime, or create the clock in an after-restore hook. quanta and fastant use \
-         clock_gettime by themselves on a host that has `cpuid_fault` in /proc/cpuinfo"
-    )]
-    CalibratedClock(String),
     #[error(transparent)]
     Incompatible(#[from] Incompatibility),
     #[error("the kernel's {0} has an unexpected format")]
@@ -51,7 +44,6 @@ impl CheckpointError {
                     | Self::RunningThread(_)
                     | Self::ForkHandlers(_)
                     | Self::ProcessExited
-                    | Self::CalibratedClock(_)
                     | Self::Incompatible(_)
                     | Self::UnknownVersion { .. }
             )

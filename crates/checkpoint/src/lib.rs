@@ -23,7 +23,8 @@ mod vector_state;
 
 pub use compatibility::{Incompatibility, check_manifest};
 pub use dump::{
-    DumpReport, DumpTarget, ForeignRuntime, Generators, InitTracer, SaveConnection, dump_process,
+    DumpReport, DumpTarget, ForeignRuntime, Generators, InitTracer, Refusal, SaveConnection,
+    dump_process,
 };
 pub use error::CheckpointError;
 pub use format::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES};

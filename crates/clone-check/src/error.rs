@@ -12,6 +12,9 @@ pub enum CloneCheckError {
     WrongCloneCount,
     #[error("the clone check failed:{}", format_findings(.0))]
     Rejected(Vec<Finding>),
+    /// Only the permutation test has findings, as for up to 1 in 10,000 checks of a clone-safe function.
+    #[error("the clone check failed:{}", format_findings(.0))]
+    Suspected(Vec<Finding>),
 }
 
 /// One reason to reject an image.

@@ -97,12 +97,13 @@ pub fn compare_outputs(outputs: &CheckOutputs, rules: &CheckRules) -> Result<(),
 
     let mut frozen_locations: BTreeSet<Location> =
         full_repeats::find_locations(&reader, &clones_a, &clones_b);
+    let all_outputs = image_a.iter().chain(image_b).chain(&outputs.concurrent);
+    let mut findings = unique_fields::find_violations(all_outputs, rules);
+    let is_certain =
+        !(findings.is_empty() && nonce_locations.is_empty() && frozen_locations.is_empty());
     frozen_locations.extend(partial_repeats::find_locations(
         &reader, &clones_a, &clones_b,
     ));
-
-    let all_outputs = image_a.iter().chain(image_b).chain(&outputs.concurrent);
-    let mut findings = unique_fields::find_violations(all_outputs, rules);
     // The output of a frozen generator advances alike too.
     findings.extend(
         (&nonce_locations - &frozen_locations)
@@ -112,8 +113,10 @@ pub fn compare_outputs(outputs: &CheckOutputs, rules: &CheckRules) -> Result<(),
     findings.extend(frozen_locations.into_iter().map(Finding::FrozenValue));
     if findings.is_empty() {
         Ok(())
-    } else {
+    } else if is_certain {
         Err(CloneCheckError::Rejected(findings))
+    } else {
+        Err(CloneCheckError::Suspected(findings))
     }
 }
 

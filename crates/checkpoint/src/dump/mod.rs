@@ -35,7 +35,7 @@ use std::path::{Path, PathBuf};
 use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, list_proc_entries, read_proc_field};
 
 use self::data_writer::DataWriter;
-pub use self::generators::Generators;
+pub use self::generators::{Generators, Refusal};
 pub use self::init_tracer::InitTracer;
 pub(crate) use self::madvise_retry::find_retry_addresses;
 use self::modules::Modules;
@@ -76,6 +76,8 @@ pub struct DumpReport {
     pub memory_bytes: u64,
     pub foreign_runtime: Option<ForeignRuntime>,
     pub generators: Generators,
+    /// A file whose static data has the shape of a clock that depends on this host's time-stamp counter.
+    pub calibrated_clock_path: Option<String>,
 }
 
 /// Writes the process to `directory`. The process cannot continue afterwards, even after an error.
@@ -128,7 +130,8 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     image.stored_pid_addresses =
         asyncio::find_stored_pids(&tracer.memory, &image).context("find running event loops")?;
     let start_sample = target.init_tracer.start_sample;
-    tsc_clocks::refuse_calibrated_clocks(&tracer.memory, &image.mappings, start_sample)?;
+    let calibrated_clock_path =
+        tsc_clocks::find_calibrated_file(&tracer.memory, &image.mappings, start_sample)?;
     main_thread_id::plan_replacement(&tracer, &mut image)
         .context("find the main thread's locks")?;
     let generators = Generators::find_in_process(
@@ -158,6 +161,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
         memory_bytes: image.data_length,
         foreign_runtime: runtimes::find_foreign_runtime(&modules),
         generators,
+        calibrated_clock_path,
     })
 }
 

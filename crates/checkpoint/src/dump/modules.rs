@@ -119,10 +119,13 @@ impl Modules {
         (0..self.areas.len()).filter(is_module).map(ModuleIndex)
     }
 
+    pub(super) fn is_executable(&self, module: ModuleIndex) -> bool {
+        self.areas[module.0].name == self.executable_name
+    }
+
     /// Returns the libraries whose file name starts with one of `prefixes`, then the executable.
     pub(super) fn list_modules(&self, prefixes: &[&str]) -> Vec<ModuleIndex> {
-        let is_executable =
-            |module: &ModuleIndex| self.areas[module.0].name == self.executable_name;
+        let is_executable = |module: &ModuleIndex| self.is_executable(*module);
         let libraries = (self.list_all_modules())
             .filter(|module| !is_executable(module) && self.has_name_prefix(*module, prefixes));
         (libraries.chain(self.list_all_modules().find(is_executable))).collect()

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Instant;
 
 use clonesafe_sandbox::Context;
+use clonesafe_sandbox::layout::PAGE_SIZE;
 use object::Endianness;
 use object::elf::{FileHeader64, PF_W, PT_LOAD};
 use object::read::elf::{FileHeader, ProgramHeader};
@@ -77,15 +78,15 @@ impl Counter {
     }
 }
 
-/// Fails if a program or library has a calibration from after `start` in its static data. The heap
+/// Returns a program or library with a calibration from after `start` in its static data. The heap
 /// is not searched, because a large model would contain the pattern by chance.
-pub(super) fn refuse_calibrated_clocks(
+pub(super) fn find_calibrated_file(
     memory: &File,
     mappings: &[Mapping],
     start: TscSample,
-) -> Result<(), CheckpointError> {
+) -> Result<Option<String>, CheckpointError> {
     if clonesafe_faults::is_injected("skip_tsc_clock_check") {
-        return Ok(());
+        return Ok(None);
     }
     let counter = Counter::measure_since(start);
     for mapping in mappings {
@@ -110,10 +111,10 @@ pub(super) fn refuse_calibrated_clocks(
         })
         .context("search static data for clocks")?;
         if is_calibrated {
-            return Err(CheckpointError::CalibratedClock(path.clone()));
+            return Ok(Some(path.clone()));
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Returns `None` unless an ELF file is mapped at `address`.
@@ -128,7 +129,12 @@ fn list_writable_segments(memory: &File, address: u64) -> Option<Vec<Range<u64>>
     let writable_segments = segments.filter(|segment| segment.p_flags(order) & PF_W != 0);
     let ranges = writable_segments.map(|segment| {
         let start = bias.wrapping_add(segment.p_vaddr(order));
-        start..start.saturating_add(segment.p_memsz(order))
+        // A small segment can have fewer writable words than the scan's window.
+        start
+            ..start
+                .saturating_add(segment.p_memsz(order))
+                .saturating_add(PAGE_SIZE - 1)
+                & !(PAGE_SIZE - 1)
     });
     Some(ranges.collect())
 }

@@ -108,7 +108,7 @@ pub fn simulate_deploy<O: Into<Output>>(
 pub fn get_findings(result: Result<(), CloneCheckError>) -> Vec<Finding> {
     match result {
         Ok(()) => Vec::new(),
-        Err(CloneCheckError::Rejected(findings)) => findings,
+        Err(CloneCheckError::Rejected(findings) | CloneCheckError::Suspected(findings)) => findings,
         Err(error) => panic!("{error}"),
     }
 }

@@ -4,13 +4,14 @@ mod environment;
 mod initialize;
 mod probe;
 mod probed_clone;
+mod selection;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_engine::{CacheDirectory, CheckpointReport, EngineError, ForeignRuntime};
-use clonesafe_image::{ObjectId, TreeError, download_tree, link_directory, upload_directory};
+use clonesafe_engine::{CacheDirectory, CheckpointReport, EngineError};
+use clonesafe_image::{ObjectId, TreeError, download_tree, upload_directory};
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::{BuildConfig, BuildImageEvent, FunctionConfig};
 use tokio::sync::mpsc;
@@ -124,29 +125,13 @@ impl Build {
             &directory.get_root_path(),
         )
         .await?;
-        let root = directory.get_root_path();
         let step = match self.settings.skip_clone_check {
             true => "Initializing the function",
             false => "Initializing the function twice, for the clone check",
         };
         self.report_progress(step).await;
-        let checkpoint_a = self.checkpoint_function(directory).await?;
-        if let Some(runtime) = &checkpoint_a.1.foreign_runtime
-            && !self.settings.reseeds_itself
-        {
-            return Err(BuildError::Function(describe_foreign_runtime(runtime)));
-        }
-        let image = if self.settings.skip_clone_check {
-            if !checkpoint_a.1.generators.is_empty() {
-                self.add_generators(&checkpoint_a, &self.checkpoint_again(&root).await?)?;
-            }
-            let image = self.load_image(checkpoint_a).await?;
-            self.check_resume(&image.version).await?;
-            image
-        } else {
-            let checkpoint_b = self.checkpoint_again(&root).await?;
-            self.add_generators(&checkpoint_a, &checkpoint_b)?;
-            self.add_generators(&checkpoint_b, &checkpoint_a)?;
+        let (checkpoint_a, checkpoint_b) = self.select_checkpoints(directory).await?;
+        let image = if let Some(checkpoint_b) = checkpoint_b {
             let (image_a, image_b) =
                 tokio::try_join!(self.load_image(checkpoint_a), self.load_image(checkpoint_b))?;
             self.report_progress("Comparing the outputs of clones")
@@ -155,6 +140,10 @@ impl Build {
                 .await?;
             self.record_working_set(&image_a.version).await?;
             image_a
+        } else {
+            let image = self.load_image(checkpoint_a).await?;
+            self.check_resume(&image.version).await?;
+            image
         };
         if !image.other_thread_names.is_empty() {
             self.send_event(Event::Notice(describe_threads(&image.other_thread_names)))
@@ -171,36 +160,6 @@ impl Build {
             .insert_built_version(image.version, image_id, &image.directory)
             .await?;
         Ok(image_id)
-    }
-
-    /// Initializes a copy of `root`, once the clock's seconds differ from any that the previous
-    /// initialization has read. A seed or an ID from `time()` would otherwise look like a constant.
-    async fn checkpoint_again(&self, root: &Path) -> Result<Checkpoint, BuildError> {
-        // The gateway allows one `init_timeout` between two events.
-        self.report_progress("Starting a second initialization, for comparison")
-            .await;
-        let start_time = Instant::now() + Duration::from_secs(1);
-        let directory = self.images.engine.create_cache_directory()?;
-        link_directory(root, &directory.get_root_path()).await?;
-        tokio::time::sleep_until(start_time).await;
-        self.checkpoint_function(directory).await
-    }
-
-    fn add_generators(
-        &self,
-        (directory, report): &Checkpoint,
-        (_, other): &Checkpoint,
-    ) -> Result<(), BuildError> {
-        if let Some(refusal) = report.generators.find_refusal(&other.generators)
-            && !self.settings.reseeds_itself
-        {
-            return Err(BuildError::Function(format!(
-                "all workers could produce the same IDs and nonces: {refusal}. If the function \
-                 reseeds it or has no such generator, set `reseeds_itself = true` in function.toml"
-            )));
-        }
-        let result = (report.generators).add_to_image(&other.generators, directory.get_path());
-        Ok(result.map_err(EngineError::from)?)
     }
 
     async fn load_image(&self, (directory, report): Checkpoint) -> Result<BuiltImage, BuildError> {
@@ -232,15 +191,6 @@ impl Build {
 
 fn compute_grant_deadline() -> Instant {
     Instant::now() + GRANT_TIMEOUT
-}
-
-fn describe_foreign_runtime(ForeignRuntime { name, path }: &ForeignRuntime) -> String {
-    format!(
-        "{path} contains the {name} runtime, whose random generators a restore cannot reseed, so all \
-         workers would produce the same IDs and nonces. No `org.crac` hook runs either. Replace every \
-         generator and prefetched random byte after `restore/next` returns, or take all random \
-         values directly from the kernel, and then set `reseeds_itself = true` in function.toml"
-    )
 }
 
 fn describe_threads(names: &[String]) -> String {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clonesafe_clone_check::{
-    CLONE_COUNT, CONCURRENT_CLONE_COUNT, CheckOutputs, CheckRules, ProbeOutput, ROUND_COUNT,
-    compare_outputs,
+    CLONE_COUNT, CONCURRENT_CLONE_COUNT, CheckOutputs, CheckRules, CloneCheckError, ProbeOutput,
+    ROUND_COUNT, compare_outputs,
 };
 use clonesafe_faults::is_injected;
 use clonesafe_sql_endpoint::{Conclusion, SqlEndpoint};
@@ -21,10 +21,33 @@ use crate::worker::{HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
 const SAMPLE_COUNT: usize = 3;
 /// A hook may fail now and then, which costs only a resume.
 const MAX_TRIAL_RESUME_COUNT: usize = 3;
+/// The further checks after a result that can be a coincidence. A clone-safe function then fails with a
+/// probability of at most 2e-8, and a second one keeps most of the test's power.
+const CONFIRMATION_COUNT: usize = 2;
 
 impl Build {
     /// Clones get real grants, but their results are never committed.
     pub(super) async fn check_clones(&self, images: [&Arc<Version>; 2]) -> Result<(), BuildError> {
+        let mut result = self.compare_clones(images).await?;
+        if matches!(result, Err(CloneCheckError::Suspected(_)))
+            && !is_injected("refuse_coincidences")
+        {
+            for _ in 0..CONFIRMATION_COUNT {
+                self.report_progress("Comparing new clones, because a repeat can be a coincidence")
+                    .await;
+                result = self.compare_clones(images).await?;
+                if result.is_err() {
+                    break;
+                }
+            }
+        }
+        result.map_err(|error| BuildError::Function(error.to_string()))
+    }
+
+    async fn compare_clones(
+        &self,
+        images: [&Arc<Version>; 2],
+    ) -> Result<Result<(), CloneCheckError>, BuildError> {
         let mut outputs = CheckOutputs::default();
         for clone_index in 0..CLONE_COUNT {
             for (image, outputs) in images.into_iter().zip(&mut outputs.alternating) {
@@ -49,8 +72,7 @@ impl Build {
             intended_repeats: self.settings.intended_repeats.clone(),
         };
         let compare = move || compare_outputs(&outputs, &rules);
-        let result = tokio::task::spawn_blocking(compare).await?;
-        result.map_err(|error| BuildError::Function(error.to_string()))
+        Ok(tokio::task::spawn_blocking(compare).await?)
     }
 
     /// Fails if no worker of `image` becomes ready. Without probes, its hooks may connect to every

@@ -26,6 +26,9 @@ def select_generators(objects: list[object]) -> list[object]:
 def reseed_generators(generators: list[object], generate_integer: Callable[[int], int]) -> None:
     """`generate_integer` returns the given number of random bits."""
     _reseed_uuid(generate_integer(48))
+    # This seeds `Dropout`, and the random operators of sessions that a worker creates.
+    if set_seed := getattr(sys.modules.get("onnxruntime"), "set_seed", None):
+        set_seed(generate_integer(56))
     for generator_type, reseed_function in get_reseed_functions().items():
         for generator in generators:
             if isinstance(generator, generator_type):
@@ -42,6 +45,10 @@ def get_reseed_functions() -> dict[type, Callable[[Any, int], None]]:
         reseed_functions[numpy_random.SeedSequence] = _reseed_seed_sequence
         reseed_functions[numpy_random.BitGenerator] = _reseed_bit_generator
         reseed_functions[numpy_random.RandomState] = _discard_cached_normal
+    if tensorflow_random := sys.modules.get("tensorflow.python.ops.stateful_random_ops"):
+        reseed_functions[tensorflow_random.Generator] = tensorflow_random.Generator.reset_from_seed
+    if keras_random := sys.modules.get("keras.src.random.seed_generator"):
+        reseed_functions[keras_random.SeedGenerator] = _reseed_seed_generator
     return reseed_functions
 
 
@@ -69,6 +76,11 @@ def _discard_cached_normal(random_state: Any, _seed: int) -> None:
     # Normal values are made in pairs. This consumes the image's cached value if there is one, and
     # otherwise caches one from the bit generator, which has already been reseeded.
     random_state.standard_normal()
+
+
+def _reseed_seed_generator(generator: Any, seed: int) -> None:
+    # The words are a seed and a counter. Under some backends they are signed and have 32 bits.
+    generator.state.assign([seed % 2**31, (seed >> 31) % 2**30])
 
 
 def _reseed_uuid(node: int) -> None:

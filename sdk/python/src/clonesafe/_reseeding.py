@@ -39,14 +39,16 @@ _libc_random_state = (ctypes.c_uint32 * 32)()
 def exempt_from_reseeding(generator: _T) -> _T:
     """Keep the state of a generator that was seeded on purpose, and return the generator.
 
-    `generator` is a `random.Random`, a NumPy `Generator`, `RandomState`, `BitGenerator` or
-    `SeedSequence`, or the module `random` or `numpy.random` for its global generator.
+    `generator` is a `random.Random`, a generator of NumPy, PyTorch, TensorFlow or Keras, or the
+    module `random`, `numpy.random` or `torch` for its global generator.
     """
     target: Any = generator
     numpy_random = sys.modules.get("numpy.random")
     if target is random or (numpy_random and target is numpy_random):
         target = target.seed.__self__ if target is random else target.mtrand._rand
-    if not isinstance(target, (*get_reseed_functions(), *_list_wrapper_types())):
+    elif (torch := sys.modules.get("torch")) and target is torch:
+        target = torch.default_generator
+    if not isinstance(target, (*get_reseed_functions(), *_list_indirect_types())):
         raise TypeError(f"generator has type {type(target).__name__}, which is never reseeded")
     # A NumPy generator contains a bit generator, which contains a seed sequence.
     while target is not None:
@@ -98,10 +100,10 @@ def _reseed_generators(generators: list[object]) -> None:
     reseed_generators(generators, generate_integer)
 
 
-def _list_wrapper_types() -> list[type]:
-    """Return the types of generator that have no state apart from another generator."""
-    numpy_random = sys.modules.get("numpy.random")
-    return [numpy_random.Generator] if numpy_random else []
+def _list_indirect_types() -> list[type]:
+    """Return NumPy's wrapper of another generator, and the type that the restore itself reseeds."""
+    modules = map(sys.modules.get, ("numpy.random", "torch"))
+    return [module.Generator for module in modules if module]
 
 
 def _reseed_libc() -> None:

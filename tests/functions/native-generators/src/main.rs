@@ -165,6 +165,12 @@ fn create_unproven_state(name: &str) -> Option<Draw> {
             generator.set_stream(1);
             Some(store_generator!(generator))
         }
+        // The destination sends the number of earlier initializations.
+        "early_table" => {
+            let stream = std::net::TcpStream::connect("counter.test:80").unwrap();
+            let index: u32 = std::io::read_to_string(stream).unwrap().parse().unwrap();
+            (index < 4).then(|| create_unproven_state("table"))?
+        }
         "table" => {
             let records = Vec::from_iter((64..65).map(|id| KeyRecord {
                 id,

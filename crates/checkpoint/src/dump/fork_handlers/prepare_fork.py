@@ -173,13 +173,16 @@ def prepare_reseeding() -> None:
 
 
 def save_exempt_generators() -> None:
-    """A restore overwrites each instance of `_random.Random` itself, also one that is exempt."""
+    """A restore overwrites each `_random.Random` and each `torch.Generator`, even if exempt."""
     base_type = getattr(sys.modules.get("_random"), "Random", None)
+    torch_type = getattr(sys.modules.get("torch"), "Generator", ())
     exempt_objects = getattr(sys.modules.get("clonesafe._reseeding"), "_exempt_objects", {})
     generator: Any
     for generator in list(exempt_objects.values()):
         if type(generator) is base_type:
             child_handlers.append(functools.partial(generator.setstate, generator.getstate()))
+        elif isinstance(generator, torch_type):
+            child_handlers.append(functools.partial(generator.set_state, generator.get_state()))
 
 
 def reseed_before_handlers(handlers: list[Handler]) -> None:

@@ -1,4 +1,4 @@
-//! Finds the thread-local generators of Rust's `fastrand` in an executable that has its symbols.
+//! Finds the thread-local generators of Rust's `fastrand` in each module that has its symbols.
 //!
 //! The state is one word, so nothing but the symbol identifies it.
 
@@ -6,12 +6,8 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use object::elf::PT_TLS;
-use object::read::elf::ProgramHeader;
-use object::{Object, ObjectSymbol, SymbolKind};
-
-use super::Generator;
-use crate::dump::modules::{ModuleFile, Modules};
+use super::{Generator, thread_locals};
+use crate::dump::modules::Modules;
 use crate::format::Thread;
 
 /// The mangled path of the variable, in both of Rust's schemes.
@@ -24,8 +20,6 @@ pub(super) fn find_generators(
     modules: &Modules,
     threads: &[Thread],
 ) -> Vec<Generator> {
-    let executable = modules.list_modules(&[]).pop();
-    let offsets = executable.and_then(|module| modules.inspect_file(module, list_variable_offsets));
     let read_generator = |address: u64| {
         let mut words = [[0; 8]; 2];
         memory
@@ -47,33 +41,7 @@ pub(super) fn find_generators(
             ..Generator::default()
         })
     };
-    let offsets = offsets.unwrap_or_default();
-    (threads.iter())
-        .flat_map(|thread| {
-            offsets
-                .iter()
-                .map(|offset| thread.fs_base.wrapping_add(*offset))
-        })
-        .filter_map(read_generator)
-        .collect()
-}
-
-/// Returns the offset of each version's variable from the thread pointer, modulo 2^64. An
-/// executable's thread-local storage ends at that pointer.
-fn list_variable_offsets(file: &ModuleFile) -> Option<Vec<u64>> {
-    let endian = file.endian();
-    let segment =
-        (file.elf_program_headers().iter()).find(|segment| segment.p_type(endian) == PT_TLS)?;
-    let address = segment.p_vaddr(endian);
-    let end = (address.checked_add(segment.p_memsz(endian))?)
-        .checked_next_multiple_of(segment.p_align(endian).max(1))?;
-    let variables = file.symbols().filter(|symbol| {
-        (symbol.kind(), symbol.size()) == (SymbolKind::Tls, VARIABLE_LENGTH)
-            && symbol.name().is_ok_and(|name| name.contains(SYMBOL_PATH))
-    });
-    Some(
-        variables
-            .map(|symbol| symbol.address().wrapping_sub(end - address))
-            .collect(),
-    )
+    let addresses =
+        thread_locals::list_addresses(memory, modules, threads, &[SYMBOL_PATH], VARIABLE_LENGTH);
+    addresses.into_iter().filter_map(read_generator).collect()
 }

@@ -67,10 +67,7 @@ pub(super) fn find_stripped_crates(modules: &Modules) -> Option<Generator> {
             "{path} creates IDs with the `{name}` crate and has no symbol table, without which a \
              restore cannot reseed that crate. Keep the symbol table: `strip = \"debuginfo\"` in Cargo"
         );
-        Some(Generator {
-            refusal: Some(refusal),
-            ..Generator::default()
-        })
+        Some(Generator::create_refusal(refusal))
     })
 }
 

@@ -6,8 +6,10 @@
 mod chacha;
 mod fastrand;
 mod lazy_statics;
+mod ml_libraries;
 mod python_random;
 mod stripped_libc;
+mod thread_locals;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -25,19 +27,40 @@ use crate::format::{DATA_FILE_NAME, ProcessImage};
 
 /// Bounds the host's memory and the steps of a restore.
 const MAX_GENERATOR_COUNT: usize = 1 << 16;
+/// The 624 words of a 32-bit Mersenne Twister.
+const TWISTER_STATE_LENGTH: u64 = 4 * 624;
 const SUBINTERPRETER_REFUSAL: &str = "the process has a Python subinterpreter, in which a restore \
     cannot reseed `random`. Create it, or its `InterpreterPoolExecutor`, in an after-restore hook";
 
 #[derive(Default)]
 struct Generator {
-    /// `None` if no program can make it a constant.
+    /// `None` if the generator is reseeded whatever its seed.
     seed: Option<Vec<u8>>,
     /// Any content of these is a valid state.
     state_ranges: Vec<Range<u64>>,
     /// An address, and the bytes with which the generator seeds itself on its next use.
     initial_value: Option<(u64, Vec<u8>)>,
-    /// Why a restore cannot reseed it, and the remedy.
-    refusal: Option<String>,
+    refusal: Option<Refusal>,
+}
+
+impl Generator {
+    fn create_refusal(message: impl Into<String>) -> Self {
+        let refusal = Refusal {
+            message: message.into(),
+            can_be_coincidence: false,
+        };
+        Self {
+            refusal: Some(refusal),
+            ..Self::default()
+        }
+    }
+}
+
+pub struct Refusal {
+    /// Why a restore cannot reseed a generator, and the remedy.
+    pub message: String,
+    /// Only bytes that other data can have by chance indicate the generator.
+    pub can_be_coincidence: bool,
 }
 
 /// The generators of one initialization.
@@ -65,10 +88,9 @@ impl Generators {
             modules,
             &image.mappings,
         )?);
-        generators.extend(has_subinterpreters.then(|| Generator {
-            refusal: Some(SUBINTERPRETER_REFUSAL.to_owned()),
-            ..Generator::default()
-        }));
+        generators.extend(ml_libraries::find_generators(memory, modules, image)?);
+        generators
+            .extend(has_subinterpreters.then(|| Generator::create_refusal(SUBINTERPRETER_REFUSAL)));
         for address in python_records.step_by(16).take(MAX_GENERATOR_COUNT) {
             generators.push(read_python_record(memory, address)?);
         }
@@ -89,9 +111,10 @@ impl Generators {
 
     /// Describes a generator that [`Self::add_to_image`] leaves the same in all workers, although its
     /// seed is not in `other`.
-    pub fn find_refusal(&self, other: &Self) -> Option<&str> {
-        let mut generators = self.select_varying_generators(other).into_iter();
-        generators.find_map(|generator| generator.refusal.as_deref())
+    pub fn find_refusal(&self, other: &Self) -> Option<&Refusal> {
+        let generators = self.select_varying_generators(other).into_iter();
+        (generators.filter_map(|generator| generator.refusal.as_ref()))
+            .min_by_key(|refusal| refusal.can_be_coincidence)
     }
 
     /// Makes the image in `directory` reseed each generator whose seed is not in `other`.
@@ -121,6 +144,22 @@ fn read_python_record(memory: &File, address: u64) -> io::Result<Generator> {
         state_ranges: Vec::from_iter(Some(address + 8..address + 16)),
         ..Generator::default()
     })
+}
+
+fn read_word(memory: &File, address: u64) -> Option<u64> {
+    let mut bytes = [0; 8];
+    memory.read_exact_at(&mut bytes, address).ok()?;
+    Some(u64::from_le_bytes(bytes))
+}
+
+/// Returns `None` unless the bytes at `address` can be the state of a seeded Mersenne Twister.
+fn read_twister_state(memory: &File, address: u64) -> Option<Vec<u8>> {
+    /// A random word is 0 once in 2^32. Pointers and small numbers have many such words.
+    const MAX_ZERO_COUNT: usize = 1;
+    let mut state = vec![0; TWISTER_STATE_LENGTH.try_into().ok()?];
+    memory.read_exact_at(&mut state, address).ok()?;
+    let words = state.as_chunks::<4>().0.iter();
+    (words.filter(|word| **word == [0; 4]).count() <= MAX_ZERO_COUNT).then_some(state)
 }
 
 /// Omits the bytes that `image` does not store, which the process has never changed.

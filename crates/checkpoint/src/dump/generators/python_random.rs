@@ -5,16 +5,15 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
-use super::{Generator, MAX_GENERATOR_COUNT, is_large_word};
+use super::{
+    Generator, MAX_GENERATOR_COUNT, TWISTER_STATE_LENGTH, is_large_word, read_twister_state,
+};
 use crate::dump::asyncio::has_type_name;
 use crate::dump::memory_scan::scan_words;
 use crate::dump::modules::Modules;
 use crate::format::Mapping;
 
-/// The Mersenne Twister's, of 32 bits each.
-const STATE_WORD_COUNT: u64 = 624;
 /// The state follows the reference count, the type and the index of the next word.
 const STATE_OFFSET: u64 = 20;
 
@@ -30,7 +29,7 @@ pub(super) fn find_generators(
     let mut checked_types = HashMap::new();
     // In a freed object, the reference count is 0 or a pointer of the allocator.
     let visit = |address, [reference_count, type_address, index, state_word]: [u64; 4]| {
-        if index & u64::from(u32::MAX) <= STATE_WORD_COUNT
+        if index & u64::from(u32::MAX) <= TWISTER_STATE_LENGTH / 4
             && (1..=u32::MAX.into()).contains(&reference_count)
             && is_large_word(index | state_word)
             && modules.has_access(type_address, libc::PROT_WRITE)
@@ -46,17 +45,10 @@ pub(super) fn find_generators(
 }
 
 fn read_generator(memory: &File, address: u64) -> Option<Generator> {
-    /// A random word is 0 once in 2^32.
-    const MAX_ZERO_COUNT: usize = 1;
-    let length = 4 * STATE_WORD_COUNT;
-    let mut state = vec![0; length.try_into().ok()?];
-    memory.read_exact_at(&mut state, address).ok()?;
-    // Stacks and frames also hold the type's address, among pointers and small numbers.
-    let words = state.as_chunks::<4>().0.iter();
-    let zero_count = words.filter(|word| **word == [0; 4]).count();
-    (zero_count <= MAX_ZERO_COUNT).then(|| Generator {
-        seed: Some(state),
-        state_ranges: Vec::from_iter(Some(address..address + length)),
+    // Stacks and frames also hold the type's address.
+    Some(Generator {
+        seed: Some(read_twister_state(memory, address)?),
+        state_ranges: Vec::from_iter(Some(address..address + TWISTER_STATE_LENGTH)),
         ..Generator::default()
     })
 }

@@ -70,7 +70,7 @@ pub(super) fn find_generators(
                     generators.push(generator);
                     last_key_address = key_address;
                 }
-                None => unproven_states.inspect_candidate(&candidate),
+                None => unproven_states.inspect_candidate(&candidate, modules),
             }
         }
     };

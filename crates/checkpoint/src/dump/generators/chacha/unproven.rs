@@ -1,15 +1,15 @@
 //! The states of `rand_chacha` that have an empty buffer, no further mark, and no known output.
 //!
 //! Other data can have these shapes, and an overwritten key is worse than a refusal. So `deploy`
-//! refuses a function that has one.
+//! publishes only an initialization without one, and refuses a function that always has one.
 
 use std::collections::HashSet;
 
 use super::{
     BUFFER_LENGTH, Buffer, Candidate, EMPTY_INDEX, PRECEDING_BUFFER_OFFSET, UNUSED_LAYOUTS,
-    count_distinct_bytes, count_large_words, is_random,
+    count_distinct_bytes, is_random,
 };
-use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT};
+use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, Refusal};
 use crate::dump::modules::Modules;
 
 /// Of the SIMD registers in which `rand_chacha` keeps its state.
@@ -29,13 +29,15 @@ pub(super) struct UnprovenStates {
 }
 
 impl UnprovenStates {
-    pub(super) fn inspect_candidate(&mut self, candidate: &Candidate) {
+    pub(super) fn inspect_candidate(&mut self, candidate: &Candidate, modules: &Modules) {
         let Some([key_words @ .., counter, _]) = candidate.read_state() else {
             return;
         };
         let key = key_words.map(u64::to_le_bytes).concat();
+        let is_number_or_pointer =
+            |word: u64| word >> 32 == 0 || modules.has_access(word, libc::PROT_READ);
         if !candidate.key_address.is_multiple_of(KEY_ALIGNMENT)
-            || count_large_words(&key_words) < key_words.len()
+            || key_words.into_iter().any(is_number_or_pointer)
             || key.is_ascii()
             || count_distinct_bytes(&counter.to_le_bytes()) > MAX_COUNTER_DISTINCT_BYTE_COUNT
         {
@@ -64,14 +66,18 @@ impl UnprovenStates {
         modules: &Modules,
     ) -> Vec<Generator> {
         let is_rust = |module| modules.has_constants(module, &[RUST_MARKER]);
-        if self.generators.is_empty() || !modules.list_all_modules().any(is_rust) {
+        // A library does not count, because nearly all of an interpreter's heap is other data.
+        if self.generators.is_empty() || !modules.list_modules(&[]).into_iter().any(is_rust) {
             return Vec::new();
         }
         let seeds: HashSet<_> = found_generators.iter().map(|found| &found.seed).collect();
         let set_refusal = |mut generator: Generator| {
             if !seeds.contains(&generator.seed) {
                 generator.state_ranges.clear();
-                generator.refusal = Some(REFUSAL.to_owned());
+                generator.refusal = Some(Refusal {
+                    message: REFUSAL.to_owned(),
+                    can_be_coincidence: true,
+                });
             }
             generator
         };

@@ -1,0 +1,35 @@
+# Machine learning libraries drew one value in all workers
+
+`torch.multinomial` gave one sample in 30 workers, in a branch that no probe reached. Each library below was then run for real.
+
+| Library | What repeats in copies but not in new processes | Fix |
+|---|---|---|
+| PyTorch 2.13 | The default generator, and any generator after `seed()` | The restore overwrites the seed and all 624 words of each `at::CPUGeneratorImpl`, and clears its cached normal values |
+| TensorFlow 2.21 | `New64`, the source of all seeds, and so also operations that a worker creates; each kernel's Philox state; `tf.random.Generator` | The restore overwrites the first two, and the SDK reseeds the last |
+| Keras 3.16 | `SeedGenerator`, as in `Dropout` | The SDK |
+| ONNX Runtime 1.32 | Each random operator; the global seed, for `Dropout` and new sessions | The restore, and `set_seed` from the SDK |
+| Numba 0.68 | The generators of every thread but the one that runs the at-fork handlers | The restore overwrites them on all threads |
+| XGBoost 3.2, LightGBM 4.7 | Nothing. With row and column sampling, DART and the scikit-learn classes, three new processes and two calls in each gave equal predictions. | None |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `torch.manual_seed` | Uses 32 bits, so two of 80,000 workers probably collide. |
+| `set_state` on the generators of the SDK's heap scan | A wrong guess: the garbage collector tracks no `torch.Generator`. |
+| **Find C++ objects through their run-time type information** | Chosen for PyTorch and ONNX Runtime, whose wheel is stripped. It also covers programs in other languages. |
+| Refuse every function with TensorFlow | Most only run inference, which is deterministic. |
+| Clear TensorFlow's kernel cache, as `set_seed` does | Each worker would optimize every graph again, and sessions keep their kernels. Not built. |
+| Reset the guard of `New64`'s static, as for Arrow | Leaves the kernels that exist. Not built. |
+| **Run `New64`'s Mersenne Twister backward to its seeding** | Chosen. A Philox state with two consecutive outputs is proven, in any kernel class, and one with a constant seed never matches. |
+
+A PyTorch generator is reseeded whatever its seed, like NumPy's: a new `torch.Generator()` has a constant one, which nobody chose.
+
+Numba needed the thread-local storage of a library. The loader stores the module ID at the library's `DTPMOD64` relocation, and it indexes each thread's table. That also finds `fastrand` in a library.
+
+PyTorch and TensorFlow take 1.4 GB each, so `tests/system/ml_libraries.rs` runs replicas of their layouts, beside the real ONNX Runtime and Numba.
+`tests/functions/ml-libraries` also has the modules for the real two.
+
+## What remains
+
+An iterator of `tf.data` from initialization holds elements that are already shuffled, like any prefetched value. ONNX Runtime's global seed has no symbol, so only Python reseeds it.
