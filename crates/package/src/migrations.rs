@@ -1,6 +1,6 @@
 //! Reads a function's SQL migrations.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
@@ -97,40 +97,13 @@ fn read_script(path: &Path) -> io::Result<String> {
 /// Returns the index of the line that starts the reverse of the migration, if there is one.
 fn find_down_marker(script: &str) -> Option<usize> {
     let script = script.trim_start_matches('\u{feff}').replace("\r\n", "\n");
-    let lines = || script.split(['\n', '\r']).map(str::trim);
-    // Other tools' markers come in pairs, of which the first precedes every statement.
-    let paired_markers: HashSet<_> = (lines().filter(|line| !line.is_empty()))
-        .map_while(read_comment_letters)
-        .filter_map(|letters| Some(format!("{}down", letters.strip_suffix("up")?)))
-        .collect();
-    let (mut has_statement, mut paired_index) = (false, None);
-    for (index, line) in lines().enumerate().filter(|(_, line)| !line.is_empty()) {
-        let Some(letters) = read_comment_letters(line) else {
-            // Ordinary comments form pairs too, such as `-- Round up` and `-- Round down`.
-            if let Some(index) = paired_index.take().filter(|_| is_deleting_data(line)) {
-                return Some(index);
-            }
-            has_statement = true;
-            continue;
-        };
-        // goose, dbmate and sql-migrate allow options after their markers.
-        if DOWN_MARKERS.contains(&letters.as_str())
+    // goose, dbmate and sql-migrate allow options after their markers.
+    let is_marker = |letters: String| {
+        DOWN_MARKERS.contains(&letters.as_str())
             || (DOWN_MARKERS[..2].iter()).any(|marker| letters.starts_with(marker))
-        {
-            return Some(index);
-        }
-        if has_statement && paired_markers.contains(&letters) {
-            paired_index = Some(index);
-        }
-    }
-    None
-}
-
-/// Returns whether `line` starts a statement that deletes rows or a column.
-fn is_deleting_data(line: &str) -> bool {
-    let line = line.to_ascii_lowercase();
-    let prefixes = ["drop table", "drop schema", "delete", "truncate"];
-    prefixes.iter().any(|prefix| line.starts_with(prefix)) || line.contains("drop column")
+    };
+    let mut lines = script.split(['\n', '\r']).map(str::trim);
+    lines.position(|line| read_comment_letters(line).is_some_and(is_marker))
 }
 
 /// Returns the lowercase letters and digits of `line`, if it is a comment.
@@ -171,7 +144,7 @@ mod tests {
     }
 
     #[test]
-    fn comments_inside_a_script_are_no_pair_of_markers() {
+    fn comments_inside_a_script_are_no_markers() {
         let script = "-- Set up\nSELECT\n-- round up\nceil(1.5),\n-- round down\nfloor(1.5);";
         assert_eq!(
             find_down_marker(script),
@@ -181,28 +154,8 @@ mod tests {
     }
 
     #[test]
-    fn pair_of_comments_around_no_deletion_is_accepted() {
-        for script in [
-            "-- Round up\nCREATE FUNCTION a();\n-- Round down\nCREATE FUNCTION b();\nDROP TABLE c;",
-            "-- Round up\nDROP FUNCTION IF EXISTS a;\n-- Round down\nDROP FUNCTION IF EXISTS b;",
-            "--   ROUND_HALF_UP\n--   ROUND_HALF_DOWN\nDROP TABLE IF EXISTS modes;",
-        ] {
-            let index = find_down_marker(script);
-            assert_eq!(index, None, "a comment counts as a marker: {script}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "the down section is accepted")]
-    fn known_issue_down_section_of_an_unlisted_tool_is_accepted() {
-        let script = "-- +mig Up\nCREATE TABLE t ();\n-- +mig Down\nDROP INDEX i;\nDROP TABLE t;";
-        let index = find_down_marker(script);
-        assert!(index.is_some(), "the down section is accepted");
-    }
-
-    #[test]
     fn files_that_would_be_misread_are_refused_by_name() {
-        let cases: [(&str, &[u8], &str); 16] = [
+        let cases: [(&str, &[u8], &str); 15] = [
             (
                 "1_a.sql",
                 b"-- migration.sql --\nSELECT;\n-- down.sql --",
@@ -210,11 +163,6 @@ mod tests {
             ),
             ("1_a.sql", b"-- +micrate Down", "line 1"),
             ("1_a.sql", b"-- rambler down", "line 1"),
-            (
-                "1_a.sql",
-                b"-- a\r\n\r\n-- tool: Up\r\nSELECT;\r\n-- tool: Down\r\n\r\nDROP TABLE a;",
-                "line 5",
-            ),
             ("1_a.sql", b"SELECT;\r-- +goose Down\rSELECT;", "line 2"),
             ("1_a/migration.sql", b"", "must be one file"),
             ("1_a.sql", b"-- Down Migration", "line 1"),

@@ -10,7 +10,7 @@ use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::Backend;
-use crate::migration_order::list_new_scripts;
+use crate::migration_order::{Script, list_new_scripts};
 use crate::{ServerError, SqlError};
 
 const MAX_IDENTIFIER_BYTES: usize = 63;
@@ -29,6 +29,9 @@ const HISTORY_SQL: &str = "
     CREATE TABLE IF NOT EXISTS clonesafe_migrations (
         name text PRIMARY KEY, checksum text NOT NULL, applied_at timestamptz NOT NULL DEFAULT now());
     SELECT checksum || name FROM clonesafe_migrations";
+
+const DATA_LOSS_CHECK_SQL: &str = include_str!("check_data_loss.sql");
+const DATA_LOSS_CODE: &str = "CSDL0";
 
 #[derive(Debug, thiserror::Error)]
 pub enum MigrationError {
@@ -61,6 +64,11 @@ pub enum MigrationError {
          those commands, since each file runs in one transaction"
     )]
     TransactionCommand(String),
+    #[error(
+        "migration {0} was rolled back, because it {1}. If a section undoes the migration, move it to \
+         a .down.sql file. If the loss is intended, add the line `-- clonesafe: allow-data-loss`"
+    )]
+    DataLoss(String, String),
     #[error(
         "the credential was revoked or has expired, so the migrations were stopped; those that had \
          finished stay applied"
@@ -133,7 +141,7 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
             if !is_permitted().await {
                 return Err(MigrationError::NotPermitted);
             }
-            let text = format_transaction(script.name, &script.checksum, &script.text);
+            let text = format_transaction(&script);
             let error = match backend.run_query(&text).await {
                 Ok(_) => {
                     applied_names.push(script.name.to_owned());
@@ -163,14 +171,18 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
 ///
 /// `EXECUTE` refuses transaction commands. A `COMMIT` would store the row with only a part of the
 /// script, and the remainder would never run. It also refuses `SELECT INTO` as the last statement.
-fn format_transaction(name: &str, checksum: &str, script: &str) -> String {
-    let name = escape_literal(name);
+fn format_transaction(script: &Script) -> String {
+    let (name, Script { checksum, text, .. }) = (escape_literal(script.name), script);
     let insert = format!("INSERT INTO clonesafe_migrations VALUES ({name}, '{checksum}')");
     if is_injected("allow_migration_commit") {
-        return format!("{insert}; {script}");
+        return format!("{insert}; {text}");
     }
-    let script = escape_literal(&format!("{script}\n; SELECT"));
-    let block = escape_literal(&format!("BEGIN EXECUTE {script}; END"));
+    let literal = escape_literal(&format!("{text}\n; SELECT"));
+    let template = match script.allows_data_loss {
+        true => "BEGIN EXECUTE :script; END",
+        false => DATA_LOSS_CHECK_SQL,
+    };
+    let block = escape_literal(&template.replace(":script", &literal));
     format!("{insert}; DO {block}")
 }
 
@@ -178,6 +190,9 @@ fn describe_script_error(name: String, error: ServerError) -> MigrationError {
     let ServerError { code, message, .. } = error;
     if code == "0A000" && message.contains("transaction commands") {
         return MigrationError::TransactionCommand(name);
+    }
+    if code == DATA_LOSS_CODE {
+        return MigrationError::DataLoss(name, message);
     }
     MigrationError::Script {
         name,

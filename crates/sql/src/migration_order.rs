@@ -8,6 +8,7 @@ pub(crate) struct Script<'a> {
     pub(crate) name: &'a str,
     pub(crate) text: String,
     pub(crate) checksum: String,
+    pub(crate) allows_data_loss: bool,
 }
 
 impl<'a> Script<'a> {
@@ -17,9 +18,13 @@ impl<'a> Script<'a> {
             .script
             .trim_start_matches('\u{feff}')
             .replace("\r\n", "\n");
+        // An applied file can get the comment too, which a new database needs.
+        let lines = text.split_inclusive(['\n', '\r']);
+        let hashed_text = String::from_iter(lines.filter(|line| !is_data_loss_comment(line)));
         Self {
             name: &migration.name,
-            checksum: blake3::hash(text.as_bytes()).to_string(),
+            checksum: blake3::hash(hashed_text.as_bytes()).to_string(),
+            allows_data_loss: hashed_text.len() < text.len(),
             text,
         }
     }
@@ -28,6 +33,10 @@ impl<'a> Script<'a> {
     pub(crate) fn format_record(&self) -> String {
         format!("{}{}", self.checksum, self.name)
     }
+}
+
+fn is_data_loss_comment(line: &str) -> bool {
+    String::from_iter(line.split_whitespace()).eq_ignore_ascii_case("--clonesafe:allow-data-loss")
 }
 
 /// Returns the numbers that start `name`, as in `2.10_items.sql` or `2026_03_31_items.sql`.

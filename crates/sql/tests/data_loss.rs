@@ -1,0 +1,138 @@
+//! A migration that destroys data needs a comment that allows it.
+
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use clonesafe_database::{Database, Keys, parameters};
+use clonesafe_postgres::TemporaryServer;
+use clonesafe_protocol::api::Migration;
+use clonesafe_protocol::keys::RootKeys;
+use clonesafe_sql::apply_migrations;
+
+const SCHEMA: &str = "
+    CREATE TABLE payments (id integer PRIMARY KEY, amount integer);
+    INSERT INTO payments VALUES (1, 10), (2, 20);
+    CREATE INDEX by_amount ON payments (amount);
+    CREATE TABLE hidden AS TABLE payments;
+    ALTER TABLE hidden ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+    CREATE TABLE events (id integer) PARTITION BY RANGE (id);
+    CREATE TABLE all_events PARTITION OF events DEFAULT;
+    INSERT INTO events VALUES (1);
+    CREATE TABLE queue AS SELECT 1 AS id;
+    DELETE FROM queue";
+
+struct Runner {
+    _server: TemporaryServer,
+    database: Database,
+    keys: Keys,
+}
+
+impl Runner {
+    async fn start_database() -> Self {
+        let server = TemporaryServer::start().await.unwrap();
+        let database = Database::connect(server.get_url()).await.unwrap();
+        let keys = Keys::follow(database.clone(), RootKeys::generate()).await;
+        Self {
+            _server: server,
+            database,
+            keys: keys.unwrap(),
+        }
+    }
+
+    /// Applies [`SCHEMA`] and `script`, and returns how many of the two were new.
+    async fn apply_script(&self, script: &str) -> Result<usize, String> {
+        let migrations = [("1.sql", SCHEMA), ("2.sql", script)].map(|(name, script)| Migration {
+            name: name.into(),
+            script: script.into(),
+        });
+        let ring = self.keys.get_ring();
+        match apply_migrations(&self.database, &ring, "pay", &migrations, || async { true }).await {
+            Ok(report) => Ok(report.applied_names.len()),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    async fn count_payments(&self) -> usize {
+        let sql = "SELECT amount FROM fn_pay.payments";
+        let rows = self.database.query_rows(sql, parameters![], Duration::MAX);
+        rows.await.unwrap().len()
+    }
+}
+
+#[tokio::test]
+async fn migration_that_destroys_data_is_rolled_back() {
+    let runner = Runner::start_database().await;
+    for (script, expected) in [
+        (
+            "-- +mig Up\nSELECT;\n-- +mig Down\nDROP INDEX by_amount;\nDROP TABLE payments;",
+            "drops table payments",
+        ),
+        (
+            "DO $$ BEGIN EXECUTE 'DR' || 'OP TABLE payments'; END $$",
+            "drops table payments",
+        ),
+        (
+            "DROP TABLE payments; CREATE TABLE payments AS SELECT 1 AS amount",
+            "drops table payments",
+        ),
+        (
+            "ALTER TABLE payments DROP amount, ADD amount bigint",
+            "drops column amount",
+        ),
+        (
+            "DELETE FROM payments WHERE id = 1",
+            "deletes rows of table payments",
+        ),
+        (
+            "SET search_path = ''; TRUNCATE fn_pay.payments",
+            "truncates table payments",
+        ),
+        ("TRUNCATE hidden", "truncates table hidden"),
+        ("TRUNCATE events", "truncates table all_events"),
+        (
+            "SELECT '-- clonesafe: allow-data-loss'; DELETE FROM payments",
+            "deletes rows",
+        ),
+        (
+            "CREATE FUNCTION purge() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN DELETE FROM payments; RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER purge AFTER INSERT ON queue INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION purge();
+            INSERT INTO queue VALUES (1)",
+            "deletes rows of table payments",
+        ),
+    ] {
+        let message = runner.apply_script(script).await.expect_err(script);
+        assert!(message.contains(expected), "{script}: {message}");
+        assert!(message.contains("allow-data-loss"), "{message}");
+        assert_eq!(runner.count_payments().await, 2, "{script}");
+    }
+}
+
+#[tokio::test]
+async fn migration_that_keeps_all_data_is_applied() {
+    let runner = Runner::start_database().await;
+    let script = "
+        ALTER TABLE payments ALTER amount TYPE bigint, ADD created_at timestamptz DEFAULT clock_timestamp();
+        ALTER TABLE payments RENAME id TO payment_id;
+        UPDATE payments SET amount = amount * 100;
+        DROP INDEX by_amount;
+        ALTER TABLE hidden RENAME TO archive;
+        ALTER TABLE queue ALTER id TYPE bigint;
+        CREATE TABLE scratch AS SELECT ':script';
+        DELETE FROM scratch;
+        DROP TABLE scratch";
+    assert_eq!(runner.apply_script(script).await, Ok(2));
+    assert_eq!(runner.count_payments().await, 2);
+}
+
+#[tokio::test]
+async fn comment_allows_the_loss_and_is_no_change_of_an_applied_migration() {
+    let runner = Runner::start_database().await;
+    let script = "DELETE FROM payments WHERE id = 1;\n";
+    let allowed_script = format!("\u{feff} --Clonesafe: Allow-Data-Loss \r\n{script}");
+    assert_eq!(runner.apply_script(&allowed_script).await, Ok(2));
+    assert_eq!(runner.count_payments().await, 1);
+    assert_eq!(runner.apply_script(script).await, Ok(0));
+}
