@@ -21,7 +21,7 @@ impl ExitProbe {
     }
 
     /// The launcher's child is the init process, whose first child is the worker.
-    pub(crate) fn find_worker_pid(self) -> Option<u32> {
+    fn find_worker_pid(self) -> Option<u32> {
         let find_first_child = |pid| list_children(pid).first().copied();
         find_first_child(self.launcher_pid).and_then(find_first_child)
     }

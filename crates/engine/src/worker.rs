@@ -43,11 +43,6 @@ impl LoadedImage {
         self.0.image.holds_threads()
     }
 
-    /// Returns how many of the image's connections each worker finds reset.
-    pub fn count_reset_connections(&self) -> usize {
-        self.0.image.count_reset_connections()
-    }
-
     /// Adds the pages that all of `samples` have to the image's files. Later restores fault them in
     /// while the worker is still stopped.
     pub fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
@@ -160,12 +155,6 @@ impl Worker {
     pub fn create_exit_probe(&self) -> crate::ExitProbe {
         let launcher_pid = self.get_handle().get_slot().get_launcher_pid();
         crate::ExitProbe { launcher_pid }
-    }
-
-    /// Returns how many of the image's connections have a reset that the guest has not read.
-    pub fn count_unread_resets(&self) -> usize {
-        let pid = self.create_exit_probe().find_worker_pid();
-        pid.map_or(0, |pid| self.pool.image.count_unread_resets(pid))
     }
 
     /// Returns the limit for which the worker was killed, even before its exit is reported.

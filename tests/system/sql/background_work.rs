@@ -4,6 +4,7 @@ use super::*;
 
 mod greenlets;
 mod jobs;
+mod uncommitted;
 
 /// A request with `starts` leaves work behind, which writes once a later request wakes it.
 const SOURCE: &str = r#"
@@ -77,6 +78,9 @@ def handler(event, context):
         reset.send(b"S")
     if event.get("raises"):
         raise ValueError
+    if event.get("stages_invalid_entry"):
+        clonesafe.Ledger().stage_entries(context, ["\0"])
+    return event.get("response")
 "#;
 
 async fn start_leftover_cluster(has_consumer: bool) -> Cluster {
@@ -97,6 +101,7 @@ struct FunctionOptions<'a> {
     statement: &'a str,
     /// A line of `function.toml`.
     setting: &'a str,
+    fault_name: &'a str,
 }
 
 async fn start_cluster_with_options(options: FunctionOptions<'_>) -> Cluster {
@@ -106,8 +111,9 @@ async fn start_cluster_with_options(options: FunctionOptions<'_>) -> Cluster {
         prelude,
         statement,
         setting,
+        fault_name,
     } = options;
-    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period", fault_name]).await;
     let path = crate::harness::find_repository_path("tests/functions/sql-programs/app.py");
     let source = format!(
         "{prelude}\n{}HAS_CONSUMER = {}{SOURCE}{statement}",
@@ -130,17 +136,31 @@ async fn start_cluster_with_options(options: FunctionOptions<'_>) -> Cluster {
     cluster
 }
 
-/// Sends `payload` and an empty request, and returns whether the second one got the same worker.
-async fn check_next_request(cluster: &Cluster, payload: Value) -> bool {
+/// Sends `payload` and an empty request. Returns the second response, and whether it has committed
+/// the first handler's write.
+async fn send_request_pair(cluster: &Cluster, payload: &Value) -> (Response, bool) {
     invoke_until_answered(cluster, "leftover", payload.clone()).await;
     let next = invoke_until_answered(cluster, "leftover", json!({})).await;
     let query = "SELECT count(*) FROM pg_class WHERE relname = 'leftover'";
-    assert_eq!(
-        cluster.query_count(query).await,
-        0,
+    (next, cluster.query_count(query).await > 0)
+}
+
+/// Returns whether the request after `payload` got the same worker.
+async fn check_next_request(cluster: &Cluster, payload: Value) -> bool {
+    let (next, has_written) = send_request_pair(cluster, &payload).await;
+    assert!(
+        !has_written,
         "an earlier request's work has written in a later request: {payload}"
     );
     !next.is_cold_start()
+}
+
+/// For work that the runtime does not report: it writes later only if its own handler has committed.
+async fn check_unreported_work(options: FunctionOptions<'_>, kind: &str) {
+    let cluster = start_cluster_with_options(options).await;
+    check_next_request(&cluster, json!({"starts": kind, "raises": true})).await;
+    let (_, has_written) = send_request_pair(&cluster, &json!({"starts": kind})).await;
+    assert!(has_written, "the work of a committed handler did not run");
 }
 
 #[tokio::test]
@@ -192,23 +212,6 @@ async fn worker_survives_a_periodic_callback_from_initialization() {
 }
 
 #[tokio::test]
-async fn worker_survives_an_error_that_leaves_no_work_behind() {
-    let cluster = start_leftover_cluster(false).await;
-    for _ in 0..3 {
-        let is_kept = check_next_request(&cluster, json!({"raises": true})).await;
-        assert!(is_kept, "the worker was terminated");
-    }
-}
-
-#[tokio::test]
-async fn worker_with_an_earlier_thread_survives_only_the_error_of_a_reset() {
-    let cluster = start_leftover_cluster(true).await;
-    check_next_request(&cluster, json!({"starts": "job", "raises": true})).await;
-    let is_kept = check_next_request(&cluster, json!({"uses_reset": true})).await;
-    assert!(is_kept, "the worker was terminated");
-}
-
-#[tokio::test]
 async fn job_for_an_earlier_consumer_does_not_write_in_the_next_request() {
     let cluster = start_leftover_cluster(true).await;
     for kind in ["job", "task_job"] {
@@ -219,13 +222,6 @@ async fn job_for_an_earlier_consumer_does_not_write_in_the_next_request() {
         check_next_request(&cluster, json!({"starts": "short_job"})).await
     })
     .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_earlier_thread_that_an_event_wakes_writes_in_the_next_request() {
-    let cluster = start_leftover_cluster(true).await;
-    check_next_request(&cluster, json!({"starts": "order"})).await;
 }
 
 #[tokio::test]
@@ -269,26 +265,5 @@ async fn known_issue_worker_survives_no_long_job_without_sql() {
     };
     let cluster = start_cluster_with_options(options).await;
     let is_kept = check_next_request(&cluster, json!({"starts": "job"})).await;
-    assert!(is_kept, "the worker was terminated");
-}
-
-#[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_thread_of_an_unmodified_runtime_writes_in_the_next_request() {
-    let options = FunctionOptions {
-        requirement: "awslambdaric==4.2.3",
-        setting: "command = ['python3', '-m', 'awslambdaric', 'app.handler']",
-        ..Default::default()
-    };
-    let cluster = start_cluster_with_options(options).await;
-    check_next_request(&cluster, json!({"starts": "thread"})).await;
-}
-
-/// The host has the same evidence from every runtime that sends no report.
-#[tokio::test]
-#[should_panic(expected = "the worker was terminated")]
-async fn known_issue_worker_without_a_report_survives_no_error() {
-    let cluster = start_leftover_cluster(true).await;
-    let is_kept = check_next_request(&cluster, json!({"raises": true})).await;
     assert!(is_kept, "the worker was terminated");
 }

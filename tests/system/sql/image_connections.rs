@@ -114,21 +114,34 @@ async fn connection_is_reset_once_a_migration_has_outdated_its_statement() {
     );
 }
 
+/// The connection's handshake is incomplete, so each worker finds it reset.
+const RESET_CONNECTION_SOURCE: &str = "import socket
+connections = [socket.create_connection(('127.0.0.1', 5432))]
+def handler(event, context):
+    if connections:
+        connection = connections.pop()
+        return connection.send(b'S') if event == 1 else None
+";
+
 #[tokio::test]
-async fn worker_survives_the_error_that_a_reset_connection_causes() {
-    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
-    let source = "import socket\n\
-        connections = [socket.create_connection(('127.0.0.1', 5432))]\n\
-        def handler(event, context):\n    return connections and connections.pop().send(b'S')\n";
-    let settings = "hedge = false\nclone_check.enabled = false\n[sql]";
-    let directory = cluster.write_python_function("pool", source, settings);
-    cluster.deploy_directory(directory, &[]).await;
-    for is_error_expected in [true, false] {
-        let response = invoke_until_answered(&cluster, "pool", json!({})).await;
+async fn handler_that_fails_once_in_each_worker_is_refused_until_a_hook_reconnects() {
+    let cluster = Cluster::start_default().await;
+    let hook = "import clonesafe\nclonesafe.register_after_restore(connections.clear)";
+    // Probe 0 discards the connection without an error.
+    for probes in ["{payload = '1'}", "{payload = '0'}, {payload = '1'}"] {
+        let try_deploy = async |hook| {
+            let source = format!("{RESET_CONNECTION_SOURCE}{hook}");
+            let settings = format!("probes = [{probes}]\n[sql]");
+            let directory = cluster.write_python_function("pool", &source, &settings);
+            cluster.try_deploy(directory, &[]).await
+        };
+        (try_deploy("").await)
+            .assert_failure("renew the state that it uses in an after-restore hook")
+            .assert_failure("ConnectionResetError");
+        try_deploy(hook).await.assert_success();
         assert_eq!(
-            response.is_function_error(),
-            is_error_expected,
-            "wrong answer: {response:?}"
+            invoke_function(&cluster, "pool", json!(1)).await,
+            Value::Null
         );
     }
 }

@@ -9,7 +9,6 @@ mod generation_files;
 mod locks;
 mod memory;
 mod memory_calls;
-mod resets;
 mod root_files;
 mod stored_values;
 mod threads;
@@ -80,17 +79,6 @@ impl Image {
     /// Returns whether some threads wait for `GenerationPage::release_threads`.
     pub fn holds_threads(&self) -> bool {
         self.process.reseed_thread_id.is_some() && self.process.threads.len() > 1
-    }
-
-    pub fn count_reset_connections(&self) -> usize {
-        let is_reset = |kind| matches!(kind, &crate::format::OpenFileKind::ResetConnection);
-        let files = self.process.files.open_files.iter();
-        files.filter(|file| is_reset(&file.kind)).count()
-    }
-
-    /// Returns how many of the image's connections have an error that the worker with `pid` has not read.
-    pub fn count_unread_resets(&self, pid: u32) -> usize {
-        resets::count_unread_resets(&self.process.files, pid).unwrap_or(0)
     }
 
     pub fn has_thread_id(&self, id: u32) -> bool {

@@ -1,6 +1,7 @@
 //! Builds, checks and stores the image of a new version.
 
 mod environment;
+mod first_requests;
 mod initialize;
 mod probe;
 mod probed_clone;

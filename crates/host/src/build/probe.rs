@@ -56,6 +56,9 @@ impl Build {
             }
         }
         self.check_first_round_succeeds(images[0], &outputs.alternating[0])?;
+        if self.config.has_sql_endpoint && !is_injected("ignore_first_request_errors") {
+            self.check_first_requests(images[0]).await?;
+        }
         if !is_injected("skip_concurrent_clones") {
             let create_clone = |index| ProbedClone::new(self, images[0], index);
             outputs.concurrent =

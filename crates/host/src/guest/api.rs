@@ -33,7 +33,7 @@ pub enum Call {
         reseed_thread_id: Option<u32>,
     },
     NextInvocation {
-        has_background_work: Option<bool>,
+        has_background_work: bool,
     },
     Reseeded,
     GetSecret(String),

@@ -19,8 +19,8 @@ pub struct Request {
     pub path: String,
     pub authorization: Option<String>,
     pub reseed_thread_id: Option<u32>,
-    /// `None` if the runtime cannot tell.
-    pub has_background_work: Option<bool>,
+    /// The runtime has found work that the last handler left running.
+    pub has_background_work: bool,
     pub body: Bytes,
     /// The body exceeds `MAX_PAYLOAD_BYTES` and was not read.
     pub is_oversized: bool,
@@ -145,7 +145,7 @@ impl RequestParser {
                 let error = ParseError::Header("Clonesafe-Reseed-Thread");
                 request.reseed_thread_id = Some(value.parse().or(Err(error))?);
             } else if is_named("Clonesafe-Background-Work") {
-                request.has_background_work = Some(value != "none");
+                request.has_background_work = value == "running";
             }
         }
         self.expected = match is_chunked {

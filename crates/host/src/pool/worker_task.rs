@@ -10,7 +10,7 @@ use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
-use clonesafe_sql_endpoint::{SqlEndpoint, UsedTransaction};
+use clonesafe_sql_endpoint::UsedTransaction;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -288,7 +288,10 @@ impl WorkerTask {
             }
         }
         let (response, is_replayed) = match outcome {
-            CommitOutcome::Committed => (response, false),
+            CommitOutcome::Committed => {
+                self.worker.iter_mut().for_each(Worker::record_commit);
+                (response, false)
+            }
             CommitOutcome::Replayed(stored) => (stored, true),
             CommitOutcome::Conflict => return Outcome::Conflict(true),
             CommitOutcome::InvalidEntry(message) => {
@@ -340,13 +343,13 @@ impl WorkerTask {
 
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
-        self.terminate_inconsistent_worker();
+        self.terminate_unreusable_worker();
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
             return None;
         }
         // The guest reports its background work when it becomes ready.
-        self.terminate_inconsistent_worker();
+        self.terminate_unreusable_worker();
         self.worker.as_ref()?;
         let (sender, receiver) = oneshot::channel();
         let ticket = self.slot.pool.offer_worker(sender, self.slot.index);
@@ -357,10 +360,8 @@ impl WorkerTask {
         Some(Offer { receiver, ticket })
     }
 
-    fn terminate_inconsistent_worker(&mut self) {
-        let is_inconsistent =
-            |worker: &mut Worker| worker.sql.iter().any(SqlEndpoint::is_worker_inconsistent);
-        if let Some(worker) = self.worker.take_if(is_inconsistent) {
+    fn terminate_unreusable_worker(&mut self) {
+        if let Some(worker) = self.worker.take_if(|worker| !worker.is_reusable()) {
             worker.terminate_after_flush();
         }
     }

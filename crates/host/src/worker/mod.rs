@@ -92,8 +92,8 @@ pub struct Worker {
     execution: Option<Execution>,
     /// The payload of `execution`.
     event: Bytes,
-    /// With `[sql]`, how many of the image's connections had an unread reset at the last check.
-    unread_reset_count: usize,
+    has_uncommitted_execution: bool,
+    has_background_work: bool,
     are_threads_held: bool,
     /// Fires no later than the lifecycle's deadline. A warm invocation does not have to move it.
     timer: Pin<Box<Sleep>>,
@@ -138,14 +138,11 @@ impl Worker {
             pending_poll: None,
             execution: None,
             event: Bytes::new(),
-            unread_reset_count: 0,
+            has_uncommitted_execution: false,
+            has_background_work: false,
             are_threads_held: version.image.holds_threads(),
         };
         worker.outbound.exit_probe = Some(worker.process.create_exit_probe());
-        if let Some(sql) = &worker.sql {
-            worker.unread_reset_count =
-                version.image.count_reset_connections() + sql.count_reset_connections();
-        }
         let started_at = Instant::now();
         let pending_call = worker
             .session
@@ -199,7 +196,7 @@ impl Worker {
                 format_args!("arn:aws:lambda:local:000000000000:function:{name}"),
             )
             .add_header("Clonesafe-Request-Id", request_id);
-        self.update_reset_count();
+        self.has_uncommitted_execution = true;
         if let Some(sql) = &self.sql {
             sql.begin_invocation(request_id, deadline, self.lifecycle.get_deadline());
         }
@@ -249,13 +246,20 @@ impl Worker {
         &self.session.credentials.grant
     }
 
-    /// Returns whether the guest has read or closed a reset connection since the last call.
-    fn update_reset_count(&mut self) -> bool {
-        let previous_count = self.unread_reset_count;
-        if previous_count > 0 {
-            self.unread_reset_count = self.process.count_unread_resets();
-        }
-        self.unread_reset_count < previous_count
+    /// Call it only if this worker's own execution has committed.
+    pub fn record_commit(&mut self) {
+        self.has_uncommitted_execution = false;
+    }
+
+    /// SQL joins whichever invocation is running. So any thread, task or child process of an
+    /// execution that did not commit could commit its writes with the worker's next request.
+    /// Staged entries cannot, because each call names its execution.
+    pub fn is_reusable(&self) -> bool {
+        self.sql.as_ref().is_none_or(|sql| {
+            let is_uncommitted =
+                self.has_uncommitted_execution && !is_injected("reuse_uncommitted_worker");
+            !(is_uncommitted || self.has_background_work || sql.is_worker_inconsistent())
+        })
     }
 
     fn start_guest(&mut self, pending_call: ConnectionId) -> Result<(), WorkerError> {
@@ -279,7 +283,7 @@ impl Worker {
         self.process.start_guest(&identity)?;
         if self.version.guest.pending_route == PendingRoute::NextInvocation {
             let call = Call::NextInvocation {
-                has_background_work: None,
+                has_background_work: false,
             };
             self.handle_call(pending_call, call)?;
         }
@@ -319,9 +323,7 @@ impl Worker {
                 has_background_work,
             } => {
                 self.apply_input(Input::Polled)?;
-                if let Some(sql) = &self.sql {
-                    sql.record_background_work(has_background_work);
-                }
+                self.has_background_work |= has_background_work;
                 self.finish_reseeding();
                 self.pending_poll = Some(connection);
                 return Ok(None);
@@ -361,10 +363,8 @@ impl Worker {
                     } else {
                         self.process.release_cpus();
                     }
-                    let is_error = matches!(result, HandlerResult::Error(_));
-                    let has_read_reset = is_error && self.update_reset_count();
                     if let Some(sql) = &self.sql {
-                        sql.record_handler_return(is_error, has_read_reset);
+                        sql.record_handler_return(false, false);
                     }
                     output = Some(HandlerOutput {
                         result,

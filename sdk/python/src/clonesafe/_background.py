@@ -6,8 +6,6 @@ import asyncio
 import collections
 import concurrent.futures
 import functools
-import os
-import sys
 import threading
 import time
 import weakref
@@ -22,8 +20,6 @@ _POLL_INTERVAL_S = 0.001
 # Their threads and tasks run no statement of their own. A pool's jobs are listed separately.
 _POOL_MODULES = ("anyio.", "concurrent.futures.thread", "psycopg_pool.", "sentry_sdk.", "tqdm.")
 _WAITER_MODULES = ("asyncio.locks", "asyncio.queues", "psycopg_pool.")
-# Some of their tasks or callbacks cannot be listed.
-_SCHEDULER_MODULES = frozenset(["eventlet", "gevent", "trio", "twisted", "uvloop"])
 
 # Plain sets, which another thread can change while `list` copies them.
 _loop_references: set[weakref.ref[Any]] = set()
@@ -100,7 +96,7 @@ def _is_own_callback(handle: Any, package_name: str) -> bool:
 
 
 def create_report(
-    package_name: str, earlier_work: set[object], consumers: dict[object, Any], has_failed: bool
+    package_name: str, earlier_work: set[object], consumers: dict[object, Any]
 ) -> str:
     """Return the header for `invocation/next`.
 
@@ -109,17 +105,11 @@ def create_report(
     track_late_imports()
     start_pending_links()
     work = list_work(package_name)
-    if (work - earlier_work or consumers) and not has_failed:
+    if work - earlier_work or consumers:
         _wait_for_threads(work - earlier_work, consumers)
-        work = list_work(package_name)
-    elif work - earlier_work and not any(map(_is_pending_future, work - earlier_work)):
-        # A pool's thread delivers a result shortly before its job counts as finished.
-        _wait_for_jobs(work - earlier_work, time.monotonic() + _COMPLETION_TIMEOUT_S)
         work = list_work(package_name)
     if work - earlier_work or list_busy_consumers(consumers):
         return "Clonesafe-Background-Work: running\r\n"
-    if has_failed and not work and not _may_have_unlisted_work():
-        return "Clonesafe-Background-Work: none\r\n"
     return ""
 
 
@@ -130,21 +120,13 @@ def _wait_for_threads(work: set[object], consumers: dict[object, Any]) -> None:
     time.sleep(0)
     futures = [item for item in work if isinstance(item, concurrent.futures.Future)]
     concurrent.futures.wait(futures, _COMPLETION_TIMEOUT_S)
-    _wait_for_jobs(work, deadline)
+    while time.monotonic() < deadline and not work.isdisjoint(list_jobs()):
+        time.sleep(_POLL_INTERVAL_S)
     for item in work:
         if isinstance(item, threading.Thread) and not item.daemon and item.is_alive():
             item.join(deadline - time.monotonic())
     while time.monotonic() < deadline and any(map(_is_running, list_busy_consumers(consumers))):
         time.sleep(_POLL_INTERVAL_S)
-
-
-def _wait_for_jobs(work: set[object], deadline: float) -> None:
-    while time.monotonic() < deadline and not work.isdisjoint(list_jobs()):
-        time.sleep(_POLL_INTERVAL_S)
-
-
-def _is_pending_future(item: object) -> bool:
-    return isinstance(item, concurrent.futures.Future) and not item.done()
 
 
 def _is_running(consumer: Any) -> bool:
@@ -155,20 +137,3 @@ def _is_running(consumer: Any) -> bool:
 def _list_open_loops() -> list[Any]:
     loops = [reference() for reference in list(_loop_references)]
     return [loop for loop in loops if loop and not loop.is_closed()]
-
-
-def _may_have_unlisted_work() -> bool:
-    """Return whether a callback, another scheduler's task or a child process may still run."""
-    if not _SCHEDULER_MODULES.isdisjoint(sys.modules):
-        return True
-    for loop in _list_open_loops():
-        # asyncio's own callbacks complete futures, and asyncpg's close idle connections.
-        for handle in [*loop._ready, *loop._scheduled]:
-            module_name = str(getattr(handle._callback, "__module__", ""))
-            if not handle.cancelled() and not module_name.startswith(("asyncio.", "asyncpg.")):
-                return True
-    try:
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-    except ChildProcessError:
-        return False
-    return True

@@ -72,9 +72,8 @@ def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
             request = call_host(_NEXT_INVOCATION_PATH, None, report)
             earlier_work = _background.list_work(package_name)
             consumers = _consumers.list_idle_consumers(earlier_work)
-            outcome = _serve_invocation(handler, request)
-            has_failed = outcome == "error"
-            report = _background.create_report(package_name, earlier_work, consumers, has_failed)
+            _serve_invocation(handler, request)
+            report = _background.create_report(package_name, earlier_work, consumers)
 
     forbid_idempotency()
     _background.track_work()
@@ -134,8 +133,7 @@ def _wait_for_restore(connection: Connection) -> Response:
     return response
 
 
-def _serve_invocation(handler: Handler, request: Response) -> str:
-    """Return the outcome: `response` or `error`."""
+def _serve_invocation(handler: Handler, request: Response) -> None:
     accept_credential(request)
     context = Context(request.headers)
     request_epoch = read_epoch()
@@ -156,7 +154,6 @@ def _serve_invocation(handler: Handler, request: Response) -> str:
         call_host(f"{_RUNTIME_PATH}/invocation/{context.aws_request_id}/{outcome}", body)
     except HostRefusedError as error:
         print(error, file=sys.stderr)
-    return outcome
 
 
 def _log_exception(origin: str, error: BaseException) -> list[str]:

@@ -40,6 +40,7 @@ STARTERS.update(
     finished=finish_work,
 )",
     setting: "",
+    fault_name: "",
 };
 
 const EVENTLET: FunctionOptions = FunctionOptions {
@@ -113,8 +114,7 @@ async fn link_callback_does_not_write_in_the_next_request() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_link_callback_that_rebinds_its_parameter_writes_in_the_next_request() {
+async fn link_callback_that_rebinds_its_parameter_writes_only_after_a_commit() {
     let definitions = "def write_result(result):
     result = result.get()
     write_table()
@@ -123,8 +123,7 @@ STARTERS['link'] = lambda: join_linked_greenlet(write_result)";
         statement: &format!("{}\n{definitions}", GEVENT.statement),
         ..GEVENT
     };
-    let cluster = start_cluster_with_options(options).await;
-    check_next_request(&cluster, json!({"starts": "link"})).await;
+    check_unreported_work(options, "link").await;
 }
 
 /// Without monkey patching, the hub does not run between the handler's return and the report.

@@ -106,20 +106,18 @@ def finish_jobs():
     check_jobs("", definitions).await;
 }
 
-/// It cannot be told from a server process that the first request starts for all later ones.
+/// The runtime cannot tell these from servers, pools and managers, which serve all later requests.
 #[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_daemon_process_writes_in_the_next_request() {
-    let definition =
-        "def start_job(job, _): multiprocessing.Process(target=job, daemon=True).start()";
-    check_jobs("", definition).await;
-}
-
-/// The processes of pools and managers have the same type.
-#[tokio::test]
-#[should_panic(expected = "an earlier request's work has written in a later request")]
-async fn known_issue_process_of_a_context_writes_in_the_next_request() {
-    let definition =
-        "def start_job(job, _): multiprocessing.get_context('fork').Process(target=job).start()";
-    check_jobs("", definition).await;
+async fn daemon_process_and_process_of_a_context_write_only_after_a_commit() {
+    for constructor in [
+        "Process(target=job, daemon=True)",
+        "get_context('fork').Process(target=job)",
+    ] {
+        let definition = format!("def start_job(job, _): multiprocessing.{constructor}.start()");
+        let options = FunctionOptions {
+            statement: &format!("{JOB_SOURCE}{definition}"),
+            ..Default::default()
+        };
+        check_unreported_work(options, "job").await;
+    }
 }
