@@ -17,13 +17,8 @@ pub enum PostgresError {
         path: PathBuf,
         cause: io::Error,
     },
-    #[error("cannot sync {path}, which may have lost writes since the checkpoint: {cause}")]
-    SyncFailed {
-        path: PathBuf,
-        cause: io::Error,
-        /// The start of a checkpoint that was complete before the failure.
-        redo_lsn: u64,
-    },
+    #[error("a member cannot load the page guard into {program}: {reason}")]
+    UnguardedServer { program: PathBuf, reason: String },
     #[error("{directory} is in use by another process; stop it or use another directory")]
     DirectoryInUse { directory: PathBuf },
     #[error("cannot use {path}, and nothing in it was changed: {reason}")]

@@ -118,7 +118,7 @@ pub(crate) fn generate_secret() -> Result<String> {
     Ok(hex::encode(bytes))
 }
 
-fn sync_parent(path: &Path) -> Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     let parent = get_parent(path);
     File::open(parent)
         .and_then(|directory| directory.sync_all())

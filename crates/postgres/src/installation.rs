@@ -55,7 +55,7 @@ pub(crate) fn check_output(program: &str, output: io::Result<Output>) -> Result<
 }
 
 /// Parses output such as `postgres (PostgreSQL) 15.18 (Debian 15.18-0+deb12u1)`.
-fn read_major_version(program: &Path) -> Option<u32> {
+pub(crate) fn read_major_version(program: &Path) -> Option<u32> {
     let output = run_program("postgres", Command::new(program).arg("--version")).ok()?;
     let version = output.split_whitespace().nth(2)?;
     version

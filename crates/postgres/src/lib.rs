@@ -11,6 +11,7 @@ mod error;
 mod files;
 mod initdb;
 mod installation;
+mod integrity;
 mod member;
 mod orphans;
 mod readiness;

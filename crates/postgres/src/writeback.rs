@@ -15,7 +15,7 @@ use rustix::fs::{Advice, fadvise};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// `FirstNormalObjectId`. Files with lower numbers belong to the system catalogs.
-pub(crate) const FIRST_USER_FILE_NUMBER: u32 = 16_384;
+const FIRST_USER_FILE_NUMBER: u32 = 16_384;
 /// A table continues in a new file after this size.
 const FULL_FILE_BYTES: u64 = 1 << 30;
 

@@ -14,6 +14,7 @@ use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{LockedDirectory, create_private_directory, remove_path, stage_file};
 pub(super) use crate::initdb::DATA_DIRECTORY;
 use crate::installation::find_postgres_directory;
+use crate::integrity::GuardLibrary;
 use crate::settings::USER_NAME;
 
 /// Exists while the operator accepts this member's data as the database's.
@@ -37,6 +38,7 @@ pub(super) struct Context {
     pub(super) member_index: usize,
     pub(super) account: Account,
     pub(super) program_directory: PathBuf,
+    pub(super) guard_library: GuardLibrary,
     directory: LockedDirectory,
 }
 
@@ -55,6 +57,7 @@ impl Context {
         let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
         let account = Account::select(&program_directory, [directory.path.clone()])?;
         let context = Self {
+            guard_library: GuardLibrary::prepare(&program_directory, &account)?,
             config,
             member_index,
             account,

@@ -6,8 +6,6 @@ use super::timeline::parse_lsn;
 use crate::error::{PostgresError, Result};
 
 const PROGRAM_NAME: &str = "pg_controldata";
-/// The control file's version in PostgreSQL 19, whose multixact offsets have 64 bits.
-const WIDE_MULTIXACT_VERSION: u32 = 1900;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ControlData {
@@ -20,10 +18,6 @@ pub(super) struct ControlData {
     pub(super) checkpoint_timeline: u32,
     pub(super) checkpoint_lsn: u64,
     pub(super) redo_lsn: u64,
-    /// All earlier transactions had ended at `redo_lsn`.
-    pub(super) oldest_active_xid: Option<u32>,
-    /// The next multixact ID and member offset, unless the files have a later layout.
-    pub(super) next_multixact: Option<(u32, u32)>,
     /// How far replay must get before the data is consistent, or 0.
     pub(super) minimum_recovery_lsn: u64,
     /// A restored backup can have any segment size.
@@ -37,22 +31,7 @@ pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> 
 }
 
 pub(super) fn parse_control_data(output: &str) -> Result<ControlData> {
-    // A next ID has its epoch as a prefix.
-    let parse_xid = |text: &str| text.rsplit(':').next()?.parse::<u32>().ok();
-    let oldest_active_xid =
-        match parse_field(output, "Latest checkpoint's oldestActiveXID:", parse_xid)? {
-            // No transaction is active at a shutdown checkpoint.
-            0 => parse_field(output, "Latest checkpoint's NextXID:", parse_xid)?,
-            xid => xid,
-        };
-    let parse_number = |label| parse_field(output, label, |text| text.parse::<u32>().ok()).ok();
-    let next_multixact = parse_number("pg_control version number:")
-        .filter(|version| *version < WIDE_MULTIXACT_VERSION)
-        .and(parse_number("Latest checkpoint's NextMultiXactId:"))
-        .zip(parse_number("Latest checkpoint's NextMultiOffset:"));
     Ok(ControlData {
-        next_multixact,
-        oldest_active_xid: Some(oldest_active_xid),
         is_crashed_primary: parse_field(output, "Database cluster state:", |text| {
             Some(["in production", "shutting down", "in crash recovery"].contains(&text))
         })?,
@@ -92,11 +71,6 @@ mod tests {
              Latest checkpoint's TimeLineID:       12\n\
              Latest checkpoint location:           0/20\n\
              Latest checkpoint's REDO location:    0/10\n\
-             Latest checkpoint's NextXID:          1:735\n\
-             Latest checkpoint's oldestActiveXID:  0\n\
-             pg_control version number:            1300\n\
-             Latest checkpoint's NextMultiXactId:  3\n\
-             Latest checkpoint's NextMultiOffset:  5\n\
              Data page checksum version:           1\n\
              Minimum recovery ending location:     0/30\n\
              Backup start location:                {lsn_text}\n\
@@ -119,8 +93,6 @@ mod tests {
                 is_shut_down_in_recovery: true,
                 is_crashed_primary: false,
                 has_checksums: true,
-                oldest_active_xid: Some(735),
-                next_multixact: Some((3, 5)),
                 checkpoint_timeline: 12,
                 checkpoint_lsn: 0x20,
                 redo_lsn: 0x10,

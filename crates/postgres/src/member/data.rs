@@ -1,5 +1,7 @@
 //! Creates, replaces and inspects a member's data directory while its server is stopped.
 
+use std::io;
+use std::path::Path;
 use std::process::Command;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE, SEED_MARKER};
@@ -9,6 +11,7 @@ use super::timeline::parse_lsn;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, rename_directory, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
+use crate::integrity::StagedMaps;
 use crate::settings::ServerSize;
 
 /// Keeps the damaged data in `directory` beside the data directory.
@@ -68,7 +71,11 @@ pub(super) async fn copy_data(context: &Context, source_index: usize) -> Result<
     command.args(["--checkpoint=fast", "--no-manifest", "--no-password"]);
     // A backup with the default label is refused without a manifest.
     command.arg("--label=clonesafe member copy");
-    fill_staging_directory(context, "pg_basebackup", command).await
+    remove_path(&context.get_path(STAGING_DIRECTORY))?;
+    let maps = StagedMaps::detach(&context.get_path(""), &context.account)?;
+    (context.guard_library).guard_command(&mut command, &maps.store);
+    fill_staging_directory(context, "pg_basebackup", command).await?;
+    maps.attach_to_data(&context.account)
 }
 
 /// Stages a copy of a standby that starts at a new checkpoint of its primary. Like a copy of the
@@ -136,7 +143,10 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
         "-D",
     ]);
     command.arg(context.get_path(STAGING_DIRECTORY));
+    let maps = StagedMaps::detach(&context.get_path(""), &context.account)?;
+    (context.guard_library).guard_command(&mut command, &maps.store);
     ProcessGroup::run_command("pg_rewind", command).await?;
+    maps.attach_to_data(&context.account)?;
     // `pg_rewind` succeeds and does nothing if the diverged records changed no page on disk.
     let label_path = context.get_path(STAGING_DIRECTORY).join("backup_label");
     label_path
@@ -170,4 +180,14 @@ async fn fill_staging_directory(
     create_private_directory(&staging_directory, &context.account)?;
     command.arg("-D").arg(&staging_directory);
     ProcessGroup::run_command(program, command).await.map(drop)
+}
+
+pub(super) async fn run_in_data_directory<T: Send + 'static>(
+    context: &Context,
+    operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let directory = context.get_path(DATA_DIRECTORY);
+    let result = tokio::task::spawn_blocking(move || operation(&directory)).await;
+    let result = result.unwrap_or_else(|error| Err(error.into()));
+    result.with_path("read the files in", context.get_path(DATA_DIRECTORY))
 }

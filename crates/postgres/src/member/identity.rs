@@ -10,10 +10,11 @@ use std::path::Path;
 
 use super::context::{DATA_DIRECTORY, SEED_MARKER};
 use super::retained_wal::REPAIR_MARKER;
-use super::{file_sizes, flush_record, page_lsns, sync_failure};
+use super::{flush_record, page_lsns};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, remove_path, write_private_file};
+use crate::integrity::invalidate_maps;
 use crate::restored_settings::disable_archiving;
 
 pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
@@ -111,10 +112,9 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     // The archive can have other WAL under the names of this history's terms.
     disable_archiving(directory, account)?;
     // The consent covers files and WAL that are shorter than they were.
-    remove_path(&directory.join(file_sizes::RECORD_FILE))?;
+    invalidate_maps(&directory.join(DATA_DIRECTORY))?;
     remove_path(&directory.join(flush_record::RECORD_FILE))?;
     remove_path(&directory.join(page_lsns::RECORD_FILE))?;
-    remove_path(&directory.join(sync_failure::RECORD_FILE))?;
     remove_path(&directory.join(DATA_DIRECTORY).join(REPAIR_MARKER))?;
     let history_id = generate_secret()?;
     paths

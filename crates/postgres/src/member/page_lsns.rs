@@ -1,12 +1,13 @@
 //! Finds pages of a crashed primary that are newer than its WAL, which the periodic record of the
-//! flushed LSN can miss, and files that it has emptied or lost. Only the catalog shows whether either
-//! matters, so they are recorded before replay and judged after it.
+//! flushed LSN can miss. Only the catalog shows whether they matter, so they are recorded before replay
+//! and judged after it.
 
 use std::collections::BTreeMap;
 use std::fs;
 
+use clonesafe_page_guard::parse_relation_path;
+
 use super::context::{Context, DATA_DIRECTORY};
-use super::pages::parse_relation_path;
 use super::process_group::ProcessGroup;
 use crate::election::Position;
 use crate::error::Result;
@@ -18,9 +19,6 @@ pub(super) const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_page_lsns"
 
 /// Exists until data with orphaned pages is replaced, also if it has led a later timeline.
 const ORPHAN_MARKER: &str = "data/global/pgsql_tmp_clonesafe_orphaned_pages";
-
-/// Stands for the LSN of a file that is empty or missing, and was not.
-pub(super) const EMPTIED_FILE_LSN: u64 = u64::MAX;
 
 /// The highest LSN of each file that has a page from after the last checkpoint's start.
 pub(super) type PageLsns = BTreeMap<String, u64>;
@@ -37,7 +35,7 @@ pub(super) fn read_page_lsns(context: &Context) -> Option<(u32, PageLsns)> {
 
 #[derive(Default)]
 pub(super) struct Verdict {
-    /// Describes a relation that is in use, and that was emptied or has a page that is too new.
+    /// Describes a relation that is in use, and that has a page that is too new.
     pub(super) damage: Option<String>,
     /// Whether an unused file has pages that are too new. Another primary may give its number to a
     /// new relation, and replay would keep those pages.
@@ -46,8 +44,7 @@ pub(super) struct Verdict {
 
 /// Judges the recorded files at `position`, the end of replay.
 ///
-/// An index build or a table rewrite writes pages before it flushes their WAL, and an abort removes
-/// files before it does. Nothing reads those files.
+/// An index build or a table rewrite writes pages before it flushes their WAL. Nothing reads those files.
 pub(super) async fn judge_files(context: &Context, position: Position) -> Result<Verdict> {
     let (timeline, lsns) = read_page_lsns(context).unwrap_or_default();
     let marker_path = context.get_path(ORPHAN_MARKER);
@@ -57,26 +54,17 @@ pub(super) async fn judge_files(context: &Context, position: Position) -> Result
             continue;
         }
         if is_in_use(context, &path).await? {
-            verdict.damage = Some(match lsn {
-                EMPTIED_FILE_LSN => format!("{DATA_DIRECTORY}/{path} was empty or missing"),
-                _ => format!("{DATA_DIRECTORY}/{path} has a page that is newer than the WAL"),
-            });
+            verdict.damage = Some(format!(
+                "{DATA_DIRECTORY}/{path} has a page that is newer than the WAL"
+            ));
             break;
         }
-        if lsn != EMPTIED_FILE_LSN && !marker_path.exists() {
+        if !marker_path.exists() {
             write_private_file(&marker_path, "", &context.account)?;
         }
     }
     verdict.has_orphaned_pages = marker_path.exists();
     Ok(verdict)
-}
-
-/// Returns the emptied files of a crash on the newest `timeline`, which replay may have extended since.
-pub(super) fn read_emptied_files(context: &Context, timeline: u32) -> PageLsns {
-    let record = read_page_lsns(context).filter(|record| record.0 == timeline);
-    let mut lsns = record.unwrap_or_default().1;
-    lsns.retain(|_, lsn| *lsn == EMPTIED_FILE_LSN);
-    lsns
 }
 
 async fn is_in_use(context: &Context, path: &str) -> Result<bool> {

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
+use clonesafe_page_guard::Store;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
@@ -59,7 +60,7 @@ pub(super) struct Postmaster {
 
 impl Postmaster {
     /// Starts a standby that cannot stream. No earlier server may be running.
-    pub(super) fn start(context: &Context) -> Result<Self> {
+    pub(super) fn start(context: &Context, store: &Store) -> Result<Self> {
         fence::allow_upstream(context, None)?;
         trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
@@ -73,6 +74,9 @@ impl Postmaster {
         command.arg("-D").arg(context.get_path(DATA_DIRECTORY));
         // `ALTER SYSTEM` does not override the command line.
         command.args(list_settings(context).map(|(name, value)| format!("--{name}={value}")));
+        if !is_injected("skip_page_guard") {
+            context.guard_library.guard_server(&mut command, store);
+        }
         let child = Command::from(command)
             .stdout(Stdio::null())
             .spawn()

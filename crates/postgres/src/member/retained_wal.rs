@@ -6,8 +6,9 @@ use std::io::{self, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use clonesafe_page_guard::skip_missing;
+
 use super::context::{Context, DATA_DIRECTORY};
-use super::file_sizes::skip_missing;
 use super::flush_record::{NO_FOLLOW, read_lsn_record};
 use super::timeline::read_history;
 use super::wal_end::find_last_record;

@@ -2,7 +2,7 @@
 
 use super::context::Context;
 use super::flush_record::read_flushed_lsn;
-use super::page_lsns::{EMPTIED_FILE_LSN, read_page_lsns};
+use super::page_lsns::read_page_lsns;
 use super::process_group::ProcessGroup;
 use super::timeline::parse_lsn;
 use super::wal_files::{DUMP_PROGRAM, WalFiles};
@@ -16,7 +16,6 @@ pub(super) async fn find_wal_end(context: &Context, wal_files: &WalFiles) -> Opt
     let (page_timeline, page_lsns) = read_page_lsns(context).unwrap_or_default();
     let page_end = page_lsns
         .into_values()
-        .filter(|lsn| *lsn != EMPTIED_FILE_LSN)
         .max()
         .map(|lsn| (page_timeline, lsn));
     let ends = [read_flushed_lsn(context), page_end];

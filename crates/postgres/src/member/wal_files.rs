@@ -9,15 +9,14 @@ use std::path::{Path, PathBuf};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::ControlData;
-use super::file_sizes::run_in_data_directory;
+use super::data::run_in_data_directory;
 use super::process_group::ProcessGroup;
 use super::timeline::{format_lsn, read_history};
 use crate::election::{History, Position};
 use crate::error::{IoContext, PostgresError, Result};
 
 pub(super) const PAGE_BYTES: u64 = 8192;
-/// The offsets of `xlp_tli`, `xlp_pageaddr` and `xlp_rem_len` in a page's header.
-const PAGE_TIMELINE_OFFSET: u64 = 4;
+/// The offsets of `xlp_pageaddr` and `xlp_rem_len` in a page's header.
 pub(super) const PAGE_ADDRESS_OFFSET: u64 = 8;
 pub(super) const REMAINING_LENGTH_OFFSET: u64 = 16;
 /// Timeline and segment number in hexadecimal.
@@ -120,18 +119,6 @@ impl WalFiles {
             Ok(timelines.collect())
         };
         run_in_data_directory(context, list_lsns).await
-    }
-
-    /// Removes from `lsns` the segments that an earlier timeline wrote beyond the fork, and that were
-    /// recycled for `timeline` under the same number. Only its first segment starts with older WAL.
-    pub(super) fn exclude_abandoned_segments(&self, timeline: u32, lsns: &mut Vec<u64>) {
-        lsns.sort_unstable();
-        while let [_, .., last_lsn] = lsns[..]
-            && (self.read_bytes(timeline, last_lsn + PAGE_TIMELINE_OFFSET))
-                .is_ok_and(|bytes| u32::from_ne_bytes(bytes) < timeline)
-        {
-            lsns.pop();
-        }
     }
 
     /// Returns the error in the WAL without which the data cannot become consistent. There is no

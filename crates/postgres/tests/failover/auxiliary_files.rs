@@ -3,19 +3,14 @@
 use std::fs;
 
 use clonesafe_postgres::MEMBER_COUNT;
-use serde_json::Value;
 
 use crate::cluster::{Cluster, POLLER};
-use crate::damaged_files::query_text;
-use crate::damaged_pages::{RECORD_FILE, Scenario, zero_first_page};
+use crate::damaged_files::{query_text, read_page_versions};
+use crate::damaged_pages::{Scenario, zero_first_page};
 
 /// Waits until each member has recorded a version for the first page of the file at `path`.
 async fn wait_for_version(scenario: &Scenario, path: &str) {
-    let has_version = |index| {
-        let bytes = fs::read(scenario.cluster.get_directory(index).join(RECORD_FILE));
-        let record: Value = serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default();
-        record["page_versions"][path][0].as_u64() > Some(0)
-    };
+    let has_version = |index| read_page_versions(&scenario.cluster, index, path).first() > Some(&0);
     let have_versions = async || {
         scenario.run_checkpoints().await;
         (0..MEMBER_COUNT).all(has_version)
@@ -23,9 +18,11 @@ async fn wait_for_version(scenario: &Scenario, path: &str) {
     POLLER.wait_until("the page version", have_versions).await;
 }
 
-fn assert_no_damage(cluster: &Cluster) {
+pub fn assert_no_damage(cluster: &Cluster) {
     for log in (0..MEMBER_COUNT).map(|index| cluster.read_log(index)) {
-        let is_damaged = log.contains("is damaged") || log.contains("contradicts its table");
+        let is_damaged = ["is damaged", "is zeroed", "bytes instead of"]
+            .iter()
+            .any(|text| log.contains(text));
         assert!(!is_damaged, "a file counted as damaged: {log}");
     }
 }

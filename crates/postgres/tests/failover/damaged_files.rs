@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use clonesafe_page_guard::{Store, skip_missing};
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use tokio_postgres::Client;
@@ -32,23 +33,25 @@ pub fn invert_byte(path: PathBuf, offset: u64) {
     file.write_all_at(&[!byte[0]], offset).unwrap();
 }
 
-fn stop_members(cluster: &mut Cluster, indexes: &[usize]) {
+pub fn stop_members(cluster: &mut Cluster, indexes: &[usize]) {
     for index in indexes {
         cluster.signal_agent(*index, Signal::TERM);
         assert!(cluster.wait_for_exit(*index), "member {index} failed");
     }
 }
 
-/// Waits until each member's record of file sizes has the file at `path`, which is not empty.
+/// Returns the versions that the member `index` has recorded for the synced pages of the file at `path`.
+pub fn read_page_versions(cluster: &Cluster, index: usize, path: &str) -> Vec<u64> {
+    let store = Store::new(cluster.get_directory(index).join("data"), true);
+    let segment = store.locate_segment(path).unwrap();
+    skip_missing(segment.read_synced_versions())
+        .unwrap()
+        .unwrap_or_default()
+}
+
+/// Waits until each member has recorded a synced page of the file at `path`.
 pub async fn wait_for_size_records(cluster: &Cluster, primary: usize, path: &str) {
-    let has_record = |index| {
-        let directory = cluster.get_directory(index);
-        let text = fs::read_to_string(directory.join("data/global/pgsql_tmp_clonesafe_file_sizes"));
-        let size_text = |text: String| Some(text.split_once(&format!("\"{path}\":"))?.1.to_owned());
-        text.ok()
-            .and_then(size_text)
-            .is_some_and(|text| !text.starts_with('0'))
-    };
+    let has_record = |index| !read_page_versions(cluster, index, path).is_empty();
     let have_records = async || {
         for offset in 0..MEMBER_COUNT {
             let client = cluster

@@ -6,24 +6,28 @@ use std::path::PathBuf;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
 
 use crate::cluster::{Cluster, POLLER};
-use crate::damaged_files::{invert_byte, locate_lsn, query_text};
+use crate::damaged_files::{invert_byte, locate_lsn, query_text, read_page_versions};
 use crate::writer::{Writer, start_writing};
-
-pub const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
 
 /// A cluster under load, with a table of one page that no later WAL record changes.
 pub struct Scenario {
     pub cluster: Cluster,
-    writer: Writer,
+    pub writer: Writer,
     pub table_path: String,
 }
 
 impl Scenario {
     pub async fn start() -> (Self, [usize; MEMBER_COUNT]) {
-        let (cluster, writer, indexes) = start_writing("").await;
+        let (scenario, indexes) = Self::start_with_faults("").await;
+        scenario.wait_for_records().await;
+        (scenario, indexes)
+    }
+
+    /// No member need have written the table yet.
+    pub async fn start_with_faults(fault_names: &'static str) -> (Self, [usize; MEMBER_COUNT]) {
+        let (cluster, writer, indexes) = start_writing(fault_names).await;
         let client = cluster.connect_member(indexes[0]).await;
         let statement =
             "CREATE TABLE balance WITH (autovacuum_enabled = off) AS SELECT 1 AS amount";
@@ -35,7 +39,6 @@ impl Scenario {
             writer,
             table_path,
         };
-        scenario.wait_for_records().await;
         (scenario, indexes)
     }
 
@@ -59,13 +62,13 @@ impl Scenario {
         let read_half = |offset: usize| u32::from_ne_bytes(page[offset..][..4].try_into().unwrap());
         let lsn = u64::from(read_half(0)) << 32 | u64::from(read_half(4));
         let has_record = |index| {
-            let bytes = fs::read(self.cluster.get_directory(index).join(RECORD_FILE));
-            let record: Value =
-                serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default();
-            let versions = &record["page_versions"];
+            let read_version = |path| {
+                read_page_versions(&self.cluster, index, path)
+                    .first()
+                    .copied()
+            };
             // A hint bit's record changes the LSN on a standby too.
-            versions[&self.table_path][0].as_u64() >= Some(lsn)
-                && versions["pg_xact/0000"][0].as_u64() > Some(0)
+            read_version(&self.table_path) >= Some(lsn) && read_version("pg_xact/0000") > Some(0)
         };
         let have_records = async || {
             self.run_checkpoints().await;
@@ -356,10 +359,9 @@ async fn file_whose_abort_record_a_crash_has_lost_is_no_damage() {
     let statement = "BEGIN; CREATE TABLE aborted AS SELECT 1";
     client.batch_execute(statement).await.unwrap();
     let path = query_text(&client, "SELECT pg_relation_filepath('aborted')").await;
-    let record_path = scenario.cluster.get_directory(primary).join(RECORD_FILE);
     let is_recorded = async || {
         scenario.run_checkpoints().await;
-        fs::read_to_string(&record_path).unwrap().contains(&path)
+        !read_page_versions(&scenario.cluster, primary, &path).is_empty()
     };
     POLLER
         .wait_until("the record of the file", is_recorded)
@@ -405,37 +407,4 @@ async fn files_of_aborted_transactions_are_no_damage() {
         results.iter().all(Result::is_ok) && !log.contains("is damaged"),
         "a file counted as damaged: {log}"
     );
-}
-
-/// PostgreSQL takes a page of zeros for an unused one, and logs its first row as a new page.
-async fn insert_into_lost_page(damage_file: fn(PathBuf)) {
-    let (scenario, [primary, ..]) = Scenario::start().await;
-    let client = scenario.cluster.connect_member(primary).await;
-    // The agents stay paused, as between two rounds. Filling the buffers evicts the table's page.
-    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::STOP));
-    let eviction = "CREATE EXTENSION pg_prewarm; CREATE EXTENSION pg_buffercache;
-        CREATE UNLOGGED TABLE filler WITH (fillfactor = 10) AS
-            SELECT repeat('x', 1000) FROM generate_series(1, 10000);
-        DO $$ BEGIN
-            WHILE EXISTS (SELECT FROM pg_buffercache WHERE relfilenode = pg_relation_filenode('balance'))
-            LOOP PERFORM pg_prewarm('filler'); END LOOP;
-        END $$";
-    client.batch_execute(eviction).await.unwrap();
-    damage_file(scenario.get_table_file(primary));
-    let statement = "INSERT INTO balance VALUES (10)";
-    client.batch_execute(statement).await.unwrap();
-    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, Signal::CONT));
-    scenario.assert_amount_on_all_members("11").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "has another amount")]
-async fn known_issue_primary_overwrites_a_page_that_it_has_just_lost() {
-    insert_into_lost_page(zero_first_page).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "has another amount")]
-async fn known_issue_primary_extends_a_file_that_was_just_truncated() {
-    insert_into_lost_page(|path| fs::write(path, "").unwrap()).await;
 }

@@ -14,6 +14,7 @@ mod fork_segment;
 mod missing_position;
 mod mixed_versions;
 mod outages;
+mod page_guard;
 mod processes;
 mod rebuild;
 mod recovery;

@@ -4,11 +4,9 @@ use std::fs;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
-use serde_json::Value;
 
-use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
+use crate::cluster::{Cluster, Statuses, find_primary};
 use crate::damaged_files::{invert_byte, locate_lsn, query_text, wait_for_size_records};
-use crate::damaged_pages::RECORD_FILE;
 use crate::writer::{Writer, start_writing};
 
 /// Returns the path of the writer's table, once each member has recorded its size.
@@ -95,16 +93,7 @@ async fn damaged_member_whose_wal_continues_no_peer_blocks_the_election() {
         let statement = "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()";
         client.batch_execute(statement).await.unwrap();
     }
-    // An agent that has not yet searched those segments starts a new record.
-    let record_path = cluster.get_directory(primary).join(RECORD_FILE);
-    let is_recorded = async || {
-        let query = "SELECT (redo_lsn - '0/0')::text FROM pg_control_checkpoint()";
-        let redo_lsn = query_text(&client, query).await;
-        let record: Value = serde_json::from_slice(&fs::read(&record_path).unwrap()).unwrap();
-        record["redo_lsn"].as_u64() == redo_lsn.parse().ok() && record["sizes"][&path].is_u64()
-    };
     client.batch_execute("CHECKPOINT").await.unwrap();
-    POLLER.wait_until("the file sizes", is_recorded).await;
     writer.wait_for_writes().await;
     restart_with_damage(&mut cluster, [primary, old, behind], &path);
     cluster

@@ -39,8 +39,7 @@ async fn new_copy_starts_before_its_pages_are_read() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the start waited for every page")]
-async fn known_issue_restarted_member_streams_only_after_it_has_read_every_page() {
+async fn restarted_member_starts_before_its_pages_are_read() {
     let cluster = Cluster::start("").await;
     let [primary, standby, _] = cluster.wait_until_healthy().await;
     wait_for_size_records(&cluster, primary, "global/1262").await;

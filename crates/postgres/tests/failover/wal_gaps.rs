@@ -8,8 +8,7 @@ use rustix::process::Signal;
 use tokio_postgres::Client;
 
 use crate::cluster::{Cluster, POLLER, find_primary};
-use crate::damaged_files::{query_text, wait_for_size_records};
-use crate::damaged_pages::RECORD_FILE;
+use crate::damaged_files::{query_text, read_page_versions, wait_for_size_records};
 use crate::writer::start_writing;
 
 const SEGMENT_BYTES: u64 = 2 << 20;
@@ -86,11 +85,10 @@ async fn segments_of_an_abandoned_timeline_hide_no_record_of_a_drop() {
     client.batch_execute("DROP TABLE balance").await.unwrap();
     let is_explained = async || {
         let _ = client.batch_execute("CHECKPOINT").await;
-        let record = fs::read_to_string(directory.join(RECORD_FILE)).unwrap_or_default();
         let log = cluster.read_log(primary);
         let has_failed = log.contains("is damaged") || log.contains("cannot check the data files");
         assert!(!has_failed, "the file check failed on intact data");
-        !record.contains(&format!("\"{table_path}\""))
+        read_page_versions(&cluster, primary, &table_path).is_empty()
     };
     POLLER.wait_until("the next record", is_explained).await;
 }

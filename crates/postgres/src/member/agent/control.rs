@@ -32,16 +32,12 @@ impl Agent<'_> {
         wal_end: Option<WalEnd>,
     ) -> Result<Action> {
         let (context, reports) = (self.context, self.report.subscribe());
-        self.postmaster = Some(Postmaster::start(context)?);
+        let store = &self.integrity.get_checker().store;
+        self.postmaster = Some(Postmaster::start(context, store)?);
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
             action = self.control_server(wal_files, wal_end) => action,
-            finding = monitor => {
-                if let Some(description) = self.integrity.record_finding(finding) {
-                    self.condition = DataCondition::Damaged(description);
-                }
-                Ok(Action::Restart)
-            }
+            () = monitor => Ok(Action::Restart),
             () = record_flushed_lsn(context, reports) => Ok(Action::Restart),
         }
     }
@@ -74,7 +70,7 @@ impl Agent<'_> {
             } else {
                 self.probe.read_state(self.context, wal_files).await
             };
-            let unreadable_page = self.integrity.inspect_state(&mut state);
+            let unreadable_page = self.integrity.inspect_state(&mut state).await;
             self.elector
                 .set_has_unreadable_page(unreadable_page.is_some());
             self.condition = unreadable_page.map_or(DataCondition::Usable, |page| {

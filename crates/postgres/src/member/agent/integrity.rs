@@ -1,100 +1,138 @@
 //! Connects the checks of the data files to the life cycle of the server.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use crate::election::ServerState;
+use clonesafe_page_guard::Store;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::election::{Position, ServerState};
 use crate::error::Result;
-use crate::member::context::Context;
+use crate::integrity::{Checker, UnreadablePage};
+use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::control_data::ControlData;
-use crate::member::file_check::FileCheck;
-use crate::member::file_monitor::{FileMonitor, Finding};
 use crate::member::identity::is_seed;
-use crate::member::page_lsns::{read_emptied_files, record_page_lsns};
-use crate::member::sync_failure::has_lost_writes;
+use crate::member::page_lsns::record_page_lsns;
+use crate::member::process_group::ProcessGroup;
 use crate::member::timeline::trim_history_files;
 use crate::member::wal_files::WalFiles;
 
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// The default of `checkpoint_timeout`.
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(300);
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct Integrity {
-    /// Exists from a successful check until the end of the incarnation.
-    monitor: Option<Arc<FileMonitor>>,
-    /// The redo LSN from before a failed sync, until its writes are replayed or the data is replaced.
-    sync_failure_lsn: Option<u64>,
-    /// Whether a server has found an unreadable page in this data, which a rewind does not repair.
-    had_unreadable_page: bool,
+    checker: Option<Checker>,
+    /// The server's position, if the files' sizes were checked after it was first seen.
+    checked_position: Option<Position>,
+    /// The last unreadable page that outlasted a checkpoint.
+    confirmed_page: Arc<Mutex<Option<UnreadablePage>>>,
 }
 
 impl Integrity {
-    /// Reads all pages before the server starts, and describes their damage, if there is any.
+    /// Prepares the page maps for a start of the server, and describes the damage, if there is any.
     pub(super) async fn check_stopped_server(
         &mut self,
         context: &Context,
         control_data: ControlData,
     ) -> Result<Option<String>> {
-        if has_lost_writes(context, control_data.redo_lsn, self.sync_failure_lsn)? {
-            return Ok(Some("a checkpoint has followed a failed write".to_owned()));
-        }
-        self.sync_failure_lsn = None;
         let timeline = trim_history_files(context)?;
         // The operator's consent covers a seed's lost WAL, and a backup's WAL is still to be replayed.
         let has_crashed = control_data.is_crashed_primary
             && !is_seed(&context.get_path(""))
             && !WalFiles::new(context, &control_data).is_backup(&control_data);
-        let emptied_files = read_emptied_files(context, timeline);
-        let (mut check, damage) =
-            FileCheck::check_stopped_server(context, control_data, has_crashed, emptied_files)
-                .await?;
-        check.has_torn_pages &= !self.had_unreadable_page;
+        let store = Store::new(context.get_path(DATA_DIRECTORY), control_data.has_checksums);
+        let checker = Checker::new(store, control_data.redo_lsn, self.checker.take());
+        self.checked_position = None;
+        let checker = self.checker.insert(checker);
+        let inspection =
+            (checker.check_stopped_server(context.account.clone(), has_crashed)).await?;
         if has_crashed {
-            record_page_lsns(context, timeline, &std::mem::take(&mut check.page_lsns))?;
+            record_page_lsns(context, timeline, &inspection.page_lsns)?;
         }
-        self.monitor = Some(Arc::new(FileMonitor::new(check)));
-        Ok(damage)
+        Ok(inspection.damage)
     }
 
-    /// Returns a future that completes once the server must stop.
+    pub(super) fn get_checker(&self) -> &Checker {
+        self.checker.as_ref().expect("the files were checked")
+    }
+
+    /// Returns a future that completes once the server must restart.
     pub(super) fn monitor_server<'a>(
         &self,
         context: &'a Context,
-    ) -> impl Future<Output = Finding> + use<'a> {
-        let monitor = self.monitor.clone().expect("the files were checked");
-        async move { monitor.monitor_files(context).await }
-    }
-
-    /// Returns the description of the damage, if `finding` is one.
-    pub(super) fn record_finding(&mut self, finding: Finding) -> Option<String> {
-        match finding {
-            Finding::Damage(description) => return Some(description),
-            Finding::StaleMap => {}
-            Finding::SyncFailure { redo_lsn } => self.sync_failure_lsn = Some(redo_lsn),
-        }
-        None
-    }
-
-    /// Runs before each step of the elector. Removes a position from `state` until the files were
-    /// checked after it, and describes a page that PostgreSQL would refuse to read.
-    pub(super) fn inspect_state(&mut self, state: &mut ServerState) -> Option<String> {
-        let monitor = self.monitor.as_ref()?;
-        monitor.withhold_position(state);
-        let unreadable_page = monitor.get_unreadable_page();
-        self.had_unreadable_page |= unreadable_page.is_some();
-        unreadable_page
-    }
-
-    pub(super) fn end_incarnation(&mut self) {
-        self.monitor = None;
-    }
-
-    /// Runs after the agent's shutdown has stopped the server.
-    pub(super) async fn record_shutdown(&self, context: &Context) {
-        if let Some(monitor) = &self.monitor {
-            monitor.record_final_state(context).await;
+    ) -> impl Future<Output = ()> + use<'a> {
+        let (checker, confirmed_page) = (self.get_checker().clone(), self.confirmed_page.clone());
+        async move {
+            let run_rounds = async {
+                while !checker.find_damage(true).await {
+                    sleep(ROUND_INTERVAL).await;
+                }
+            };
+            let confirm_pages = async {
+                loop {
+                    let page = checker.get_unreadable_page();
+                    if page.is_some() && page != *confirmed_page.lock() {
+                        write_replayed_pages(context).await;
+                        checker.reread_unreadable_page().await;
+                    }
+                    *confirmed_page.lock() = page;
+                    sleep(ROUND_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                () = run_rounds => {}
+                () = confirm_pages => {}
+            }
         }
     }
 
-    /// Runs after rewound or copied data was installed.
-    pub(super) fn record_replacement(&mut self, is_rewound: bool) {
-        self.had_unreadable_page &= is_rewound;
-        self.sync_failure_lsn = None;
+    /// Runs before each step of the elector. Removes a position from `state` if a file is short, so that
+    /// the member is not elected with it, and describes a page that PostgreSQL would refuse to read.
+    pub(super) async fn inspect_state(&mut self, state: &mut ServerState) -> Option<String> {
+        let checked_position = self.checked_position.take();
+        if let ServerState::Standby(standby) = state {
+            let is_new = standby.position.is_some() && standby.position != checked_position;
+            if is_new && self.get_checker().find_damage(false).await {
+                standby.position = None;
+            }
+            self.checked_position = standby.position;
+        }
+        let page = self.get_checker().get_unreadable_page()?;
+        let is_confirmed = self.confirmed_page.lock().as_ref() == Some(&page);
+        is_confirmed.then(|| format!("page {} of {}", page.index, page.path))
+    }
+}
+
+/// Returns once a checkpoint has written the pages that replay has repaired in the server's buffers, such
+/// as those that a power loss or a base backup tore. A standby's checkpoint needs one of its primary.
+async fn write_replayed_pages(context: &Context) {
+    let run_statement = async |member_index, statement: &str| {
+        let mut command = context.create_client_command("psql", member_index);
+        command.args(["-XAt", "--command", statement]);
+        let output = timeout(
+            STATEMENT_TIMEOUT,
+            ProcessGroup::run_command("psql", command),
+        )
+        .await;
+        Some(output.ok()?.ok()?.trim().to_owned())
+    };
+    let own_index = context.member_index;
+    let query = loop {
+        match run_statement(own_index, "SELECT pg_last_wal_replay_lsn()").await {
+            Some(lsn) => break format!("SELECT redo_lsn >= '{lsn}' FROM pg_control_checkpoint()"),
+            None => sleep(ROUND_INTERVAL).await,
+        }
+    };
+    let mut delay = ROUND_INTERVAL;
+    while run_statement(own_index, &query).await.as_deref() != Some("t") {
+        for index in context.list_peer_indexes().into_iter().chain([own_index]) {
+            run_statement(index, "CHECKPOINT").await;
+        }
+        sleep(delay).await;
+        delay = MAX_CHECKPOINT_DELAY.min(delay * 2);
     }
 }

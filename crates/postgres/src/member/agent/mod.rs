@@ -142,6 +142,5 @@ impl<'a> Agent<'a> {
             postmaster.send_signal(Signal::CONT);
             postmaster.stop_server(SHUTDOWN_GRACE_PERIOD).await;
         }
-        self.integrity.record_shutdown(self.context).await;
     }
 }

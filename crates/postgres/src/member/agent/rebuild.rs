@@ -28,7 +28,6 @@ impl Agent<'_> {
             self.condition = DataCondition::Usable;
         }
         self.publish_report();
-        self.integrity.end_incarnation();
         self.copied_primary = None;
         if let Some(postmaster) = &mut self.postmaster {
             let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
@@ -87,7 +86,6 @@ impl Agent<'_> {
             data::install_staged_data(context, self.condition.is_damaged() || is_repair).await?;
             (self.start_failure_count, self.has_new_data) = (0, true);
             self.condition = DataCondition::Usable;
-            self.integrity.record_replacement(is_rewound);
             if is_rewound {
                 self.elector.record_rewind(source);
             } else if !is_repair {

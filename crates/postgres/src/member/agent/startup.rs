@@ -81,6 +81,8 @@ impl Agent<'_> {
                 return Err(error);
             }
         };
+        // A copy's maps describe what the source sent, so another copy does help.
+        self.has_new_data &= damage.is_none();
         if damage.is_none() && is_broken {
             damage = find_wal_damage(context).await;
         }

@@ -1,0 +1,27 @@
+//! Checks each page that PostgreSQL reads against the version that it last wrote.
+//!
+//! PostgreSQL takes a short file for a small table, a page of zeros for an unused one, and an old page
+//! for the current one. No checksum covers those, and a primary's next change to such a page replaces
+//! the intact copies on its standbys. So each segment file has a *map* with its pages' versions.
+//!
+//! Built as a shared library, this crate keeps the maps current inside PostgreSQL's processes. A
+//! member's agent links it to check and build them. See journal/decisions/page-guard.md.
+
+mod error;
+mod layout;
+mod map;
+mod page;
+#[doc(hidden)]
+pub mod preload;
+mod recovery;
+mod scan;
+mod segment;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub use error::{GuardError, skip_missing};
+pub use layout::{MAP_DIRECTORY, VALIDITY_MARKER, parse_relation_path};
+pub use page::PAGE_BYTES;
+pub use segment::Segment;
+pub use store::Store;

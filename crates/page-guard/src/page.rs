@@ -1,0 +1,89 @@
+//! A page's version and checksum.
+
+pub const PAGE_BYTES: usize = 8192;
+pub(crate) type Page = [u8; PAGE_BYTES];
+
+/// Marks a map entry whose page may be older until replay has restored it. Every version is even.
+pub(crate) const SUSPENDED_FLAG: u64 = 1;
+const HASH_PAGE_ID: u16 = 0xFF80;
+/// The initial values of the 32 lanes of PostgreSQL's page checksum.
+const CHECKSUM_SEEDS: [u32; 32] = [
+    0x5B1F36E9, 0xB8525960, 0x02AB50AA, 0x1DE66D2A, 0x79FF467A, 0x9BB9F8A3, 0x217E7CD2, 0x83E13D2C,
+    0xF8D4474F, 0xE39EB970, 0x42C6AE16, 0x993216FA, 0x7B093B5D, 0x98DAFF3C, 0xF718902A, 0x0B1C9CDB,
+    0xE58F764B, 0x187636BC, 0x5D7B3BB1, 0xE73DE7DE, 0x92BEC979, 0xCCA6C0B2, 0x304A0979, 0x85AA43D4,
+    0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756,
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Versioning {
+    /// A table or index page must have at least the LSN of its last write.
+    Lsn,
+    /// A commit log, multixact or visibility map page changes without a new LSN, and must have the
+    /// hash of its last write.
+    Hash,
+}
+
+impl Versioning {
+    pub(crate) fn compute_version(self, page: &Page) -> u64 {
+        let version = match self {
+            // A hash index writes an unused page at its new end before it flushes that WAL record.
+            Self::Lsn if is_unused_hash_page(page) => 0,
+            // The upper half comes first.
+            Self::Lsn => u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32),
+            Self::Hash => hash_words(mix_lanes(page).map(u64::from)) | 2,
+        };
+        version & !SUSPENDED_FLAG
+    }
+
+    /// Returns whether a page with `version` satisfies the map's `entry`.
+    pub(crate) fn is_acceptable(self, entry: u64, version: u64) -> bool {
+        match self {
+            Self::Lsn => version >= get_enforced_version(entry),
+            Self::Hash => entry == 0 || entry == version,
+        }
+    }
+}
+
+/// Returns 0 if `entry` accepts any page.
+pub(crate) fn get_enforced_version(entry: u64) -> u64 {
+    if entry & SUSPENDED_FLAG == 0 {
+        entry
+    } else {
+        0
+    }
+}
+
+/// FNV-1a over words.
+pub(crate) fn hash_words(words: impl IntoIterator<Item = u64>) -> u64 {
+    let add_word = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x100_0000_01B3);
+    words.into_iter().fold(0xCBF2_9CE4_8422_2325, add_word)
+}
+
+/// Returns whether a server with data checksums accepts `page` as its relation's `block`.
+pub(crate) fn has_valid_checksum(page: &Page, block: u64) -> bool {
+    let mut bytes = *page;
+    bytes[8..10].fill(0);
+    let sum = (mix_lanes(&bytes).iter()).fold(block, |sum, lane| sum ^ u64::from(*lane));
+    sum % 65_535 + 1 == u64::from(read_word(page, 8)) || *page == [0; PAGE_BYTES]
+}
+
+fn mix_lanes(page: &Page) -> [u32; 32] {
+    let mut lanes = CHECKSUM_SEEDS;
+    // Two rows of zeros spread the last row's bits.
+    for row in page.as_chunks::<128>().0.iter().chain(&[[0; 128]; 2]) {
+        for (lane, word) in lanes.iter_mut().zip(row.as_chunks().0) {
+            let mixed = *lane ^ u32::from_le_bytes(*word);
+            *lane = mixed.wrapping_mul(16_777_619) ^ (mixed >> 17);
+        }
+    }
+    lanes
+}
+
+fn is_unused_hash_page(page: &Page) -> bool {
+    // `pd_special`, and the special space's `hasho_flag` and `hasho_page_id`.
+    [16, 8188, 8190].map(|offset| read_word(page, offset)) == [8176, 0, HASH_PAGE_ID]
+}
+
+fn read_word(page: &Page, offset: usize) -> u16 {
+    u16::from_le_bytes([page[offset], page[offset + 1]])
+}

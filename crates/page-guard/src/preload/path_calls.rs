@@ -1,0 +1,62 @@
+//! The functions that take a path.
+
+use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::io;
+use std::ptr::{NonNull, null_mut};
+
+use super::descriptors::set_descriptor;
+use super::{check_result, get_guard, locate_segment, make_path_relative, run_guarded};
+use crate::layout::{VALIDITY_MARKER, is_guarded_directory};
+
+const O_TRUNC: c_int = 0o1000;
+
+// On x86-64, the variadic `mode` is passed like a fixed parameter.
+replace_function!([open, open64](path: *const c_char, flags: c_int, mode: c_uint) -> c_int, |original| {
+    let Some(segment) = locate_segment(path) else {
+        return original(path, flags, mode);
+    };
+    run_guarded(-1, |_| {
+        // PostgreSQL takes a missing segment for the end of its relation, or creates it again.
+        segment.check_size()?;
+        let open_file = || check_result(original(path, flags, mode));
+        let number = match flags & O_TRUNC {
+            0 => open_file()?,
+            _ => segment.truncate_file(0, open_file)?,
+        };
+        set_descriptor(number, Some(segment));
+        Ok(number)
+    })
+});
+
+replace_function!([truncate, truncate64](path: *const c_char, size: usize) -> c_int, |original| {
+    let Some(segment) = locate_segment(path) else {
+        return original(path, size);
+    };
+    run_guarded(-1, |_| Ok(segment.truncate_file(size, || check_result(original(path, size)))?))
+});
+
+replace_function!([unlink](path: *const c_char) -> c_int, |original| {
+    let Some(segment) = locate_segment(path) else {
+        return original(path);
+    };
+    run_guarded(-1, |_| Ok(segment.remove_file().map(|()| 0)?))
+});
+
+replace_function!([rmdir](path: *const c_char) -> c_int, |original| {
+    let is_server = get_guard().is_some_and(|guard| guard.is_server);
+    match is_server && make_path_relative(path) == Some(VALIDITY_MARKER) {
+        true => 0,
+        false => original(path),
+    }
+});
+
+// A base backup, a rewind and the copy of a database would omit a file that is missing from a listing.
+replace_function!([opendir](path: *const c_char) -> *mut c_void, |original| {
+    let Some(directory) = make_path_relative(path).filter(|path| is_guarded_directory(path)) else {
+        return original(path);
+    };
+    run_guarded(null_mut(), |guard| {
+        guard.store.check_sizes(&format!("{directory}/"))?;
+        Ok(NonNull::new(original(path)).ok_or_else(io::Error::last_os_error)?.as_ptr())
+    })
+});

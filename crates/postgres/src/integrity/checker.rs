@@ -1,0 +1,213 @@
+//! Finds the damage that no read of the server has met, before the other copies of that data are needed.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clonesafe_faults::is_injected;
+use clonesafe_page_guard::{GuardError, Segment, Store};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::maps::{Inspection, has_valid_maps, is_unlogged, recover_maps, repair_damage};
+use crate::account::Account;
+use crate::error::Result;
+use crate::files::remove_path;
+
+/// Each round reads at most 16 MiB.
+const PAGES_PER_ROUND: usize = 2048;
+/// The pause after a pass over all pages is this multiple of its duration.
+const PAUSE_FACTOR: u32 = 9;
+const MAX_PAUSE: Duration = Duration::from_secs(3600);
+
+/// A page that fails its checksum or its read, so that PostgreSQL refuses it too.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct UnreadablePage {
+    pub(crate) path: String,
+    pub(crate) index: usize,
+}
+
+/// One read of every page, smallest files first.
+struct Pass {
+    /// The last segment is read next, from `next_index`.
+    segments: Vec<Segment>,
+    next_index: usize,
+    /// In the future during the pause before the pass.
+    start_time: Instant,
+}
+
+/// Outlasts the runs of a server, so that restarts keep no file from being read.
+#[derive(Clone)]
+pub(crate) struct Checker {
+    pub(crate) store: Store,
+    /// Where the server's replay began.
+    redo_lsn: u64,
+    pass: Arc<Mutex<Pass>>,
+    unreadable_page: Arc<Mutex<Option<UnreadablePage>>>,
+}
+
+impl Checker {
+    /// Continues the pass of `previous`.
+    pub(crate) fn new(store: Store, redo_lsn: u64, previous: Option<Self>) -> Self {
+        if let Some(previous) = previous {
+            return Self {
+                store,
+                redo_lsn,
+                ..previous
+            };
+        }
+        let pass = Pass {
+            segments: Vec::new(),
+            next_index: 0,
+            start_time: Instant::now(),
+        };
+        Self {
+            store,
+            redo_lsn,
+            pass: Arc::new(pass.into()),
+            unreadable_page: Arc::default(),
+        }
+    }
+
+    /// Prepares the maps for a start, and runs one round. `has_crashed` applies only to a primary.
+    pub(crate) async fn check_stopped_server(
+        &self,
+        account: Account,
+        has_crashed: bool,
+    ) -> Result<Inspection> {
+        let cancellation = CancellationToken::new();
+        let _cancellation_guard = cancellation.clone().drop_guard();
+        let check = move |checker: &Self| {
+            // The lock awaits the last round of the previous server.
+            let (store, mut pass) = (&checker.store, checker.pass.lock());
+            let mut inspection = recover_maps(
+                store,
+                &account,
+                checker.redo_lsn,
+                has_crashed,
+                &cancellation,
+            )?;
+            pass.start_time = pass.start_time.min(Instant::now());
+            while inspection.damage.is_none()
+                && !cancellation.is_cancelled()
+                && let Err(error) = checker.scan_pages(&mut pass)
+            {
+                report_damage(store, &error);
+                inspection.damage = repair_damage(store, error)?;
+            }
+            if inspection.damage.is_none() && !cancellation.is_cancelled() {
+                remove_path(&store.get_report_path())?;
+            }
+            Ok(inspection)
+        };
+        self.run_blocking(check).await
+    }
+
+    /// Checks the size of every file of a running server and, if `reads_pages`, the next pages. Returns
+    /// whether the server must stop. Only [`Self::check_stopped_server`] then declares the data damaged,
+    /// because replay may restore the page.
+    pub(crate) async fn find_damage(&self, reads_pages: bool) -> bool {
+        let check = move |checker: &Self| {
+            if is_injected("skip_page_guard") {
+                return false;
+            }
+            if !has_valid_maps(&checker.store) {
+                tracing::error!("the server runs without the page guard, or its maps were removed");
+                return true;
+            }
+            let result = checker
+                .store
+                .check_sizes("")
+                .and_then(|()| match reads_pages {
+                    true => checker.scan_pages(&mut checker.pass.lock()),
+                    false => Ok(()),
+                });
+            result.is_err_and(|error| report_damage(&checker.store, &error))
+        };
+        self.run_blocking(check).await
+    }
+
+    pub(crate) fn get_unreadable_page(&self) -> Option<UnreadablePage> {
+        self.unreadable_page.lock().clone()
+    }
+
+    /// Forgets the unreadable page if it has become readable. The next round reports any error.
+    pub(crate) async fn reread_unreadable_page(&self) {
+        if let Some(page) = self.get_unreadable_page() {
+            let _ = self
+                .run_blocking(|checker| checker.update_unreadable_page(page))
+                .await;
+        }
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let checker = self.clone();
+        let task = tokio::task::spawn_blocking(move || operation(&checker));
+        task.await.expect("a check does not panic")
+    }
+
+    fn scan_pages(&self, pass: &mut Pass) -> std::result::Result<(), GuardError> {
+        if let Some(page) = self.get_unreadable_page() {
+            self.update_unreadable_page(page)?;
+        }
+        if pass.start_time > Instant::now() {
+            return Ok(());
+        }
+        if pass.segments.is_empty() {
+            pass.segments = self.store.list_mapped_segments()?;
+            (pass.segments).sort_by_cached_key(|segment| Reverse(segment.count_pages().ok()));
+        }
+        let mut page_budget = PAGES_PER_ROUND;
+        // After an error, the pass continues with the next segment.
+        while let Some(segment) = pass.segments.pop() {
+            let first_index = std::mem::take(&mut pass.next_index);
+            if is_unlogged(&segment) {
+                continue;
+            }
+            let page_count = page_budget.min(segment.count_pages()?.saturating_sub(first_index));
+            let indexes = first_index..first_index + page_count;
+            if let Some(index) = segment.scan_pages(indexes.clone(), self.redo_lsn)?
+                && self.get_unreadable_page().is_none()
+            {
+                let path = segment.path.clone();
+                self.update_unreadable_page(UnreadablePage { path, index })?;
+            }
+            page_budget -= page_count;
+            if page_budget == 0 {
+                pass.next_index = indexes.end;
+                pass.segments.push(segment);
+                return Ok(());
+            }
+        }
+        pass.start_time = Instant::now() + MAX_PAUSE.min(pass.start_time.elapsed() * PAUSE_FACTOR);
+        Ok(())
+    }
+
+    /// Reads `page` again, because a read beside a write can return parts of both versions.
+    fn update_unreadable_page(&self, page: UnreadablePage) -> std::result::Result<(), GuardError> {
+        let segment = self
+            .store
+            .locate_segment(&page.path)
+            .expect("a guarded path");
+        let index = segment.scan_pages(page.index..page.index + 1, self.redo_lsn)?;
+        *self.unreadable_page.lock() = index.map(|_| page);
+        Ok(())
+    }
+}
+
+/// Returns whether `error` is damage. A check that fails is no evidence, and must not block an election.
+fn report_damage(store: &Store, error: &GuardError) -> bool {
+    match error {
+        GuardError::Damage { path, description } => {
+            tracing::warn!("{description}");
+            if let Err(error) = store.write_report(path) {
+                tracing::warn!(%error, "cannot record the path of the damaged file");
+            }
+        }
+        GuardError::Io(error) => tracing::warn!(%error, "cannot check the data files"),
+    }
+    matches!(error, GuardError::Damage { .. })
+}

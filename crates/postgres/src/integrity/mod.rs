@@ -1,0 +1,9 @@
+//! The agent's side of the page guard: it preloads the library, and builds and checks the maps.
+
+mod checker;
+mod library;
+mod maps;
+
+pub(crate) use checker::{Checker, UnreadablePage};
+pub(crate) use library::GuardLibrary;
+pub(crate) use maps::{StagedMaps, invalidate_maps};

@@ -1,0 +1,292 @@
+//! Damage that a server meets before its agent does, and the life cycle of the page maps.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use clonesafe_postgres::{MEMBER_COUNT, find_postgres_directory};
+use rustix::process::Signal;
+use tokio_postgres::Client;
+
+use crate::auxiliary_files::assert_no_damage;
+use crate::cluster::POLLER;
+use crate::damaged_files::stop_members;
+use crate::damaged_pages::{Scenario, zero_first_page};
+
+const DAMAGE_FUNCTIONS: [fn(PathBuf); 3] = [zero_first_page, truncate_file, |path| {
+    fs::remove_file(path).unwrap()
+}];
+
+fn truncate_file(path: PathBuf) {
+    fs::write(path, "").unwrap();
+}
+
+/// Unlike `fs::write`, it never shortens the file.
+pub fn overwrite_file(path: &Path, contents: &[u8]) {
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(contents, 0).unwrap();
+}
+
+fn signal_agents(scenario: &Scenario, signal: Signal) {
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.signal_agent(index, signal));
+}
+
+fn create_command(scenario: &Scenario, program: &str) -> Command {
+    let directory = find_postgres_directory(&scenario.cluster.get_directory(0).join("data"));
+    Command::new(directory.unwrap().join(program))
+}
+
+/// Returns whether a base backup of the member `index` succeeds.
+fn run_base_backup(scenario: &Scenario, index: usize) -> bool {
+    let mut command = create_command(scenario, "pg_basebackup");
+    command.args([
+        "--target=blackhole",
+        "--wal-method=none",
+        "--checkpoint=fast",
+        "--dbname",
+    ]);
+    command.arg(scenario.cluster.config.format_member_url(index));
+    command.status().unwrap().success()
+}
+
+/// Creates a table that is larger than the buffers.
+pub async fn prepare_eviction(scenario: &Scenario, client: &Client) {
+    let statement = "CREATE EXTENSION pg_prewarm; CREATE EXTENSION pg_buffercache;
+        CREATE TABLE filler WITH (fillfactor = 10, autovacuum_enabled = off) AS
+            SELECT repeat('x', 500) FROM generate_series(1, 10000)";
+    client.batch_execute(statement).await.unwrap();
+    scenario.assert_amount_on_all_members("1").await;
+}
+
+pub async fn evict_table(client: &Client) {
+    let statement = "DO $$ BEGIN
+        WHILE EXISTS (SELECT FROM pg_buffercache WHERE relfilenode = pg_relation_filenode('balance'))
+        LOOP PERFORM pg_prewarm('filler'); END LOOP;
+    END $$";
+    client.batch_execute(statement).await.unwrap();
+}
+
+/// PostgreSQL logs a row in a page of zeros as a new page, and one in an old page with that page's image.
+/// `damage_file` also gets the file's contents from before the last checkpoint.
+async fn insert_into_lost_page(fault_names: &'static str, damage_file: fn(PathBuf, &[u8])) {
+    let (scenario, [primary, ..]) = Scenario::start_with_faults(fault_names).await;
+    let client = scenario.cluster.connect_member(primary).await;
+    prepare_eviction(&scenario, &client).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    let old_contents = fs::read(scenario.get_table_file(primary)).unwrap();
+    // The agents stay paused, as between two rounds.
+    signal_agents(&scenario, Signal::STOP);
+    for statement in ["INSERT INTO balance VALUES (100)", "CHECKPOINT"] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    evict_table(&client).await;
+    damage_file(scenario.get_table_file(primary), &old_contents);
+    let statement = "INSERT INTO balance VALUES (10)";
+    let result = client.batch_execute(statement).await;
+    signal_agents(&scenario, Signal::CONT);
+    if result.is_err() {
+        scenario.wait_for_log(primary, "is damaged").await;
+        let [successor, ..] = scenario.cluster.wait_until_healthy().await;
+        let client = scenario.cluster.connect_member(successor).await;
+        client.batch_execute(statement).await.unwrap();
+    }
+    scenario.assert_amount_on_all_members("111").await;
+    scenario.assert_damage_is_kept(primary);
+}
+
+#[tokio::test]
+async fn primary_overwrites_no_page_that_was_just_zeroed() {
+    insert_into_lost_page("", |path, _| zero_first_page(path)).await;
+}
+
+#[tokio::test]
+async fn primary_overwrites_no_page_that_has_just_reverted() {
+    insert_into_lost_page("", |path, contents| overwrite_file(&path, contents)).await;
+}
+
+#[tokio::test]
+async fn primary_extends_no_file_that_was_just_truncated() {
+    insert_into_lost_page("", |path, _| truncate_file(path)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "has another amount")]
+async fn rows_of_a_zeroed_page_are_lost_without_the_guard() {
+    insert_into_lost_page("skip_page_guard", |path, _| zero_first_page(path)).await;
+}
+
+/// Damages the primary's table in each way, and asserts that `copy_files` then fails.
+async fn assert_refused_copy(copy_files: impl AsyncFn(&Scenario, usize) -> bool) {
+    let (scenario, _) = Scenario::start().await;
+    for damage_file in DAMAGE_FUNCTIONS {
+        let [primary, ..] = scenario.cluster.wait_until_healthy().await;
+        assert!(
+            copy_files(&scenario, primary).await,
+            "intact files were refused"
+        );
+        let log_offset = scenario.cluster.read_log(primary).len();
+        signal_agents(&scenario, Signal::STOP);
+        damage_file(scenario.get_table_file(primary));
+        assert!(
+            !copy_files(&scenario, primary).await,
+            "a damaged file was copied"
+        );
+        signal_agents(&scenario, Signal::CONT);
+        let is_damaged =
+            async || scenario.cluster.read_log(primary)[log_offset..].contains("is damaged");
+        POLLER.wait_until("the report of damage", is_damaged).await;
+        scenario.assert_amount_on_all_members("1").await;
+    }
+}
+
+#[tokio::test]
+async fn base_backup_copies_no_damaged_file() {
+    assert_refused_copy(async |scenario, primary| run_base_backup(scenario, primary)).await;
+}
+
+/// `pg_rewind` lists and reads its source's files with these functions.
+#[tokio::test]
+async fn source_of_a_rewind_supplies_no_damaged_file() {
+    assert_refused_copy(async |scenario, primary| {
+        let (directory, name) = scenario.table_path.rsplit_once('/').unwrap();
+        let query = format!(
+            "SELECT pg_read_binary_file('{directory}/' || name, 0, 8192, true)
+             FROM pg_ls_dir('{directory}', true, false) AS name WHERE name = '{name}'"
+        );
+        let client = scenario.cluster.connect_member(primary).await;
+        client.batch_execute(&query).await.is_ok()
+    })
+    .await;
+}
+
+/// Starts the stopped member `index`, whose data needs `operation`, and checks the resulting maps.
+async fn assert_maps_after(mut scenario: Scenario, index: usize, operation: &str) {
+    let log_offset = scenario.cluster.read_log(index).len();
+    scenario.cluster.start_member(index);
+    scenario.assert_amount_on_all_members("1").await;
+    let log = scenario.cluster.read_log(index).split_off(log_offset);
+    assert!(log.contains(operation), "{log}");
+    assert!(
+        !log.contains("reading every page") && !log.contains("cannot rewind"),
+        "{log}"
+    );
+    assert_no_damage(&scenario.cluster);
+    assert_zeroed_page_is_found(scenario, index).await;
+}
+
+async fn assert_zeroed_page_is_found(mut scenario: Scenario, index: usize) {
+    scenario.cluster.kill_member(index);
+    zero_first_page(scenario.get_table_file(index));
+    scenario.cluster.start_member(index);
+    scenario.assert_amount_on_all_members("1").await;
+    scenario.assert_damage_is_kept(index);
+}
+
+#[tokio::test]
+async fn copied_pages_are_guarded_without_a_scan() {
+    let (mut scenario, [_, standby, _]) = Scenario::start().await;
+    scenario.cluster.kill_member(standby);
+    fs::remove_dir_all(scenario.cluster.get_directory(standby)).unwrap();
+    assert_maps_after(scenario, standby, "copying the data").await;
+}
+
+#[tokio::test]
+async fn rewind_that_shortens_and_removes_files_keeps_the_maps_valid() {
+    let (mut scenario, [former, first, second]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(former).await;
+    signal_agents(&scenario, Signal::STOP);
+    for standby in [first, second] {
+        scenario.cluster.isolate_standby(standby, former).await;
+    }
+    let statement = "SET synchronous_commit = local; CREATE TABLE unreplicated AS SELECT 1;
+        INSERT INTO rows SELECT generate_series(-5000, -1); CHECKPOINT";
+    client.batch_execute(statement).await.unwrap();
+    scenario.cluster.kill_member(former);
+    for standby in [first, second] {
+        scenario.cluster.signal_member(standby, Signal::CONT);
+    }
+    scenario.writer.wait_for_writes().await;
+    assert_maps_after(scenario, former, "rewinding the data").await;
+}
+
+/// An earlier release and an operator's single-user server both run without the guard.
+#[tokio::test]
+async fn maps_are_built_again_after_a_server_without_the_guard() {
+    let (mut scenario, [primary, first, second]) = Scenario::start().await;
+    stop_members(&mut scenario.cluster, &[first, second, primary]);
+    let directory = scenario.cluster.get_directory(primary).join("data");
+    let script_path = directory.with_file_name("script.sql");
+    fs::write(&script_path, "VACUUM FULL pg_proc\n").unwrap();
+    let mut command = create_command(&scenario, "postgres");
+    command.args([
+        "--single",
+        "--wal_keep_size=64MB",
+        "--max_connections=300",
+        "--wal_log_hints=on",
+        "-D",
+    ]);
+    command.arg(&directory).arg("postgres");
+    command
+        .uid(directory.metadata().unwrap().uid())
+        .current_dir("/");
+    let output = command
+        .stdin(File::open(script_path).unwrap())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(!directory.join("base/5/1255").exists(), "{output:?}");
+
+    (0..MEMBER_COUNT).for_each(|index| scenario.cluster.start_member(index));
+    scenario.assert_amount_on_all_members("1").await;
+    assert_no_damage(&scenario.cluster);
+    assert_zeroed_page_is_found(scenario, primary).await;
+}
+
+/// Each statement writes, shortens, copies or removes files in its own way.
+const STATEMENTS: [&str; 22] = [
+    "CREATE TABLE churn AS SELECT id, ARRAY[id] AS list, point(id, id) FROM generate_series(1, 20000) AS id",
+    "CREATE INDEX churn_id ON churn (id)",
+    "CREATE INDEX CONCURRENTLY ON churn USING hash (id)",
+    "CREATE INDEX ON churn USING gin (list); CREATE INDEX ON churn USING brin (id)",
+    "CREATE INDEX ON churn USING gist (point); CREATE INDEX ON churn USING spgist (point)",
+    "CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY, point point); CREATE INDEX ON scratch USING gist (point)",
+    "INSERT INTO scratch (point) SELECT point FROM churn",
+    "CREATE TABLE bulk (id int); COPY bulk FROM PROGRAM 'seq 100000'",
+    "CREATE DATABASE copied STRATEGY file_copy",
+    "BEGIN; SELECT FROM churn FOR KEY SHARE; SAVEPOINT locked; UPDATE churn SET list = NULL WHERE id < 3000; COMMIT",
+    "VACUUM FREEZE",
+    "DELETE FROM churn WHERE id > 500; DELETE FROM bulk WHERE id > 500",
+    "VACUUM",
+    "COPY bulk FROM PROGRAM 'seq 100000'",
+    "CLUSTER churn USING churn_id",
+    "ALTER TABLE scratch SET LOGGED",
+    "ALTER TABLE bulk SET UNLOGGED",
+    "BEGIN; TRUNCATE churn; INSERT INTO churn VALUES (1); CHECKPOINT; TRUNCATE churn; ROLLBACK",
+    "REINDEX TABLE CONCURRENTLY churn",
+    "DROP DATABASE copied",
+    "TRUNCATE churn, bulk",
+    "DROP TABLE churn, bulk, scratch",
+];
+
+#[tokio::test]
+async fn statements_between_crashes_are_no_damage() {
+    let (mut scenario, _) = Scenario::start().await;
+    for statements in STATEMENTS.chunks(8) {
+        let [primary, ..] = scenario.cluster.wait_until_healthy().await;
+        let client = scenario.cluster.connect_member(primary).await;
+        for (index, statement) in statements.iter().enumerate() {
+            client.batch_execute(statement).await.unwrap();
+            if index == 2 {
+                scenario.run_checkpoints().await;
+            }
+        }
+        scenario.cluster.kill_all_members();
+        (0..MEMBER_COUNT).for_each(|index| scenario.cluster.start_member(index));
+        scenario.assert_amount_on_all_members("1").await;
+        // A base backup reads every page through the guard.
+        assert!((0..MEMBER_COUNT).all(|index| run_base_backup(&scenario, index)));
+    }
+    assert_no_damage(&scenario.cluster);
+}
