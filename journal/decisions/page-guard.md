@@ -1,0 +1,48 @@
+# The page guard
+
+## Problem
+
+PostgreSQL takes a short file for a small table, a page of zeros for an unused one, and an old page for the current one. A primary's next change to such a page
+replaced the intact copies on both standbys. The agent's [scans](../bugs/23-truncated-table-file.md) shortened that window to seconds, and could not close it. They also
+read the whole database before each start, and had to explain every shorter file from the WAL, which caused most of their wrong findings.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Standbys refuse records that initialize a live page | Unsound. An old page lost 50 of 100 rows through an ordinary full-page image, and a zeroed page lost all through `VACUUM`. |
+| Require storage with checksums | One faulty ext4 disk could destroy three copies. |
+| A patched server | Users could no longer install their distribution's PostgreSQL. |
+| **A library under `LD_PRELOAD`** | Chosen. It is unsafe code, and depends on which functions of libc the server calls, so members refuse untested versions. |
+
+## Rules
+
+Each segment has a map with one word for each page. The map never claims more than the file has.
+
+1. A write raises the entry afterwards, without a sync. A lower entry, a truncation or a removal is synced to the map first.
+2. A read that returns a lower LSN, or a file that is shorter than its map, ends the process. A page with a wrong checksum does not, because PostgreSQL refuses it anyway.
+3. A sync of the file records its page count and highest LSN in the map's header, and syncs the map. So a checkpoint makes both durable.
+4. Before a start, the agent suspends the entries above the redo LSN or outside the header. Replay restores those pages without reading them.
+5. A report only restarts the server. The agent then reads that file under rule 4, so a page that replay restores costs no copy, and neither would a race in the guard.
+6. Commit log, multixact and visibility map pages have a hash instead of an LSN, and each write of one is synced.
+7. `pg_basebackup` and `pg_rewind` run under the guard too, so their result has maps from its first moment.
+
+## What the first design got wrong
+
+| First design | Fault | Now |
+|---|---|---|
+| Entries below the redo LSN are durable | An index build and `CREATE DATABASE` write files that no checkpoint syncs, so a power loss would have counted as damage. | The header of rule 3 |
+| Shared mappings of 1 MiB for each segment | A full disk raises SIGBUS, and `tar` of an empty database's 700 maps takes 700 MiB. | Plain files that grow with the segment |
+| Clear the entries before a start | A crash of the agent would lose the evidence that pages are newer than the WAL. | A flag in the entry |
+| Maps beside the data directory | Replacing the data and its maps is not atomic. | Inside it, under a name that copies skip |
+| Maps stay valid while the member is stopped | An earlier release or `postgres --single` truncates files without them. | A marker in `pg_replslot`, which any server without the guard removes at its start |
+| A scan builds the maps after a copy or rewind | It accepts whatever the disk has lost until then. | Rule 7 |
+| Replace `pread` and `pwrite` | A rewind's source reads with `fread`, and a backup omits a missing file without opening it. | `fread` and `opendir` check too. |
+| Hash the caller's buffer | Other backends change a commit log page during its write. | The hash and the write use one copy. |
+| Write the library into the member's directory | That can be a `noexec` mount, or the faulty disk. | A sealed `memfd` |
+
+After a power loss, a page can be on disk without its entry. If the disk has also lost the end of a primary's WAL, that page is the only evidence, so a crashed
+primary still reads every page if the kernel's boot ID has changed. A flag for each segment, synced before its first write after a checkpoint, would limit that to the changed files. It was left out,
+because clearing it needs a lock on every write.
+
+The agent no longer syncs a running server's files, so it cannot [consume a write error](../bugs/consumed-write-error.md).
