@@ -17,7 +17,7 @@ use crate::files::remove_path;
 /// Each round reads at most 16 MiB.
 const PAGES_PER_ROUND: usize = 2048;
 /// The pause after a pass over all pages is this multiple of its duration.
-const PAUSE_FACTOR: u32 = 9;
+const PAUSE_FACTOR: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_secs(3600);
 
 /// A page that fails its checksum or its read, so that PostgreSQL refuses it too.

@@ -22,11 +22,12 @@ async fn lost_write_stops_the_server_and_is_damage_only_after_a_checkpoint() {
             scenario.wait_for_records().await;
         }
         let log_offset = scenario.cluster.read_log(standby).len();
+        let observer = scenario.cluster.connect_member(standby).await;
         overwrite_file(&path, &old_contents);
-        let has_stopped = async || {
-            scenario.cluster.read_log(standby)[log_offset..]
-                .contains("received immediate shutdown request")
-        };
+        let result = observer.batch_execute("TABLE balance").await;
+        assert!(result.is_err(), "the standby has used the old page");
+        let has_stopped =
+            async || scenario.cluster.read_log(standby)[log_offset..].contains("not trusted");
         POLLER.wait_until("the server's stop", has_stopped).await;
         scenario.assert_amount_on_all_members(amount).await;
         let directory = scenario.cluster.get_directory(standby);
