@@ -247,6 +247,9 @@ impl ImageCache {
             .collect();
         drop(entries);
         for version in expired.iter().filter_map(Entry::get_version) {
+            if catalog.revoked_version_ids.contains(&version.id) {
+                version.routes.deliveries.revocation.cancel();
+            }
             self.retire_version(&version);
         }
     }

@@ -179,6 +179,12 @@ async fn serve_until_drained(
             let deactivation = is_drained.wait_for(|is_drained| *is_drained);
             shutdown.run_until_cancelled(deactivation).await;
             drain.finish_calls().await;
+            let terminate_idle_workers = || {
+                for version_id in keeper.images.list_ready_versions() {
+                    keeper.pool.terminate_idle_workers(version_id);
+                }
+            };
+            outbound::finish_relays(terminate_idle_workers).await;
             keeper.wait_for_registration().await;
         };
         tokio::select! {

@@ -25,6 +25,11 @@ define_label! {
 static DISPATCHES: Counters<DispatchOutcome> = Counters::new();
 static RESUME_DURATIONS: Histogram = Histogram::new();
 static FAILED_RESUME_COUNT: AtomicU64 = AtomicU64::new(0);
+static OUTBOUND_DROP_COUNT: AtomicU64 = AtomicU64::new(0);
+
+pub fn record_outbound_drop() {
+    OUTBOUND_DROP_COUNT.fetch_add(1, Relaxed);
+}
 
 pub fn record_dispatch(outcome: &Outcome) {
     DISPATCHES.increment_counter(match outcome {
@@ -74,6 +79,9 @@ impl Probe for HostProbe {
         );
         let (help, count) = ("Resumes that failed.", FAILED_RESUME_COUNT.load(Relaxed));
         metrics.add_counter("clonesafe_host_resume_failures", help, count as f64);
+        let help = "Outbound connections that failed to open, or whose last bytes were dropped.";
+        let count = OUTBOUND_DROP_COUNT.load(Relaxed);
+        metrics.add_counter("clonesafe_host_outbound_drops", help, count as f64);
 
         let usage = self.0.pool.get_usage();
         let image_count = self.0.images.list_ready_versions().len();

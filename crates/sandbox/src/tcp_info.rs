@@ -1,7 +1,7 @@
 //! The kernel's record of a TCP connection, which no safe wrapper offers.
 
 use std::io;
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::time::Duration;
 
 /// Returns the time since the kernel last received data for the socket, exact to one timer tick.
@@ -15,4 +15,20 @@ pub fn read_receipt_age(socket_fd: RawFd) -> io::Result<Duration> {
         return Err(io::Error::last_os_error());
     }
     Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
+/// Returns how many written bytes the peer has not acknowledged (`SIOCOUTQ`). A FIN counts as one.
+pub fn count_unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
+    let mut byte_count: libc::c_uint = 0;
+    // SAFETY: this operation writes one integer, to `byte_count`, and changes no descriptor.
+    match unsafe {
+        libc::ioctl(
+            socket.as_fd().as_raw_fd(),
+            libc::TIOCOUTQ,
+            &raw mut byte_count,
+        )
+    } {
+        0 => Ok(byte_count as usize),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

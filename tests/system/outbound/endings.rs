@@ -59,6 +59,8 @@ def handler(event, context):
             connection.recv(1)
         connection.sendall(b"amount_minor=12")
         return connection.sendall(b"50")
+    if event.get("reads_input"):
+        connection.recv(1)
     # This fills the buffers up to the destination, which is not reading yet.
     connection.settimeout(0.5)
     byte_count = 0
@@ -78,17 +80,17 @@ def handler(event, context):
     return "end of file"
 "#;
 
-async fn start_function(settings: &str) -> (Cluster, TcpListener) {
+pub async fn start_function(settings: &str) -> (Cluster, TcpListener) {
     start_paced_function(settings, 500).await
 }
 
-async fn start_paced_function(settings: &str, rate: u32) -> (Cluster, TcpListener) {
+pub async fn start_paced_function(settings: &str, rate: u32) -> (Cluster, TcpListener) {
     let cluster = Cluster::start_default().await;
     let listener = deploy_paced_function(&cluster, settings, rate).await;
     (cluster, listener)
 }
 
-async fn deploy_paced_function(cluster: &Cluster, settings: &str, rate: u32) -> TcpListener {
+pub async fn deploy_paced_function(cluster: &Cluster, settings: &str, rate: u32) -> TcpListener {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let settings = format!(
         "handler_timeout = '60s'\nclone_check.enabled = false\n{settings}\n[[outbound]]\n\
@@ -100,7 +102,7 @@ async fn deploy_paced_function(cluster: &Cluster, settings: &str, rate: u32) -> 
     listener
 }
 
-async fn accept_and_greet(listener: &TcpListener) -> TcpStream {
+pub async fn accept_and_greet(listener: &TcpListener) -> TcpStream {
     let (mut stream, _) = listener.accept().await.unwrap();
     stream.write_all(b"!").await.unwrap();
     stream
@@ -251,12 +253,12 @@ async fn worker_with_an_unfinished_thread_delivers_closed_connections_and_resets
     );
 }
 
-async fn send_messages(cluster: &Cluster, message_count: usize) {
+pub async fn send_messages(cluster: &Cluster, message_count: usize) {
     let payload = json!({"action": "notify", "count": message_count, "leaves_thread": false});
     invoke_function(cluster, "client", payload).await;
 }
 
-async fn assert_messages(listener: &TcpListener, message_count: usize) {
+pub async fn assert_messages(listener: &TcpListener, message_count: usize) {
     for _ in 0..message_count {
         let message = receive_message(listener).await;
         assert_eq!(message, (b"paid".into(), Ok(())), "a message was cut");
@@ -286,8 +288,7 @@ async fn evicted_worker_delivers_waiting_messages() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a message was dropped")]
-async fn known_issue_message_that_waits_beyond_the_flush_timeout_is_dropped() {
+async fn message_waits_for_its_turn_long_after_its_worker_has_ended() {
     // The last connection would wait for 5.9 s.
     let (cluster, listener) = start_paced_function(super::SINGLE_USE, 1).await;
     send_messages(&cluster, 7).await;

@@ -1,5 +1,6 @@
 //! Outbound connections. Every destination leads to a server that the test started.
 
+mod deliveries;
 mod endings;
 mod server;
 
@@ -230,6 +231,15 @@ async fn new_connections_are_paced() {
     assert!(unpaced_time < minimum_time, "{unpaced_time:?}");
 }
 
+async fn pause_host_until_its_lease_expires(cluster: &Cluster) {
+    cluster.signal_node("host-0", Signal::STOP);
+    let query = "SELECT count(*) FROM clonesafe.hosts WHERE expires_at > clock_timestamp()";
+    wait_until("the lease expires", async || {
+        cluster.query_count(query).await == 0
+    })
+    .await;
+}
+
 /// Pauses the host until its lease has expired, while its worker keeps writing. Returns whether any
 /// of those bytes arrive afterwards.
 async fn is_stale_data_delivered(faults: &[&str]) -> bool {
@@ -246,12 +256,7 @@ async fn is_stale_data_delivered(faults: &[&str]) -> bool {
     };
     wait_until("the worker sends", async || count_bytes() > 0).await;
 
-    cluster.signal_node("host-0", Signal::STOP);
-    let query = "SELECT count(*) FROM clonesafe.hosts WHERE expires_at > clock_timestamp()";
-    wait_until("the lease expires", async || {
-        cluster.query_count(query).await == 0
-    })
-    .await;
+    pause_host_until_its_lease_expires(&cluster).await;
     let byte_count = count_bytes();
     cluster.signal_node("host-0", Signal::CONT);
     let is_reset = || server.list_connections()[0].end == Some(Err(ErrorKind::ConnectionReset));

@@ -210,6 +210,8 @@ fn redirect_output(command: &mut Command, log_path: &Path) -> std::io::Result<()
 async fn stop_node(spec: &NodeSpec, mut child: Child) {
     let stop_timeout = match spec.tier {
         Tier::Database => Duration::from_secs(10),
+        // A host delivers its workers' outbound bytes for up to 60 s.
+        Tier::Hosts => Duration::from_secs(70),
         _ => Duration::from_secs(3),
     };
     // The child is not reaped yet, so its PID is valid and none of these calls can fail.

@@ -2,137 +2,149 @@
 
 use std::io;
 use std::net::{Shutdown, SocketAddr};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use clonesafe_engine::ExitProbe;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::io::Interest;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::relay::{BUFFER_BYTES, read_bytes};
+use super::delivery::Delivery;
+use super::peer::{BUFFER_BYTES, Peer};
 
 /// The time for a relay that has connected to forward a short message and its end.
 const START_DURATION: Duration = Duration::from_millis(250);
+/// More than the buffers of both ends hold. Only a guest that writes during its termination reaches it.
+const MAX_FINAL_BYTES: usize = 16 << 20;
 
 pub struct GuestSocket {
-    /// Its `SO_LINGER` is zero.
-    pub stream: TcpStream,
+    pub peer: Peer,
+    /// Keeps the guest's socket open after the worker's end. If it has unread input, closing it
+    /// discards its unsent bytes. Dropped after `peer`, whose reset ends any wait for `SO_LINGER`.
+    guest_end: OnceLock<std::net::TcpStream>,
     exit_probe: Option<ExitProbe>,
-    /// Set before a worker's planned end, which could discard what its own sockets have not sent.
-    final_bytes: Mutex<Option<FinalBytes>>,
-    /// The guest has closed its direction, and the destination knows that.
+    /// Taken at the worker's end. Its lock orders the reads of the relay and of the worker's task.
+    delivery_sender: Mutex<Option<oneshot::Sender<Delivery>>>,
+    /// The guest has ended its direction, and the relay has forwarded all bytes.
     is_half_closed: AtomicBool,
     /// When the host connected to the destination.
     connected_at: OnceLock<Instant>,
 }
 
-struct FinalBytes {
-    bytes: BytesMut,
-    /// False if the guest had written more.
-    is_complete: bool,
-    /// Keeps the guest's socket open until its FIN has arrived. If it has unread input, closing it
-    /// resets the connection.
-    guest_end: Option<std::net::TcpStream>,
-}
-
 impl GuestSocket {
-    pub fn new(stream: TcpStream, exit_probe: Option<ExitProbe>) -> Self {
+    pub fn new(
+        peer: Peer,
+        exit_probe: Option<ExitProbe>,
+        sender: oneshot::Sender<Delivery>,
+    ) -> Self {
         Self {
-            stream,
+            peer,
+            guest_end: OnceLock::new(),
             exit_probe,
-            final_bytes: Mutex::default(),
+            delivery_sender: Mutex::new(Some(sender)),
             is_half_closed: AtomicBool::new(false),
             connected_at: OnceLock::new(),
         }
     }
 
-    /// Returns the next bytes, or none at an orderly end.
+    /// Returns the next bytes, or none at an orderly end. Never returns after [`Self::start_delivery`].
     pub async fn read_bytes(&self) -> io::Result<Bytes> {
         loop {
-            // The worker's end, which follows `take_final_bytes`, makes the socket readable.
-            self.stream.readable().await?;
-            let mut final_bytes = self.final_bytes.lock();
-            let is_finished = match &mut *final_bytes {
-                Some(FinalBytes { bytes, .. }) if !bytes.is_empty() => {
-                    return Ok(bytes.split().freeze());
-                }
-                Some(FinalBytes {
-                    is_complete: false, ..
-                }) => {
+            self.peer.stream.readable().await?;
+            let sender = self.delivery_sender.lock();
+            if sender.is_none() {
+                break;
+            }
+            match self.peer.try_read_bytes()? {
+                Some(bytes) if bytes.is_empty() && self.has_died() => {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
-                final_bytes => final_bytes.is_some(),
-            };
-            let has_died = || !is_finished && self.exit_probe.is_some_and(ExitProbe::is_exiting);
-            match read_bytes(&self.stream) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                // The kernel closes a dying process's sockets in an orderly way.
-                Ok(bytes) if bytes.is_empty() && has_died() => {
-                    return Err(io::ErrorKind::ConnectionAborted.into());
-                }
-                result => {
-                    if let Some(final_bytes) = &mut *final_bytes
-                        && !result.as_ref().is_ok_and(|bytes| !bytes.is_empty())
-                    {
-                        final_bytes.guest_end = None;
-                    }
-                    return result;
-                }
+                Some(bytes) => return Ok(bytes),
+                None => {}
             }
         }
+        std::future::pending().await
     }
 
     /// Returns what [`read_addresses`] returns for the guest's socket.
     pub fn read_guest_addresses(&self) -> Option<Addresses> {
-        normalize_addresses([self.stream.peer_addr(), self.stream.local_addr()])
+        let stream = &self.peer.stream;
+        normalize_addresses([stream.peer_addr(), stream.local_addr()])
     }
 
-    /// Reads everything that the guest has written, and subtracts that from `byte_budget`. Each
-    /// read opens the window, and the loopback interface delivers the guest's next bytes at once.
+    /// Reads what the guest has written into `delivery`, and passes that to the relay. Call it before
+    /// the worker is killed. Each read opens the window, and the loopback interface normally delivers
+    /// the guest's next bytes at once.
     ///
     /// `guest_end` is a copy of the guest's socket, unless the guest has closed it. If
     /// `may_be_writing`, a connection that the guest has not ended itself is reset after its bytes.
-    pub fn take_final_bytes(
+    pub fn start_delivery(
         &self,
-        mut guest_end: Option<std::net::TcpStream>,
+        mut delivery: Delivery,
+        guest_end: Option<std::net::TcpStream>,
         may_be_writing: bool,
-        byte_budget: &mut usize,
     ) {
-        let mut final_bytes = self.final_bytes.lock();
-        if let Some(socket) = &guest_end {
+        let Some(sender) = self.delivery_sender.lock().take() else {
+            return;
+        };
+        let mut buffer = [0; BUFFER_BYTES];
+        delivery.is_complete = loop {
+            self.acknowledge_promptly();
+            // The runtime may not have seen these bytes arrive.
+            match rustix::io::read(&self.peer.stream, &mut buffer) {
+                Ok(0) => break !(may_be_writing && self.has_died()),
+                Err(rustix::io::Errno::AGAIN) => break !may_be_writing,
+                Ok(length) => delivery.append_bytes(&buffer[..length]),
+                Err(_) => break false,
+            }
+            if delivery.count_bytes() >= MAX_FINAL_BYTES {
+                break false;
+            }
+        };
+        if let Some(socket) = guest_end {
+            let _ = self.guest_end.set(socket);
+        }
+        let _ = sender.send(delivery);
+    }
+
+    /// Appends what the guest's socket had not sent at [`Self::start_delivery`], and closes both ends.
+    /// They would count toward the limits of the next worker in their network namespace.
+    pub async fn read_final_bytes(self: Arc<Self>, delivery: &mut Delivery) {
+        if let Some(socket) = self.guest_end.get() {
             // This also sends what `TCP_CORK`, `MSG_MORE` or Nagle's algorithm has held back.
             let _ = socket.shutdown(Shutdown::Write);
         }
-        let (mut bytes, mut buffer) = (BytesMut::new(), [0; BUFFER_BYTES]);
-        let is_complete = loop {
-            // The guest's congestion window opens with each acknowledgement.
-            let _ = rustix::net::sockopt::set_tcp_quickack(&self.stream, true);
-            // The runtime may not have seen these bytes arrive.
-            match rustix::io::read(&self.stream, &mut buffer) {
-                Ok(0) => {
-                    guest_end = None;
-                    break !(may_be_writing && self.exit_probe.is_some_and(ExitProbe::is_exiting));
-                }
-                Err(rustix::io::Errno::AGAIN) => break !may_be_writing,
-                Ok(length) if length <= *byte_budget => {
-                    *byte_budget -= length;
-                    bytes.extend_from_slice(&buffer[..length]);
-                }
-                _ => break false,
+        while delivery.count_bytes() < MAX_FINAL_BYTES
+            && let Ok(bytes) = self.peer.read_bytes().await
+        {
+            if bytes.is_empty() {
+                return;
             }
-        };
-        *final_bytes = Some(FinalBytes {
-            bytes,
-            is_complete,
-            guest_end,
-        });
+            delivery.append_bytes(&bytes);
+            self.acknowledge_promptly();
+        }
+        delivery.is_complete = false;
     }
 
-    pub fn has_final_bytes(&self) -> bool {
-        self.final_bytes.lock().is_some()
+    /// Returns whether the guest's FIN or reset has arrived, even behind unread bytes.
+    pub fn has_ended(&self) -> bool {
+        let ready = self.peer.stream.ready(Interest::READABLE).now_or_never();
+        matches!(ready, Some(Ok(ready)) if ready.is_read_closed())
+    }
+
+    /// The kernel closes a dying process's sockets in an orderly way.
+    fn has_died(&self) -> bool {
+        self.exit_probe.is_some_and(ExitProbe::is_exiting)
+    }
+
+    /// The guest's congestion window opens with each acknowledgement.
+    fn acknowledge_promptly(&self) {
+        let _ = rustix::net::sockopt::set_tcp_quickack(&self.peer.stream, true);
     }
 
     pub fn mark_connected(&self) {

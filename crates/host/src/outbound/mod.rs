@@ -3,14 +3,16 @@
 //! The sandbox has one listener for each destination in the manifest, and no other route. The host
 //! relays what it accepts there.
 
+mod delivery;
 mod guest_socket;
+mod peer;
 mod relay;
 mod target;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::SocketAddrV4;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -19,31 +21,44 @@ use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::{Destination, OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::FunctionConfig;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::TaskTracker;
 
+use self::delivery::{DELIVERY_TIMEOUT, Delivery, PendingDeliveries};
 use self::guest_socket::{GuestSocket, read_addresses};
+use self::peer::Peer;
 use self::relay::{Recording, Relay};
 use self::target::{Target, WorkerQueue};
 use crate::guest::RateLimit;
 use crate::lease::Epoch;
 
 const MAX_CONNECTION_COUNT: usize = 128;
-/// Includes those that have waited in the backlogs of a finished worker.
-const MAX_FLUSHED_CONNECTION_COUNT: usize = 4 * MAX_CONNECTION_COUNT;
 const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Above the default of `net.core.somaxconn`, which a guest cannot change.
 const MAX_BACKLOG_LENGTH: usize = 5000;
 const ACCEPT_BUDGET: usize = 200;
 const ACCEPT_WINDOW: Duration = Duration::from_millis(100);
-/// How long the bytes that a finished worker has written can still be delivered.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
-/// Of those bytes, the host holds at most this many for one worker. Further connections are reset.
-const MAX_FLUSHED_BYTES: usize = 8 << 20;
+
+/// The relays of all workers, live or ended.
+static RELAYS: LazyLock<TaskTracker> = LazyLock::new(TaskTracker::new);
+
+/// Waits until this host has no outbound connection, for as long as a delivery can take.
+pub async fn finish_relays(terminate_idle_workers: impl Fn()) {
+    let deadline = Instant::now() + DELIVERY_TIMEOUT;
+    while !RELAYS.is_empty() && Instant::now() < deadline {
+        terminate_idle_workers();
+        sleep(LIMIT_POLL_INTERVAL).await;
+    }
+}
 
 /// The destinations of one version.
 #[derive(Clone)]
-pub struct Routes(Arc<[(Destination, Arc<Target>)]>);
+pub struct Routes {
+    targets: Arc<[(Destination, Arc<Target>)]>,
+    pub deliveries: Arc<PendingDeliveries>,
+}
 
 impl Routes {
     pub fn new(config: &FunctionConfig) -> Result<Self, OutboundError> {
@@ -51,21 +66,30 @@ impl Routes {
             let target = Target::find_or_create(&destination.target);
             (destination, target)
         });
-        Ok(Self(routes.collect()))
+        Ok(Self {
+            targets: routes.collect(),
+            deliveries: Arc::default(),
+        })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.targets.is_empty()
     }
 
     pub fn list_guest_addresses(&self) -> impl Iterator<Item = SocketAddrV4> {
-        self.0
+        self.targets
             .iter()
             .map(|(destination, _)| destination.guest_address)
     }
 }
 
-/// Dropping it resets every connection, on both sides.
+struct Connection {
+    guest: Weak<GuestSocket>,
+    relay: AbortHandle,
+    route_index: usize,
+}
+
+/// Drop it before the guest is killed. What that has written is then delivered in the background.
 pub struct Outbound {
     routes: Routes,
     /// In the order of `routes`, as are `queues`.
@@ -77,11 +101,17 @@ pub struct Outbound {
     recordings: Option<Vec<Arc<Recording>>>,
     relays: JoinSet<()>,
     /// The connections that count toward the limit. The oldest is first.
-    connections: Vec<(Weak<GuestSocket>, AbortHandle)>,
+    connections: Vec<Connection>,
     /// Set for a worker.
     pub exit_probe: Option<ExitProbe>,
     accept_limit: RateLimit,
     throttled_until: Option<Instant>,
+}
+
+impl Drop for Outbound {
+    fn drop(&mut self) {
+        self.start_deliveries(true);
+    }
 }
 
 impl Outbound {
@@ -89,8 +119,11 @@ impl Outbound {
     pub fn new(routes: &Routes, endpoints: &mut GuestEndpoints, epoch: &Arc<Epoch>) -> Self {
         Self {
             routes: routes.clone(),
-            listeners: endpoints.extra_listeners.drain(..routes.0.len()).collect(),
-            queues: (routes.0.iter())
+            listeners: endpoints
+                .extra_listeners
+                .drain(..routes.targets.len())
+                .collect(),
+            queues: (routes.targets.iter())
                 .map(|(destination, _)| WorkerQueue::new(destination.connections_per_second).into())
                 .collect(),
             epoch: epoch.clone(),
@@ -162,31 +195,42 @@ impl Outbound {
         }
     }
 
-    /// Delivers in the background what a worker wrote before its planned end. If
-    /// `may_be_writing`, the connections that it has left open end with a reset, since their data may
-    /// be incomplete.
-    pub fn flush_connections(&mut self, may_be_writing: bool) {
-        self.drain_backlogs(MAX_FLUSHED_CONNECTION_COUNT);
-        let guests = (self.connections.drain(..)).filter_map(|(guest, _)| guest.upgrade());
-        let guests = Vec::from_iter(guests.map(|guest| (guest.read_guest_addresses(), guest)));
-        let exit_probe = self
-            .exit_probe
-            .filter(|_| !guests.is_empty() && !may_be_writing);
+    /// Starts to deliver what the worker has written. If `may_be_writing`, the connections that it has
+    /// left open end with a reset, since their data may be incomplete.
+    pub fn start_deliveries(&mut self, may_be_writing: bool) {
+        // Nothing depends on the side effects of probes.
+        if !self.epoch.is_live()
+            || self.recordings.is_some()
+            || is_injected("skip_outbound_delivery")
+        {
+            return self.reset_connections();
+        }
+        self.drain_backlogs(usize::MAX);
+        let guests = Vec::from_iter(self.connections.drain(..).filter_map(|connection| {
+            let guest = connection.guest.upgrade()?;
+            Some((guest.read_guest_addresses(), guest, connection.route_index))
+        }));
+        let exit_probe = self.exit_probe.filter(|_| !guests.is_empty());
         let mut guest_ends: HashMap<_, _> = (exit_probe.into_iter())
             .flat_map(ExitProbe::copy_sockets)
             .filter_map(|socket| Some((read_addresses(&socket)?, socket)))
             .filter(|(addresses, _)| guests.iter().any(|guest| guest.0 == Some(*addresses)))
             .collect();
-        let mut byte_budget = MAX_FLUSHED_BYTES;
-        for (addresses, guest) in guests {
+        for (addresses, guest, route_index) in guests {
             let guest_end = addresses.and_then(|addresses| guest_ends.remove(&addresses));
-            guest.take_final_bytes(guest_end, may_be_writing, &mut byte_budget);
+            let rate = self.routes.targets[route_index].0.connections_per_second;
+            let delivery = Delivery::new(&self.routes.deliveries, rate);
+            guest.start_delivery(delivery, guest_end, may_be_writing);
+            self.queues[route_index].worker_end.cancel();
         }
-        let mut relays = std::mem::take(&mut self.relays);
-        if !relays.is_empty() {
-            let join_all = async move { while relays.join_next().await.is_some() {} };
-            tokio::spawn(timeout(FLUSH_TIMEOUT, join_all));
-        }
+        self.relays.detach_all();
+    }
+
+    /// Resets all present and later connections on both sides, and drops their unsent bytes.
+    pub fn reset_connections(&mut self) {
+        self.is_open = false;
+        self.connections.clear();
+        self.relays.abort_all();
     }
 
     /// Calls `accept` directly, because the runtime may not have seen a connection yet.
@@ -207,14 +251,15 @@ impl Outbound {
     }
 
     fn start_relay(&mut self, index: usize, guest: TcpStream, max_count: usize) {
-        let _ = guest.set_zero_linger();
+        let guest = Peer::new(guest);
         while self.relays.try_join_next().is_some() {}
         if !self.is_open || !self.make_room(max_count) {
             return;
         }
-        let guest = Arc::new(GuestSocket::new(guest, self.exit_probe));
+        let (sender, worker_end) = oneshot::channel();
+        let guest = Arc::new(GuestSocket::new(guest, self.exit_probe, sender));
         let weak_guest = Arc::downgrade(&guest);
-        let (destination, target) = &self.routes.0[index];
+        let (destination, target) = &self.routes.targets[index];
         let relay = Relay {
             guest,
             epoch: self.epoch.clone(),
@@ -225,17 +270,21 @@ impl Outbound {
             self.relays.spawn(relay.record_first_bytes())
         } else {
             let queue = self.queues[index].clone();
-            self.relays
-                .spawn(relay.forward_bytes(target.clone(), queue))
+            let forward = relay.forward_bytes(target.clone(), queue, worker_end);
+            self.relays.spawn(RELAYS.track_future(forward))
         };
-        self.connections.push((weak_guest, task));
+        self.connections.push(Connection {
+            guest: weak_guest,
+            relay: task,
+            route_index: index,
+        });
     }
 
     /// Returns whether a new connection would be reset, although an earlier one may only be waiting for
     /// its turn. A guest that sends and closes would not see that reset, so the new one stays in the
     /// backlog, and a full backlog delays the guest's `connect`.
     fn must_delay_accept(&self) -> bool {
-        let guests = || (self.connections.iter()).filter_map(|(guest, _)| guest.upgrade());
+        let guests = || (self.connections.iter()).filter_map(|item| item.guest.upgrade());
         guests().count() >= MAX_CONNECTION_COUNT
             && !guests().any(|guest| guest.is_half_closed())
             && guests().any(|guest| guest.is_starting())
@@ -244,21 +293,25 @@ impl Outbound {
     /// Returns whether another connection fits. At the limit, this ends the oldest one that the
     /// guest has closed, because a stalled destination never closes its direction.
     fn make_room(&mut self, max_count: usize) -> bool {
-        (self.connections).retain(|(guest, _)| guest.strong_count() > 0);
+        (self.connections).retain(|item| item.guest.strong_count() > 0);
         if self.connections.len() >= max_count {
-            let mut guests = self.connections.iter().map(|(guest, _)| guest.upgrade());
+            let mut guests = self.connections.iter().map(|item| item.guest.upgrade());
             let Some(index) =
                 guests.position(|guest| guest.is_none_or(|guest| guest.is_half_closed()))
             else {
                 return false;
             };
-            self.connections.remove(index).1.abort();
+            self.connections.remove(index).relay.abort();
         }
         true
     }
 
     fn iterate_recordings(&self) -> impl Iterator<Item = (&Destination, &Arc<Recording>)> {
-        let destinations = self.routes.0.iter().map(|(destination, _)| destination);
+        let destinations = self
+            .routes
+            .targets
+            .iter()
+            .map(|(destination, _)| destination);
         destinations.zip(self.recordings.iter().flatten())
     }
 }

@@ -1,22 +1,26 @@
 //! One outbound connection. Both of its sockets are reset unless it ends in an orderly way, so
 //! that neither peer mistakes a cut for the end of the data.
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::net::sockopt;
-use tokio::net::TcpStream;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
+use super::delivery::{DELIVERY_TIMEOUT, Delivery};
 use super::guest_socket::GuestSocket;
+use super::peer::Peer;
 use super::target::{Target, WorkerQueue};
 use crate::lease::Epoch;
+use crate::metrics::record_outbound_drop;
 
-pub(super) const BUFFER_BYTES: usize = 32 * 1024;
 /// A guest's own keepalive covers only the loopback interface.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -54,24 +58,59 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub async fn forward_bytes(self, target: Arc<Target>, queue: Arc<WorkerQueue>) {
-        let Some(upstream) = target.open_connection(&queue, &self.epoch).await else {
-            return;
+    /// `worker_end` receives the guest's last bytes, unless the connection has ended by then.
+    pub async fn forward_bytes(
+        self,
+        target: Arc<Target>,
+        queue: Arc<WorkerQueue>,
+        worker_end: oneshot::Receiver<Delivery>,
+    ) {
+        let guest = Arc::downgrade(&self.guest);
+        let has_guest_ended = || guest.upgrade().is_none_or(|guest| guest.has_ended());
+        let connect = async {
+            let stream = (target.open_connection(&queue, &self.epoch, has_guest_ended)).await?;
+            let _ = (
+                sockopt::set_socket_keepalive(&stream, true),
+                sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE_TIME),
+                sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL),
+            );
+            Some(Arc::new(Peer::new(stream)))
         };
-        self.guest.mark_connected();
-        let _ = (
-            self.guest.stream.set_nodelay(true),
-            upstream.set_nodelay(true),
-        );
-        let _ = (
-            upstream.set_zero_linger(),
-            sockopt::set_socket_keepalive(&upstream, true),
-            sockopt::set_tcp_keepidle(&upstream, KEEPALIVE_IDLE_TIME),
-            sockopt::set_tcp_keepintvl(&upstream, KEEPALIVE_INTERVAL),
-        );
-        let (guest, upstream) = (Peer::new(&self.guest.stream), Peer::new(&upstream));
-        let send = self.send_bytes(&guest, &upstream);
-        let _ = tokio::try_join!(send, self.receive_bytes(&guest, &upstream));
+        let (connect, mut unsent_bytes) = (connect.shared(), Bytes::new());
+        let exchange_bytes = async {
+            match connect.clone().await {
+                Some(upstream) => self.exchange_bytes(&upstream, &mut unsent_bytes).await,
+                None => record_outbound_drop(),
+            }
+        };
+        let mut delivery = tokio::select! {
+            biased;
+            Ok(delivery) = worker_end => delivery,
+            () = exchange_bytes => return,
+        };
+        let revocation = delivery.pending.revocation.clone();
+        let deliver = async {
+            let (upstream, ()) = tokio::join!(connect, self.guest.read_final_bytes(&mut delivery));
+            Some(delivery.send_bytes(&*upstream?, unsent_bytes).await)
+        };
+        // The selection polls this before each step of `deliver`.
+        let lease_expiry = poll_fn(|_| match self.epoch.is_live() {
+            true => Poll::Pending,
+            false => Poll::Ready(()),
+        });
+        let cause = tokio::select! {
+            biased;
+            () = self.epoch.wait_for_end() => "the host's lease has ended",
+            () = lease_expiry => "the host's lease has ended",
+            () = revocation.cancelled() => "the version is revoked",
+            result = timeout(DELIVERY_TIMEOUT, deliver) => match result {
+                Ok(Some(true)) => return,
+                Ok(_) => "the connection failed",
+                Err(_) => "the delivery timed out",
+            },
+        };
+        record_outbound_drop();
+        tracing::warn!(destination = %target.name, cause, "dropped an ended worker's outbound bytes");
     }
 
     /// Records what the guest sends before it waits for an answer, and connects to nothing.
@@ -87,42 +126,57 @@ impl Relay {
         }
     }
 
-    /// A failed write is not an error here or below, because what that peer sent before it stopped
-    /// reading is still to be delivered.
-    async fn send_bytes(&self, guest: &Peer<'_>, upstream: &Peer<'_>) -> io::Result<()> {
+    /// A failed write is not an error, because what that peer sent before it stopped reading is
+    /// still to be delivered.
+    async fn exchange_bytes(&self, upstream: &Peer, unsent_bytes: &mut Bytes) {
+        self.guest.mark_connected();
+        let send_end = Notify::new();
+        let send = async {
+            let result = self.send_bytes(upstream, unsent_bytes).await;
+            // A reset would discard the socket's queue, as would input after it is closed.
+            upstream.wait_for_acknowledgement().await;
+            send_end.notify_one();
+            result
+        };
+        let receive = async {
+            self.receive_bytes(upstream).await?;
+            upstream.discard_input_during(send_end.notified()).await;
+            Ok(())
+        };
+        let _ = tokio::try_join!(send, receive);
+    }
+
+    async fn send_bytes(&self, upstream: &Peer, bytes: &mut Bytes) -> io::Result<()> {
         loop {
-            let bytes = self.guest.read_bytes().await?;
+            let result = self.guest.read_bytes().await;
+            *bytes = result.inspect_err(|_| self.guest.mark_half_closed())?;
             self.check_lease()?;
             if bytes.is_empty() {
-                guest.check_no_reset()?;
                 upstream.close_direction();
                 self.guest.mark_half_closed();
                 return Ok(());
             }
             if let Some(recording) = &self.recording {
-                recording.append_bytes(&bytes);
+                recording.append_bytes(bytes);
             }
-            if !upstream.write_bytes(&bytes).await {
+            if !upstream.write_bytes(bytes).await {
                 return Ok(());
             }
+            // Releases the buffer.
+            *bytes = Bytes::new();
         }
     }
 
-    async fn receive_bytes(&self, guest: &Peer<'_>, upstream: &Peer<'_>) -> io::Result<()> {
+    async fn receive_bytes(&self, upstream: &Peer) -> io::Result<()> {
+        let guest = &self.guest.peer;
         loop {
-            upstream.stream.readable().await?;
-            let bytes = match read_bytes(upstream.stream) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
-                result => result?,
-            };
+            let mut bytes = upstream.read_bytes().await?;
             self.check_lease()?;
             if bytes.is_empty() {
-                upstream.check_no_reset()?;
                 guest.close_direction();
                 return Ok(());
             }
-            // Closing a socket with unread bytes would discard a finished worker's unsent ones.
-            if !guest.write_bytes(&bytes).await && !self.guest.has_final_bytes() {
+            if !guest.write_bytes(&mut bytes).await {
                 return Ok(());
             }
         }
@@ -131,56 +185,5 @@ impl Relay {
     /// After a pause of the host, this task can run before the one that ends the worker.
     fn check_lease(&self) -> io::Result<()> {
         (self.epoch.is_live().then_some(())).ok_or(io::ErrorKind::ConnectionAborted.into())
-    }
-}
-
-/// Reads without waiting. An idle connection holds no buffer.
-pub(super) fn read_bytes(stream: &TcpStream) -> io::Result<Bytes> {
-    let mut buffer = BytesMut::with_capacity(BUFFER_BYTES);
-    stream.try_read_buf(&mut buffer)?;
-    Ok(buffer.freeze())
-}
-
-/// One of a relay's two sockets.
-struct Peer<'a> {
-    stream: &'a TcpStream,
-    /// A socket reports its error once. After a write has taken it, a read sees an orderly end.
-    is_reset: AtomicBool,
-}
-
-impl<'a> Peer<'a> {
-    fn new(stream: &'a TcpStream) -> Self {
-        let is_reset = AtomicBool::new(false);
-        Self { stream, is_reset }
-    }
-
-    /// Returns whether all of `bytes` were written.
-    async fn write_bytes(&self, mut bytes: &[u8]) -> bool {
-        while !bytes.is_empty() {
-            let result = self.stream.writable().await;
-            match result.and_then(|()| self.stream.try_write(bytes)) {
-                Ok(length) => bytes = &bytes[length..],
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => {
-                    // EPIPE means that the peer's FIN came before its reset.
-                    let is_reset = error.kind() != io::ErrorKind::BrokenPipe;
-                    self.is_reset.fetch_or(is_reset, Ordering::Relaxed);
-                    return false;
-                }
-            }
-        }
-        true
-    }
-
-    fn check_no_reset(&self) -> io::Result<()> {
-        match self.is_reset.load(Ordering::Relaxed) {
-            true => Err(io::ErrorKind::ConnectionReset.into()),
-            false => Ok(()),
-        }
-    }
-
-    fn close_direction(&self) {
-        let _ = sockopt::set_socket_linger(self.stream, None);
-        let _ = rustix::net::shutdown(self.stream, rustix::net::Shutdown::Write);
     }
 }

@@ -283,8 +283,11 @@ impl WorkerTask {
         if let CommitOutcome::Rejected(cause) = outcome {
             let (function, generation) = (&self.version.function_name, response.generation);
             tracing::warn!(%function, generation, %cause, "a commit was rejected");
-            if cause != Rejection::Deadline && !is_injected("skip_local_fence") {
-                self.worker = None;
+            if cause != Rejection::Deadline
+                && !is_injected("skip_local_fence")
+                && let Some(mut worker) = self.worker.take()
+            {
+                worker.outbound.reset_connections();
             }
         }
         let (response, is_replayed) = match outcome {
@@ -343,13 +346,13 @@ impl WorkerTask {
 
     /// Waits until the worker is ready and offers it to the pool. Cancel-safe.
     async fn offer_worker(&mut self) -> Option<Offer> {
-        self.terminate_unreusable_worker();
+        self.worker.take_if(|worker| !worker.is_reusable());
         if let Err(error) = self.worker.as_mut()?.wait_until_ready().await {
             self.drop_worker(&error);
             return None;
         }
         // The guest reports its background work when it becomes ready.
-        self.terminate_unreusable_worker();
+        self.worker.take_if(|worker| !worker.is_reusable());
         self.worker.as_ref()?;
         let (sender, receiver) = oneshot::channel();
         let ticket = self.slot.pool.offer_worker(sender, self.slot.index);
@@ -360,19 +363,10 @@ impl WorkerTask {
         Some(Offer { receiver, ticket })
     }
 
-    fn terminate_unreusable_worker(&mut self) {
-        if let Some(worker) = self.worker.take_if(|worker| !worker.is_reusable()) {
-            worker.terminate_after_flush();
-        }
-    }
-
     async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {
         let error = match self.worker.as_mut()?.serve_until(&mut offer.receiver).await {
             // The scheduler has evicted the worker.
-            Ok(Err(_)) => {
-                self.terminate_idle_worker();
-                return None;
-            }
+            Ok(Err(_)) => return None,
             Ok(Ok(invocation)) => {
                 self.timings.clear();
                 self.record_phase("queue", invocation.request.received_at.elapsed());
@@ -380,9 +374,6 @@ impl WorkerTask {
             }
             Err(error) => error,
         };
-        if error.is_idle_timeout() {
-            self.terminate_idle_worker();
-        }
         self.drop_worker(&error);
         if let Some(ticket) = offer.ticket {
             let mut scheduler = self.slot.pool.scheduler.lock();
@@ -391,15 +382,6 @@ impl WorkerTask {
         offer.receiver.close();
         offer.receiver.try_recv().ok()?.decline_request();
         None
-    }
-
-    /// Delivers what earlier handlers have written, unless the version may be revoked.
-    fn terminate_idle_worker(&mut self) {
-        if let Some(worker) = self.worker.take()
-            && !self.version.is_retired.load(Ordering::SeqCst)
-        {
-            worker.terminate_after_flush();
-        }
     }
 
     /// For a worker that ended between two handlers, where no request reports the cause.

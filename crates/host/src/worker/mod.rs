@@ -44,6 +44,8 @@ pub enum WorkerError {
     LeaseEnded,
     #[error("the host cannot refresh the function's secrets")]
     StaleSecrets,
+    #[error("the outbound bytes of earlier workers are still waiting for their destinations")]
+    PendingDeliveries,
     #[error("a restore hook failed: {0}")]
     HookFailed(String),
     #[error("{0}; the running hook was {1}")]
@@ -56,12 +58,6 @@ pub enum WorkerError {
     Server(#[from] ServerError),
     #[error(transparent)]
     Lifecycle(#[from] Termination),
-}
-
-impl WorkerError {
-    pub fn is_idle_timeout(&self) -> bool {
-        matches!(self, Self::Lifecycle(Termination::IdleTimeout(_)))
-    }
 }
 
 /// The durations of the two concurrent steps before the guest runs.
@@ -107,6 +103,9 @@ impl Worker {
         sql_client: &Arc<SqlClient>,
         grant: impl Future<Output = Result<Grant, GrantError>>,
     ) -> Result<(Self, StartTimings), WorkerError> {
+        if version.routes.deliveries.is_full() {
+            return Err(WorkerError::PendingDeliveries);
+        }
         if is_injected("cancel_restore") {
             let mut context = std::task::Context::from_waker(std::task::Waker::noop());
             drop(pin!(version.image.restore_worker()).poll(&mut context));
@@ -359,7 +358,7 @@ impl Worker {
                 Some(Execution { entries, .. }) => {
                     self.apply_input(Input::Finished)?;
                     if self.is_terminated() {
-                        self.outbound.flush_connections(false);
+                        self.outbound.start_deliveries(false);
                     } else {
                         self.process.release_cpus();
                     }
@@ -406,11 +405,6 @@ impl Worker {
             return Err(WorkerError::HookTimeout(timeout, hook_name));
         }
         Ok(result?)
-    }
-
-    /// Terminates a worker whose handler has returned, but whose other work may still run.
-    pub fn terminate_after_flush(mut self) {
-        self.outbound.flush_connections(true);
     }
 
     fn check_lease(&self) -> Result<(), WorkerError> {

@@ -1,0 +1,90 @@
+//! What a worker has written is still delivered after its end, as Linux does for a process.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use clonesafe_engine::count_unacknowledged_bytes;
+use tokio_util::sync::CancellationToken;
+
+use super::peer::Peer;
+
+pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// While a version has this much pending, the host starts no worker of it.
+const MAX_PENDING_BYTES: usize = 256 << 20;
+/// Each pending connection also counts as a share of that limit. These bound their number, so that
+/// they exhaust no descriptors, and the pace opens all of them within the timeout.
+const MAX_PENDING_CONNECTION_COUNT: usize = 4096;
+const MAX_PENDING_PACE_SECONDS: usize = 30;
+
+/// The connections of one version that have outlived their workers.
+#[derive(Default)]
+pub struct PendingDeliveries {
+    byte_count: AtomicUsize,
+    pub revocation: CancellationToken,
+}
+
+impl PendingDeliveries {
+    pub fn is_full(&self) -> bool {
+        self.byte_count.load(Ordering::Relaxed) >= MAX_PENDING_BYTES
+    }
+}
+
+/// The last bytes of one connection. They count toward the version's limit until this is dropped.
+pub struct Delivery {
+    bytes: BytesMut,
+    /// Otherwise the connection ends with a reset, so that a truncated upload does not look complete.
+    pub is_complete: bool,
+    pub pending: Arc<PendingDeliveries>,
+    reserved_byte_count: usize,
+}
+
+impl Delivery {
+    pub fn new(pending: &Arc<PendingDeliveries>, connections_per_second: u32) -> Self {
+        let mut delivery = Self {
+            bytes: BytesMut::new(),
+            is_complete: false,
+            pending: pending.clone(),
+            reserved_byte_count: 0,
+        };
+        let max_count = (MAX_PENDING_PACE_SECONDS * connections_per_second as usize)
+            .min(MAX_PENDING_CONNECTION_COUNT);
+        delivery.reserve_bytes(MAX_PENDING_BYTES / max_count);
+        delivery
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        self.reserve_bytes(bytes.len());
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Sends `earlier_bytes` first. Returns whether the destination has acknowledged everything.
+    pub async fn send_bytes(&mut self, upstream: &Peer, earlier_bytes: Bytes) -> bool {
+        self.reserve_bytes(count_unacknowledged_bytes(&upstream.stream).unwrap_or(0));
+        let mut bytes = earlier_bytes.chain(std::mem::take(&mut self.bytes));
+        let send = async {
+            upstream.write_bytes(&mut bytes).await && upstream.wait_for_acknowledgement().await
+        };
+        let is_delivered = upstream.discard_input_during(send).await;
+        if is_delivered && self.is_complete {
+            upstream.close_direction();
+        }
+        is_delivered
+    }
+
+    fn reserve_bytes(&mut self, byte_count: usize) {
+        self.reserved_byte_count += byte_count;
+        (self.pending.byte_count).fetch_add(byte_count, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        (self.pending.byte_count).fetch_sub(self.reserved_byte_count, Ordering::Relaxed);
+    }
+}

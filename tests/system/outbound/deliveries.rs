@@ -1,0 +1,140 @@
+//! Bytes that are still queued when their worker ends.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use reqwest::Method;
+use serde_json::json;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use super::endings::{
+    accept_and_greet, assert_messages, deploy_paced_function, send_messages, start_function,
+    start_paced_function,
+};
+use super::{SINGLE_USE, invoke_function};
+use crate::harness::{Cluster, Response, Signal, send_signal, wait_until};
+
+const STALL_DURATION: Duration = Duration::from_secs(10);
+const RESET: Result<(), ErrorKind> = Err(ErrorKind::ConnectionReset);
+
+/// The destination's end of a connection whose buffers an acknowledged request has filled.
+struct Upload {
+    stream: TcpStream,
+    byte_count: usize,
+}
+
+impl Upload {
+    /// Returns whether all bytes arrive after the stall, and how the connection ends.
+    async fn read_after_stall(mut self) -> (bool, Result<(), ErrorKind>) {
+        sleep(STALL_DURATION).await;
+        let mut bytes = Vec::new();
+        let result = self.stream.read_to_end(&mut bytes).await;
+        let ending = result.map(drop).map_err(|error| error.kind());
+        (bytes.len() == self.byte_count, ending)
+    }
+}
+
+async fn start_upload(settings: &str, fault_names: &[&str]) -> (Cluster, Upload) {
+    let cluster = Cluster::start_with_faults(fault_names).await;
+    let listener = deploy_paced_function(&cluster, settings, 500).await;
+    // Linux discards the send queue of a killed process that has unread input.
+    let payload = json!({"action": "publish", "reads_input": settings.is_empty()});
+    let invoke = invoke_function(&cluster, "client", payload);
+    let (response, stream) = tokio::join!(invoke, accept_and_greet(&listener));
+    let byte_count = response.body.parse().unwrap();
+    (cluster, Upload { stream, byte_count })
+}
+
+async fn read_upload_of_killed_worker(fault_names: &[&str]) -> (bool, Result<(), ErrorKind>) {
+    let (cluster, upload) = start_upload("", fault_names).await;
+    for worker in cluster.list_workers() {
+        send_signal(worker.pid, Signal::KILL);
+    }
+    upload.read_after_stall().await
+}
+
+#[tokio::test]
+async fn bytes_of_a_killed_worker_arrive_before_the_reset() {
+    let results = tokio::join!(
+        read_upload_of_killed_worker(&[]),
+        read_upload_of_killed_worker(&["skip_outbound_delivery"])
+    );
+    assert_eq!(results, ((true, RESET), (false, RESET)));
+}
+
+#[tokio::test]
+async fn drain_waits_for_the_bytes_of_an_idle_worker_with_unread_input() {
+    let (cluster, upload) = start_upload("idle_timeout = '1h'", &[]).await;
+    let drain = cluster.run_client(&["hosts", "drain", "host-0"]);
+    let (output, result) = tokio::join!(drain, upload.read_after_stall());
+    output.assert_success();
+    assert_eq!(result, (true, RESET));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stop_waits_for_the_bytes_of_an_ended_worker() {
+    let (mut cluster, upload) = start_upload(SINGLE_USE, &[]).await;
+    let reader = tokio::spawn(upload.read_after_stall());
+    assert!(cluster.stop_nodes());
+    assert_eq!(reader.await.unwrap(), (true, Ok(())));
+}
+
+async fn assert_upload_is_dropped(cluster: &Cluster, upload: Upload, cause: &str) {
+    wait_until(cause, async || cluster.read_log("host-0").contains(cause)).await;
+    assert_eq!(upload.read_after_stall().await, (false, RESET));
+    wait_until("the host counts the drop", async || {
+        let path = "/v1/nodes/metrics?role=host&node=host-0";
+        let request = cluster.get_client().build_request(Method::GET, path);
+        let metrics = Response::send_request(request).await.unwrap().body;
+        metrics.contains("clonesafe_host_outbound_drops_total 1")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn delivery_to_a_destination_that_never_reads_times_out() {
+    let (cluster, upload) = start_upload(SINGLE_USE, &[]).await;
+    assert_upload_is_dropped(&cluster, upload, "the delivery timed out").await;
+}
+
+#[tokio::test]
+async fn revocation_drops_the_bytes_of_an_ended_worker() {
+    let (cluster, upload) = start_upload(SINGLE_USE, &[]).await;
+    (cluster.run_client(&["revoke", "client", "1"]).await).assert_success();
+    assert_upload_is_dropped(&cluster, upload, "the version is revoked").await;
+}
+
+#[tokio::test]
+async fn lease_expiry_drops_the_bytes_of_an_ended_worker() {
+    let (cluster, upload) = start_upload(SINGLE_USE, &[]).await;
+    super::pause_host_until_its_lease_expires(&cluster).await;
+    cluster.signal_node("host-0", Signal::CONT);
+    assert_upload_is_dropped(&cluster, upload, "the host's lease has ended").await;
+}
+
+#[tokio::test]
+async fn resumes_are_refused_while_the_pace_is_far_behind() {
+    let (cluster, listener) = start_paced_function(SINGLE_USE, 1).await;
+    send_messages(&cluster, 45).await;
+    let payload = json!({"action": "notify", "count": 45, "leaves_thread": false});
+    let client = cluster.get_client();
+    let response = client.invoke_function("client", "refused", payload).await;
+    assert_eq!(response.status, 429, "{response:?}");
+    send_messages(&cluster, 1).await;
+    assert_messages(&listener, 46).await;
+}
+
+#[tokio::test]
+async fn messages_reach_a_destination_whose_backlog_was_full() {
+    let (cluster, listener) = start_function("").await;
+    rustix::net::listen(&listener, 0).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _queued_stream = TcpStream::connect(address).await.unwrap();
+    send_messages(&cluster, 5).await;
+    sleep(STALL_DURATION).await;
+    rustix::net::listen(&listener, 128).unwrap();
+    listener.accept().await.unwrap();
+    assert_messages(&listener, 5).await;
+}
