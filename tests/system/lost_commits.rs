@@ -1,16 +1,16 @@
-//! A node with default settings detects the loss of its last commit after a restart.
+//! A node acknowledges a write only with a marker on its disk, and so detects its loss after a restart.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
 use std::process::Stdio;
 
 use clonesafe_postgres::TemporaryServer;
+use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_postgres::NoTls;
 
-use crate::harness::{Cluster, create_command, run_command, wait_until};
-
-const O_DSYNC: u32 = 0o10000;
+use crate::harness::{
+    Cluster, build_payment, create_command, find_repository_path, run_command, wait_until,
+};
 
 #[tokio::test]
 async fn killed_node_without_a_configured_directory_detects_the_loss_of_its_last_commit() {
@@ -44,10 +44,6 @@ async fn killed_node_without_a_configured_directory_detects_the_loss_of_its_last
 
     run_node_until("service is ready").await;
     run_node_until("service is ready").await;
-    // This file is written once a second, so it can lack the last commit.
-    for entry in fs::read_dir(directory.path().join("state/clonesafe")).unwrap() {
-        let _ = fs::remove_file(entry.unwrap().path().join("commit-marker.json"));
-    }
     let (client, connection) = tokio_postgres::connect(server.get_url(), NoTls)
         .await
         .unwrap();
@@ -70,63 +66,79 @@ async fn killed_node_without_a_configured_directory_detects_the_loss_of_its_last
 }
 
 #[tokio::test]
-async fn node_syncs_each_write_of_a_marker() {
+async fn ledger_node_acknowledges_nothing_while_its_disk_stalls_and_another_takes_over() {
     let cluster = Cluster::start_default().await;
-    let process_path = PathBuf::from(format!("/proc/{}", cluster.get_node("ledger-0").pid));
-    let read_flags = |entry: fs::DirEntry| {
-        (fs::read_link(entry.path()).ok()).filter(|path| path.ends_with("commit-markers"))?;
-        let text = fs::read_to_string(process_path.join("fdinfo").join(entry.file_name())).ok()?;
-        let digits = text.split_once("flags:")?.1.split_whitespace().next()?;
-        u32::from_str_radix(digits, 8).ok()
+    cluster.deploy_example(&[]).await;
+    let [library_path, stall_path] = ["disk.so", "stall"].map(|name| cluster.get_path().join(name));
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library_path);
+    compiler.arg(find_repository_path("tests/history/src/inject/hung_disk.c"));
+    run_command(compiler).await.assert_success();
+    let node = cluster.start_extra_node("ledger", "stalled", |command| {
+        command.env("LD_PRELOAD", &library_path);
+        command.env("HUNG_DISK_FILE", &stall_path);
+    });
+    let _node = node.await;
+    let client = cluster.get_client();
+    let pay = async |id| {
+        client
+            .invoke_until_acknowledged("tokenize", id, build_payment())
+            .await
     };
-    let entries = fs::read_dir(process_path.join("fd")).unwrap().flatten();
-    let flags = Vec::from_iter(entries.filter_map(read_flags));
-    assert!(
-        !flags.is_empty() && flags.iter().all(|value| value & O_DSYNC != 0),
-        "the marker log is not synced: {flags:?}"
-    );
+    cluster.signal_node("ledger-0", Signal::STOP);
+    pay("before").await;
+
+    fs::write(&stall_path, "").unwrap();
+    let send_attempt = async || {
+        let response = client
+            .invoke_function("tokenize", "stalled", build_payment())
+            .await;
+        assert!(matches!(response.status, 429 | 503 | 504), "{response:?}");
+    };
+    // Its lookup misses, and so does not wait for the disk.
+    wait_until(
+        "the request commits without an acknowledgement",
+        async || {
+            send_attempt().await;
+            cluster.count_committed_requests().await == 2
+        },
+    )
+    .await;
+    send_attempt().await;
+
+    cluster.signal_node("ledger-0", Signal::CONT);
+    assert!(pay("stalled").await.is_replayed());
+    pay("after").await;
+    assert_eq!(cluster.count_ledger_entries().await, 6);
+    fs::remove_file(&stall_path).unwrap();
 }
 
 #[tokio::test]
-#[should_panic(expected = "the loss was not detected")]
-async fn known_issue_node_that_cannot_write_a_marker_acknowledges_its_commit() {
+async fn node_exits_when_it_cannot_write_a_marker() {
     let server = TemporaryServer::start().await.unwrap();
     let directory = tempfile::tempdir().unwrap();
     let mut init_cluster = create_command();
     init_cluster.args(["init-cluster", "--secrets-dir"]);
     init_cluster.arg(directory.path().join("secrets"));
     run_command(init_cluster).await.assert_success();
-    // Returns whether the node refuses the database. Beyond the size limit, every write to a file fails.
-    let run_node = async |max_file_size: &str| {
-        let (node, mut command) = (create_command(), tokio::process::Command::new("sh"));
-        let script = format!("trap '' XFSZ; ulimit -f {max_file_size}; exec \"$0\" \"$@\"");
-        command.args(["-c", &script]);
-        command.arg(node.get_program()).args(node.get_args());
-        command.args(["lease", "--secrets-dir=secrets", "--listen=127.0.0.1:0"]);
-        command.env("CLONESAFE_DATABASE_URL", server.get_url());
-        command.env("CLONESAFE_STATE_DIRECTORY", directory.path());
-        command.current_dir(&directory).stderr(Stdio::piped());
-        let mut node = command.kill_on_drop(true).spawn().unwrap();
-        let mut lines = BufReader::new(node.stderr.take().unwrap()).lines();
-        loop {
-            let line = lines
-                .next_line()
-                .await
-                .unwrap()
-                .expect("the node has exited");
-            let is_refused = line.contains("lacks commits that were acknowledged");
-            if is_refused || line.contains("service is ready") {
-                node.kill().await.unwrap();
-                return is_refused;
-            }
-        }
+    let (node, mut command) = (create_command(), tokio::process::Command::new("sh"));
+    command.args(["-c", "trap '' XFSZ; exec \"$0\" \"$@\""]);
+    command.arg(node.get_program()).args(node.get_args());
+    command.args(["lease", "--secrets-dir=secrets", "--listen=127.0.0.1:0"]);
+    command.env("CLONESAFE_DATABASE_URL", server.get_url());
+    command.env("CLONESAFE_STATE_DIRECTORY", directory.path());
+    command.current_dir(&directory).stderr(Stdio::piped());
+    let mut node = command.kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(node.stderr.take().unwrap()).lines();
+    let mut wait_for_line = async |text| {
+        while !lines.next_line().await.unwrap().expect(text).contains(text) {}
     };
-    assert!(!run_node("0").await, "a new database was refused");
-    let (client, connection) = tokio_postgres::connect(server.get_url(), NoTls)
-        .await
-        .unwrap();
-    tokio::spawn(connection);
-    let statement = "DELETE FROM clonesafe.commit_markers";
-    client.batch_execute(statement).await.unwrap();
-    assert!(run_node("unlimited").await, "the loss was not detected");
+    wait_for_line("service is ready").await;
+
+    // Beyond the size limit, every write to a file fails.
+    let mut prlimit = std::process::Command::new("prlimit");
+    prlimit.args(["--fsize=0", &format!("--pid={}", node.id().unwrap())]);
+    run_command(prlimit).await.assert_success();
+    wait_for_line("cannot use this node's commit markers").await;
+    assert_eq!(node.wait().await.unwrap().code(), Some(1));
 }

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clonesafe_database::set_state_directory;
+use clonesafe_database::{open_state_directory, wait_for_marker_failure};
 use clonesafe_membership::{MembershipError, ServiceMember, ServiceMemberConfig};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::Service;
@@ -89,7 +89,7 @@ impl ServiceOptions {
     ) -> Result<ServiceNode> {
         let database_url = read_database_url(self.database_url_file.as_deref())?;
         let root_keys = load_root_keys(&self.secrets_dir)?;
-        set_state_directory(prepare_state_directory(role, &root_keys, &database_url)?);
+        open_state_directory(prepare_state_directory(role, &root_keys, &database_url)?)?;
         self.metrics.start_listener()?;
         let mut addresses = Vec::new();
         for (service, listener) in listeners {
@@ -134,7 +134,7 @@ impl ServiceOptions {
     }
 }
 
-/// Runs a role until it ends, or until the node's membership fails.
+/// Runs a role until it ends, or until the node's membership or disk fails.
 pub async fn run_with_membership<Error: Into<anyhow::Error>>(
     role: impl Future<Output = Result<(), Error>>,
     membership: impl Future<Output = Result<Infallible, MembershipError>>,
@@ -142,6 +142,7 @@ pub async fn run_with_membership<Error: Into<anyhow::Error>>(
     tokio::select! {
         result = role => result.map_err(Into::into),
         Err(error) = membership => Err(error.into()),
+        error = wait_for_marker_failure() => Err(error.into()),
     }
 }
 

@@ -40,9 +40,9 @@ pub enum DatabaseError {
     )]
     UnreadableTimeline(String),
     #[error(
-        "cannot use this node's commit markers in {0}; create a writable directory, or remove a damaged commit-marker.json"
+        "cannot use this node's commit markers in {0}; it needs a writable directory on a working disk. After an upgrade, remove a damaged commit-marker.json"
     )]
-    UnreadableMarker(String),
+    UnusableMarkers(String),
     #[error(
         "no commit was seen to wait for a standby; PostgreSQL's checkpointer may not have applied \
          synchronous_standby_names yet"

@@ -6,23 +6,19 @@
 
 use std::time::Duration;
 
-use clonesafe_transport::RepeatFilter;
 use parking_lot::Mutex;
 
 use crate::connection::Connection;
-use crate::marker_file::{MarkerFile, SavedMarker, get_state_directory};
-use crate::marker_log::MarkerLog;
+use crate::marker_log::{SavedMarker, get_marker_log, sync_markers};
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
-
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct History {
     /// One for each pooled connection.
     writer_ids: Vec<i64>,
     state: Mutex<HistoryState>,
-    files: Option<(MarkerFile, MarkerLog)>,
-    write_errors: Mutex<RepeatFilter<String>>,
+    /// The first writer's record in the marker log.
+    first_record_index: usize,
 }
 
 #[derive(Clone)]
@@ -35,57 +31,25 @@ struct HistoryState {
     sequences: Vec<i64>,
     /// The markers of an earlier process, until this one has a later one. They share one restore.
     inherited_markers: Vec<SavedMarker>,
-    latest_marker: Option<SavedMarker>,
 }
 
 impl History {
-    pub(crate) fn load(writer_count: usize) -> Result<Self, DatabaseError> {
-        let mut inherited_markers = Vec::new();
-        let open_files = |directory: &std::path::Path| {
-            let describe_error = |error| {
-                DatabaseError::UnreadableMarker(format!("{}: {error}", directory.display()))
-            };
-            let (file, marker) = MarkerFile::open_file(directory).map_err(describe_error)?;
-            let (log, markers) =
-                MarkerLog::open_file(directory, writer_count).map_err(describe_error)?;
-            inherited_markers.extend(markers.into_iter().chain(marker));
-            Ok::<_, DatabaseError>((file, log))
-        };
-        let files = get_state_directory().map(open_files).transpose()?;
+    pub(crate) fn new(writer_count: usize) -> Self {
+        let log = get_marker_log();
+        let mut inherited_markers = log.map_or_else(Vec::new, |log| log.inherited_markers.clone());
         // A restore has accepted the loss of the earlier ones.
         let get_origin = |marker: &SavedMarker| (marker.restored_at_us, marker.cluster_id);
         let last_origin = inherited_markers.iter().map(get_origin).max();
         inherited_markers.retain(|marker| Some(get_origin(marker)) == last_origin);
-        Ok(Self {
+        Self {
             writer_ids: (0..writer_count).map(|_| fastrand::i64(..)).collect(),
             state: Mutex::new(HistoryState {
                 restored_at_us: 0,
                 cluster_id: 0,
                 sequences: vec![0; writer_count],
                 inherited_markers,
-                latest_marker: None,
             }),
-            files,
-            write_errors: Mutex::default(),
-        })
-    }
-
-    /// Keeps the marker file current, if there is one. A commit waits only for the log.
-    pub(crate) async fn save_markers(&self) {
-        let Some((file, _)) = &self.files else { return };
-        let (mut saved_marker, mut errors) = (None, RepeatFilter::default());
-        loop {
-            let latest_marker = self.state.lock().latest_marker;
-            if let Some(marker) = latest_marker.filter(|_| latest_marker != saved_marker) {
-                let result = file.write_marker(marker).await;
-                saved_marker = latest_marker.filter(|_| result.is_ok());
-                if let Some(error) =
-                    errors.filter_error(result.err().map(|error| error.to_string()))
-                {
-                    tracing::warn!(error, "cannot save the last commit marker");
-                }
-            }
-            tokio::time::sleep(SAVE_INTERVAL).await;
+            first_record_index: log.map_or(0, |log| log.allocate_records(writer_count)),
         }
     }
 
@@ -93,28 +57,22 @@ impl History {
         [self.writer_ids[writer_index], sequence]
     }
 
-    /// Must complete before the commit is acknowledged.
-    pub(crate) async fn record_commit(&self, writer_index: usize, sequence: i64) {
+    /// This and [`sync_markers`] must precede the commit's acknowledgement.
+    pub(crate) fn record_commit(&self, writer_index: usize, sequence: i64) {
         if clonesafe_faults::is_injected("skip_history_check") {
             return;
         }
-        let marker = {
-            let mut state = self.state.lock();
-            state.sequences[writer_index] = sequence;
-            state.inherited_markers.clear();
-            let marker = SavedMarker {
-                writer_id: self.writer_ids[writer_index],
-                sequence,
-                restored_at_us: state.restored_at_us,
-                cluster_id: state.cluster_id,
-            };
-            *state.latest_marker.insert(marker)
+        let mut state = self.state.lock();
+        state.sequences[writer_index] = sequence;
+        state.inherited_markers.clear();
+        let marker = SavedMarker {
+            writer_id: self.writer_ids[writer_index],
+            sequence,
+            restored_at_us: state.restored_at_us,
+            cluster_id: state.cluster_id,
         };
-        let Some((_, log)) = &self.files else { return };
-        let error = log.write_marker(writer_index, marker).await.err();
-        let error = error.map(|error| error.to_string());
-        if let Some(error) = self.write_errors.lock().filter_error(error) {
-            tracing::warn!(error, "cannot write a commit marker");
+        if let Some(log) = get_marker_log() {
+            log.store_marker(self.first_record_index + writer_index, marker);
         }
     }
 
@@ -170,6 +128,12 @@ async fn check_markers(
 }
 
 impl Database {
+    /// Makes up for [`Self::without_marker_sync`], for a result that acknowledges a write after all.
+    pub async fn sync_markers(&self, timeout: Duration) -> Result<(), DatabaseError> {
+        let result = tokio::time::timeout(timeout, sync_markers()).await;
+        result.map_err(|_| DatabaseError::Timeout)
+    }
+
     /// Commits a marker, which no earlier copy of the database has.
     pub async fn write_marker(&self) -> Result<Vec<i64>, DatabaseError> {
         let call = self.call_procedure("clonesafe.write_marker", parameters![], READ_TIMEOUT);

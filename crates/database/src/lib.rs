@@ -1,6 +1,6 @@
 //! The schema, and a fixed set of connections that follows the primary.
 //!
-//! [`Database::call_procedure`] runs one of the procedures in `migrations/`, and returns only once its commit
+//! [`Database::call_procedure`] runs one of the procedures in `routines/`, and returns only once its commit
 //! is as durable as the server's settings make it. Every procedure is idempotent, because a call
 //! with an unknown outcome is resent.
 
@@ -18,7 +18,6 @@ mod image_store;
 mod job_queue;
 mod keys;
 mod lock_monitor;
-mod marker_file;
 mod marker_log;
 mod members;
 mod migrations;
@@ -33,6 +32,7 @@ mod ring_file;
 mod role_credentials;
 mod role_sessions;
 mod secrets;
+mod state_directory;
 mod timeouts;
 mod tls;
 
@@ -43,13 +43,14 @@ pub use error::DatabaseError;
 pub use hosts::{HostChanges, HostRoute};
 pub use image_store::{CollectionWork, IndexChange, StoreIdentity};
 pub use keys::Keys;
-pub use marker_file::set_state_directory;
+pub use marker_log::wait_for_marker_failure;
 pub use mutation::Mutation;
 pub use pool::{Database, Parameters};
 pub use retention::RetentionOutcome;
 pub use role_credentials::RoleLogin;
 pub use role_sessions::{PrimaryWatch, Socket};
 pub use secrets::SecretOutcome;
+pub use state_directory::open_state_directory;
 pub use tokio_postgres::Row;
 
 /// Builds [`Parameters`] from owned values.

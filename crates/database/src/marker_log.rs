@@ -1,81 +1,189 @@
-//! Writes each marker to the node's disk before its commit is acknowledged.
+//! Keeps a node's commit markers on its own disk. A write is acknowledged only after its marker's sync,
+//! because the power loss that takes the database's data can take the node's cache too.
 //!
-//! Every write is synced, because the power loss that takes the database's data can take the node's cache
-//! too. Each connection has its own record, because they learn of commits out of WAL order.
+//! Each connection has its own record, because connections learn of commits out of WAL order. One thread
+//! writes all records, so the commits that return during one sync share the next.
 
-use std::fs::File;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, watch};
 
-use crate::marker_file::SavedMarker;
+use crate::DatabaseError;
 
 const FILE_NAME: &str = "commit-markers";
+/// Release 0.2.0 also keeps its latest marker in this file.
+const IMPORTED_FILE_NAME: &str = "commit-marker.json";
 /// Four fields of 8 bytes, and their SHA-256. A record lies within one sector.
 const RECORD_BYTES: usize = 64;
-/// A stalled disk delays each commit by this much, and does not stop it.
-const WRITE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The delay of a marker whose sync nothing awaits.
+const BACKGROUND_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The pools of a process share the file.
-static NEXT_RECORD_INDEX: AtomicUsize = AtomicUsize::new(0);
+/// The pools of a process share the log.
+static MARKER_LOG: OnceLock<MarkerLog> = OnceLock::new();
+static WRITE_ERROR: SetOnce<DatabaseError> = SetOnce::const_new();
+
+type Record = [u8; RECORD_BYTES];
+
+/// The marker of a commit, and the last restore before it.
+#[derive(Clone, Copy, serde::Deserialize)]
+pub(crate) struct SavedMarker {
+    pub(crate) writer_id: i64,
+    pub(crate) sequence: i64,
+    pub(crate) restored_at_us: i64,
+    /// 0 in a file from before the database had an ID.
+    #[serde(default)]
+    pub(crate) cluster_id: i64,
+}
 
 pub(crate) struct MarkerLog {
-    file: Arc<File>,
-    first_index: usize,
-    /// One for each connection. A write that outlasts its timeout still holds it.
-    write_locks: Vec<Arc<Mutex<()>>>,
+    /// The markers of earlier processes.
+    pub(crate) inherited_markers: Vec<SavedMarker>,
+    content: Mutex<Content>,
+    synced_revision: watch::Sender<u64>,
+    next_record_index: AtomicUsize,
+    sync_thread: Thread,
+}
+
+#[derive(Clone)]
+struct Content {
+    records: Vec<Record>,
+    revision: u64,
+}
+
+/// Makes the later pools of this process keep their markers in `directory`.
+pub(crate) fn open_marker_log(directory: &'static Path) -> Result<(), DatabaseError> {
+    let result = open_file(directory);
+    let describe_error =
+        move |error| DatabaseError::UnusableMarkers(format!("{}: {error}", directory.display()));
+    let (file, records) = result.map_err(&describe_error)?;
+    let inherited_markers = read_stored_markers(directory).map_err(&describe_error)?;
+    let sync_thread = thread::spawn(move || {
+        let error = MARKER_LOG.wait().sync_until_failure(&file);
+        let _ = WRITE_ERROR.set(describe_error(error));
+    });
+    let log = MarkerLog {
+        inherited_markers,
+        content: Mutex::new(Content {
+            records,
+            revision: 0,
+        }),
+        synced_revision: watch::Sender::new(0),
+        next_record_index: AtomicUsize::new(0),
+        sync_thread: sync_thread.thread().clone(),
+    };
+    assert!(
+        MARKER_LOG.set(log).is_ok(),
+        "the marker log is already open"
+    );
+    Ok(())
+}
+
+/// Completes when a marker cannot be synced. The node acknowledges no further write, and must exit.
+pub async fn wait_for_marker_failure() -> DatabaseError {
+    WRITE_ERROR.wait().await.clone()
+}
+
+/// Returns `None` in a process that is no node.
+pub(crate) fn get_marker_log() -> Option<&'static MarkerLog> {
+    MARKER_LOG.get()
+}
+
+/// Returns once every marker that this process has stored so far is on its disk.
+pub(crate) async fn sync_markers() {
+    let Some(log) = get_marker_log() else { return };
+    let revision = log.content.lock().revision;
+    log.sync_thread.unpark();
+    let mut synced_revision = log.synced_revision.subscribe();
+    let result = synced_revision.wait_for(|synced| *synced >= revision).await;
+    result.expect("the sender is static");
 }
 
 impl MarkerLog {
-    /// Also returns the stored markers. A power loss can have left records that are not valid.
-    pub(crate) fn open_file(
-        directory: &Path,
-        writer_count: usize,
-    ) -> io::Result<(Self, Vec<SavedMarker>)> {
-        let (path, mut options) = (directory.join(FILE_NAME), File::options());
-        let file = options
-            .write(true)
-            .create(true)
-            .mode(0o600)
-            .custom_flags(libc::O_DSYNC)
-            .open(&path)?;
-        File::open(directory)?.sync_all()?;
-        let bytes = std::fs::read(&path)?;
-        let records = bytes.as_chunks().0.iter();
-        let log = Self {
-            file: Arc::new(file),
-            first_index: NEXT_RECORD_INDEX.fetch_add(writer_count, Ordering::Relaxed),
-            write_locks: (0..writer_count).map(|_| Arc::default()).collect(),
-        };
-        Ok((log, records.filter_map(decode_record).collect()))
+    /// Returns the first of `record_count` consecutive indexes.
+    pub(crate) fn allocate_records(&self, record_count: usize) -> usize {
+        self.next_record_index
+            .fetch_add(record_count, Ordering::Relaxed)
     }
 
-    pub(crate) async fn write_marker(
-        &self,
-        writer_index: usize,
-        marker: SavedMarker,
-    ) -> io::Result<()> {
-        let offset = ((self.first_index + writer_index) * RECORD_BYTES) as u64;
-        let write = async {
-            let lock = Arc::clone(&self.write_locks[writer_index]);
-            let (guard, file) = (lock.lock_owned().await, Arc::clone(&self.file));
-            let write_record = move || {
-                let _guard = guard;
-                file.write_all_at(&encode_record(marker), offset)
-            };
-            tokio::task::spawn_blocking(write_record).await?
-        };
-        tokio::time::timeout(WRITE_TIMEOUT, write).await?
+    pub(crate) fn store_marker(&self, record_index: usize, marker: SavedMarker) {
+        let record = encode_record(marker);
+        let mut content = self.content.lock();
+        if content.records.len() <= record_index {
+            content.records.resize(record_index + 1, [0; RECORD_BYTES]);
+        }
+        content.records[record_index] = record;
+        content.revision += 1;
+    }
+
+    fn sync_until_failure(&self, file: &File) -> io::Error {
+        loop {
+            thread::park_timeout(BACKGROUND_SYNC_INTERVAL);
+            let Content { records, revision } = self.content.lock().clone();
+            if revision > *self.synced_revision.borrow() {
+                if let Err(error) = write_records(file, &records) {
+                    return error;
+                }
+                self.synced_revision.send_replace(revision);
+            }
+        }
     }
 }
 
-fn encode_record(marker: SavedMarker) -> Vec<u8> {
+fn open_file(directory: &Path) -> io::Result<(File, Vec<Record>)> {
+    let records = read_records(directory)?;
+    let mut options = File::options();
+    let file = (options.write(true).create(true).mode(0o600)).open(directory.join(FILE_NAME))?;
+    write_records(&file, &records)?;
+    File::open(directory)?.sync_all()?;
+    ignore_missing_file(fs::remove_file(directory.join(IMPORTED_FILE_NAME)))?;
+    Ok((file, records))
+}
+
+fn write_records(file: &File, records: &[Record]) -> io::Result<()> {
+    file.write_all_at(records.as_flattened(), 0)?;
+    file.sync_data()
+}
+
+/// Returns the valid markers in the state directory of a node.
+pub(crate) fn read_stored_markers(directory: &Path) -> io::Result<Vec<SavedMarker>> {
+    Ok(read_records(directory)?
+        .iter()
+        .filter_map(decode_record)
+        .collect())
+}
+
+/// A power loss can have left records that are not valid.
+fn read_records(directory: &Path) -> io::Result<Vec<Record>> {
+    let read_file = |name| ignore_missing_file(fs::read(directory.join(name)));
+    let mut records = read_file(FILE_NAME)?
+        .unwrap_or_default()
+        .as_chunks()
+        .0
+        .to_vec();
+    if let Some(json) = read_file(IMPORTED_FILE_NAME)? {
+        let marker: Option<SavedMarker> = serde_json::from_slice(&json)?;
+        records.extend(marker.map(encode_record));
+    }
+    Ok(records)
+}
+
+fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn encode_record(marker: SavedMarker) -> Record {
     let fields = [
         marker.writer_id,
         marker.sequence,
@@ -84,10 +192,11 @@ fn encode_record(marker: SavedMarker) -> Vec<u8> {
     ]
     .map(i64::to_le_bytes);
     let fields = fields.as_flattened();
-    [fields, digest(&SHA256, fields).as_ref()].concat()
+    let bytes = [fields, digest(&SHA256, fields).as_ref()].concat();
+    std::array::from_fn(|index| bytes[index])
 }
 
-fn decode_record(record: &[u8; RECORD_BYTES]) -> Option<SavedMarker> {
+fn decode_record(record: &Record) -> Option<SavedMarker> {
     let read_field = |index: usize| i64::from_le_bytes(record.as_chunks().0[index]);
     let marker = SavedMarker {
         writer_id: read_field(0),
@@ -95,5 +204,5 @@ fn decode_record(record: &[u8; RECORD_BYTES]) -> Option<SavedMarker> {
         restored_at_us: read_field(2),
         cluster_id: read_field(3),
     };
-    (encode_record(marker) == record).then_some(marker)
+    (encode_record(marker) == *record).then_some(marker)
 }

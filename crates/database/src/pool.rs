@@ -16,6 +16,7 @@ use tokio_postgres::types::ToSql;
 use crate::connection::Connection;
 use crate::history::History;
 use crate::job_queue::JobQueue;
+use crate::marker_log::sync_markers;
 use crate::members::parse_members;
 use crate::primary::{POLL_INTERVAL, Primary, PrimaryTracker};
 use crate::{DatabaseError, parameters};
@@ -53,6 +54,7 @@ pub struct Database {
     jobs: Arc<JobQueue<Job>>,
     pub(crate) tracker: Arc<PrimaryTracker>,
     query_kind: StatementKind,
+    awaits_marker_sync: bool,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -65,11 +67,9 @@ impl Database {
     /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
     /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
     pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
-        let history = History::load(connection_count)?;
+        let history = History::new(connection_count);
         let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, history));
         let mut tasks = JoinSet::new();
-        let saving_tracker = Arc::clone(&tracker);
-        tasks.spawn(async move { saving_tracker.history.save_markers().await });
         let (fatal_sender, mut fatal_errors) = mpsc::channel(1);
         for member_index in 0..tracker.members.len() {
             let tracker = Arc::clone(&tracker);
@@ -98,6 +98,7 @@ impl Database {
             jobs,
             tracker,
             query_kind: StatementKind::Query,
+            awaits_marker_sync: true,
             _tasks: Arc::new(tasks),
         };
         database
@@ -137,6 +138,15 @@ impl Database {
         }
     }
 
+    /// Returns a handle for calls that acknowledge no write, such as polls. They do not wait for this
+    /// node's disk, and so continue while it stalls.
+    pub fn without_marker_sync(&self) -> Self {
+        Self {
+            awaits_marker_sync: false,
+            ..self.clone()
+        }
+    }
+
     /// Runs a query on the primary. Without [`Self::with_barrier`], its rows may not be replicated
     /// yet, and the primary may be deposed.
     pub async fn query_rows(
@@ -158,6 +168,7 @@ impl Database {
         statement: Statement,
         timeout: Duration,
     ) -> Result<Vec<Row>, DatabaseError> {
+        let awaits_sync = self.awaits_marker_sync && statement.kind != StatementKind::Query;
         let statement = Arc::new(statement);
         let send_until_answered = async {
             loop {
@@ -166,6 +177,9 @@ impl Database {
                 self.jobs.push_job(Job { statement, reply }).await;
                 // The reply is dropped when the connection is lost or the primary changes.
                 if let Ok(result) = result.await {
+                    if awaits_sync {
+                        sync_markers().await;
+                    }
                     return result;
                 }
                 tokio::time::sleep(RESEND_DELAY).await;
@@ -258,9 +272,7 @@ impl Writer {
             StatementKind::Procedure => rows[0].get::<_, Option<Vec<i64>>>("marker").is_some(),
         };
         if is_marker_committed {
-            history
-                .record_commit(self.writer_index, self.sequence)
-                .await;
+            history.record_commit(self.writer_index, self.sequence);
         }
         Ok(rows)
     }

@@ -8,7 +8,7 @@ use std::io;
 use clonesafe_protocol::keys::{KeyPurpose, KeyRing, RootKeys};
 use clonesafe_transport::write_private_file;
 
-use crate::marker_file::get_state_directory;
+use crate::state_directory::get_state_directory;
 
 const FILE_NAME: &str = "key-ring";
 

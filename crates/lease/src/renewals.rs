@@ -79,6 +79,7 @@ async fn renew_batch(
         i64::from(ttl_ms),
     ];
     sleep_until(start_time).await;
+    let database = database.without_marker_sync();
     let call = database.call_procedure("clonesafe.renew_hosts", parameters, CALL_TIMEOUT);
     let row = call.await?;
     let results = row.get::<_, Vec<bool>>("is_renewed").into_iter();

@@ -21,7 +21,7 @@ impl Secrets {
     pub(crate) fn new(database: Database, keys: Keys) -> Self {
         Self {
             // A host counts each answer as current.
-            database: database.with_barrier(),
+            database: database.with_barrier().without_marker_sync(),
             keys,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
         }

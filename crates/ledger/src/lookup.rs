@@ -165,11 +165,13 @@ async fn look_up_batch(
         MAX_SMALL_RESPONSE_BYTES,
     ];
     let row = database
+        .without_marker_sync()
         .call_procedure(&procedure, parameters, CALL_TIMEOUT)
         .await?;
     let Some(item_numbers) = row.get::<_, Option<Vec<i32>>>("items") else {
         return Ok(records);
     };
+    database.sync_markers(CALL_TIMEOUT).await?;
     let generations: Vec<i64> = row.get("generations");
     let version_ids: Vec<i64> = row.get("version_ids");
     let deadlines_ms: Vec<i64> = row.get("deadlines_ms");

@@ -179,7 +179,7 @@ impl CredentialDirectory {
         keys: &Keys,
     ) -> Result<(), DatabaseError> {
         let polled_at = Some(Instant::now());
-        let database = database.with_barrier();
+        let database = database.with_barrier().without_marker_sync();
         let revision = database.get_credential_revision().await?;
         if revision == self.snapshot.borrow().revision {
             (self.snapshot).send_modify(|snapshot| snapshot.polled_at = polled_at);

@@ -146,7 +146,11 @@ impl RoutingTable {
         identity: &NodeIdentity,
     ) -> Result<(), DatabaseError> {
         // In this order, the hosts that were ready at a version's publication are known with it.
-        let catalog = database.with_barrier().load_traffic().await?;
+        let catalog = database
+            .with_barrier()
+            .without_marker_sync()
+            .load_traffic()
+            .await?;
         let known_digests = self.snapshot.read().as_ref().map(Snapshot::list_digests);
         let changes = database
             .load_host_changes(known_digests.unwrap_or_default())

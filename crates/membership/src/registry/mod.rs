@@ -127,7 +127,8 @@ impl Registry {
             ADDRESS_EXPIRY_MS,
             self.keys.list_root_key_ids(),
         ];
-        let call = (self.database).call_procedure(
+        let database = self.database.without_marker_sync();
+        let call = database.call_procedure(
             "clonesafe.announce_service_with_keys",
             parameters,
             CALL_TIMEOUT,

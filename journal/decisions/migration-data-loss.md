@@ -1,0 +1,18 @@
+# A migration is judged by its effect
+
+**Problem.** The undo section of an unlisted migration tool ran, and could drop a table. The search for pairs of comments had been narrowed once, because it refused
+`-- Round up` and `-- Round down`, and then missed a section that began with `DROP INDEX`.
+
+**Decision.** The block that runs the script compares the role's tables before and after, by OID and column number. It rolls back for a dropped table or column,
+a deleted row or a truncated table, unless the file has `-- clonesafe: allow-data-loss`. The pair search is deleted. The known markers stay, because they are refused
+before anything runs, and also where a section only undoes its own file.
+
+- Refusing only the drop of a table that has rows would pass in staging and fail in production, and would race with the first insert. Every drop is refused.
+- A new database replays old destructive migrations, so those need the comment too. That would have changed their checksums in production, so the checksum omits that line.
+- `SELECT EXISTS` sees nothing under forced row security, and a file's size counts dead rows, so a type change on a drained queue looked like a truncation.
+  A table has rows if both say so, or by its size where the role cannot read it whole.
+- Deferred triggers run before the comparison.
+
+**Boundary.** An `UPDATE`, and a table that is truncated and filled again, cannot be told from a conversion.
+
+**Tests.** `crates/sql/tests/data_loss.rs`.
