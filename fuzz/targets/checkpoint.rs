@@ -33,8 +33,8 @@ fn open_image(input: &[u8]) -> io::Result<()> {
         vdso[usize::from(u16::from_le_bytes([*low, *high])) % VDSO.len()] = *value;
     }
     let json = json.replacen("VDSO", &hex::encode(vdso), 1);
-    let checksum = blake3::hash(json.as_bytes());
-    let manifest = format!("clonesafe-process 1 {checksum}\n{json}");
+    let checksum = blake3::hash(&[&2u32.to_le_bytes(), json.as_bytes()].concat());
+    let manifest = format!("clonesafe-process 2 {checksum}\n{json}");
     if summarize_process(manifest.as_bytes()).is_ok() {
         fs::write(DIRECTORY.path().join(MANIFEST_FILE_NAME), manifest)?;
         fs::write(DIRECTORY.path().join("process.data"), [1; 8192])?;

@@ -2,10 +2,9 @@
 
 use clonesafe_faults::is_injected;
 
-use crate::cpu::{CpuProfile, detect_cpu_profile, get_feature_components};
+use crate::cpu::{CpuProfile, detect_cpu_profile};
 use crate::format::{ProcessImage, VectorCapacity};
 use crate::portable_host::{AT_RSEQ_ALIGN, AT_RSEQ_FEATURE_SIZE, get_reserved_components};
-use crate::vector_state::MPX_COMPONENTS;
 
 /// The components that need no reserved space: x87 and SSE, which every XSAVE area has, protection
 /// keys, which user code does not save, and AMX, which the sandbox denies.
@@ -73,15 +72,6 @@ impl VectorCapacity {
             signal_frame_bytes: builder.signal_frame_bytes,
         }
     }
-
-    /// For an image that records only `features`. They do not tell whether the builder had MPX.
-    fn infer_from_features(features: &[String], host: &CpuProfile) -> Self {
-        let masks = features.iter().map(|name| get_feature_components(name));
-        Self {
-            components: masks.fold(MPX_COMPONENTS, |union, mask| union | mask),
-            signal_frame_bytes: host.signal_frame_bytes,
-        }
-    }
 }
 
 /// Fails if this host refuses the image whose [`crate::MANIFEST_FILE_NAME`] contains `manifest`.
@@ -98,8 +88,7 @@ fn check_host(
     host: &CpuProfile,
     rseq_limits: RseqLimits,
 ) -> Result<(), Incompatibility> {
-    let capacity = (image.vector_capacity)
-        .unwrap_or_else(|| VectorCapacity::infer_from_features(&image.cpu_features, host));
+    let capacity = image.vector_capacity;
     check_cpu(host, &image.cpu_features, capacity)?;
     let frame_bytes = host.signal_frame_bytes;
     for thread in &image.threads {
@@ -160,10 +149,10 @@ mod tests {
     }
 
     fn create_image(builder: &CpuProfile) -> ProcessImage {
-        let json = include_str!("../testdata/manifest-version-1.json");
+        let json = include_str!("../testdata/manifest-version-2.json");
         ProcessImage {
             cpu_features: builder.features.clone(),
-            vector_capacity: Some(VectorCapacity::for_builder(builder)),
+            vector_capacity: VectorCapacity::for_builder(builder),
             ..serde_json::from_str(json).unwrap()
         }
     }
@@ -192,16 +181,11 @@ mod tests {
     }
 
     #[test]
-    fn version_1_image_runs_where_its_features_cover_the_vector_state() {
+    fn amx_state_needs_no_reserved_space() {
         let amx_host = create_profile("avx avx2 avx512f", 0x6_02e7, 3760);
-        let check_builder = |builder| {
-            let mut image = create_image(&builder);
-            image.vector_capacity = None;
-            check_host(&image, &amx_host, RseqLimits::default())
-        };
-        assert_eq!(check_builder(create_avx_512_profile()), Ok(()));
-        let expected = Err(Incompatibility::ExcessVectorState(0xe0));
-        assert_eq!(check_builder(create_avx2_profile()), expected);
+        let mut builder = create_avx_512_profile();
+        builder.has_cpuid_faulting = false;
+        assert!(can_run_images_from(&amx_host, &builder));
     }
 
     #[test]

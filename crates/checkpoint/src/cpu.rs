@@ -112,7 +112,7 @@ fn list_features(vector_components: u64) -> Vec<String> {
 }
 
 /// Returns the mask of the XSAVE components that come with the feature `name`.
-pub(crate) fn get_feature_components(name: &str) -> u64 {
+fn get_feature_components(name: &str) -> u64 {
     let entry = FEATURE_COMPONENTS.iter().find(|entry| entry.0 == name);
     entry.map_or(0, |(_, components)| *components)
 }

@@ -22,8 +22,12 @@ pub enum CheckpointError {
     ProcessExited,
     #[error("the image is corrupt: {0}")]
     Corrupt(&'static str),
-    #[error("the image has format version {found}, and this build reads up to version {supported}")]
+    #[error("the image has format version {found}, and this build reads version {supported}")]
     UnknownVersion { found: String, supported: u32 },
+    #[error(
+        "the image has checkpoint format 1, whose workers can give wrong answers; deploy again"
+    )]
+    ObsoleteFormat,
     #[error(transparent)]
     Incompatible(#[from] Incompatibility),
     #[error("the kernel's {0} has an unexpected format")]
@@ -46,6 +50,7 @@ impl CheckpointError {
                     | Self::ProcessExited
                     | Self::Incompatible(_)
                     | Self::UnknownVersion { .. }
+                    | Self::ObsoleteFormat
             )
     }
 }

@@ -4,10 +4,9 @@
 //! the rest) followed by a [`ProcessImage`] in JSON. `process.data` holds the bytes that its
 //! [`Extent`]s refer to. The image store checksums both files.
 //!
-//! One set of types reads every version. A field that version 1 lacks has `#[serde(default)]`, and
-//! its default restores the image as it was restored without the field. Nothing is renamed or
-//! removed. A reader ignores unknown fields, so the first change after a release raises
-//! [`FORMAT_VERSION`], which makes older hosts refuse the image.
+//! A reader ignores unknown fields, so the first change after a release raises [`FORMAT_VERSION`],
+//! which makes older hosts refuse the image. A new field needs `#[serde(default)]`, with a default
+//! that restores an earlier image as before. Version 1 is refused: it lacks what a correct restore needs.
 
 use std::fs;
 use std::path::Path;
@@ -22,7 +21,6 @@ pub const MANIFEST_FILE_NAME: &str = "process.manifest";
 pub const MAX_MANIFEST_BYTES: u64 = 256 * 1024 * 1024;
 pub(crate) const DATA_FILE_NAME: &str = "process.data";
 const MAGIC: &str = "clonesafe-process";
-/// The version that this build writes. It reads all versions from 1 up to it.
 const FORMAT_VERSION: u32 = 2;
 
 pub(crate) const HUGE_PAGE_SIZE: u64 = 2 << 20;
@@ -33,27 +31,22 @@ pub(crate) const MIN_HUGE_EXTENT_LENGTH: u64 = 16 << 20;
 #[derive(Serialize, Deserialize, Default, Debug, PartialEq)]
 pub(crate) struct ProcessImage {
     pub cpu_features: Vec<String>,
-    #[serde(default)]
-    pub vector_capacity: Option<VectorCapacity>,
+    pub vector_capacity: VectorCapacity,
     pub clocks: Clocks,
     pub pid: u32,
     pub threads: Vec<Thread>,
     /// The only thread that runs until the guest reports that it has reseeded.
     pub reseed_thread_id: Option<u32>,
     /// The main thread takes each worker's PID as its ID, and stores it at its `clear_tid_address`.
-    #[serde(default)]
     pub replaces_main_thread_id: bool,
     /// As `replaces_main_thread_id`, for a C library that stores the ID at this other address.
-    #[serde(default)]
     pub main_thread_id_address: Option<u64>,
-    #[serde(default)]
     pub fork_handlers: ForkHandlers,
     /// The number and the kernel's `struct sigaction` of each signal without the default action.
     pub signal_actions: Vec<(u64, [u64; 4])>,
     /// The kind and the `struct itimerval` of each armed interval timer.
     pub interval_timers: Vec<(u64, [u64; 4])>,
     /// The number and the `struct rlimit` of each resource limit that the process has changed.
-    #[serde(default)]
     pub resource_limits: Vec<(u32, [u64; 2])>,
     pub executable_path: Option<String>,
     pub working_directory: String,
@@ -64,24 +57,17 @@ pub(crate) struct ProcessImage {
     pub vdso: Vdso,
     pub files: FileTable,
     pub tmp_entries: Vec<TmpEntry>,
-    #[serde(default)]
     pub file_locks: Vec<FileLock>,
-    #[serde(default)]
     pub stored_file_ids: Vec<StoredFileId>,
     /// The device and inode numbers and the path of each file that was open or mapped. No other
     /// file of a worker may have those numbers.
-    #[serde(default)]
     pub used_file_ids: Vec<([u64; 2], String)>,
     /// The 32-bit words that a restore sets to the worker's PID.
-    #[serde(default)]
     pub stored_pid_addresses: Vec<u64>,
     /// The generator states that a restore fills with random bytes.
-    #[serde(default)]
     pub random_ranges: Vec<std::ops::Range<u64>>,
     /// The sorted addresses of the `Zeros` mappings that were private mappings of writable files.
-    /// Without it they cannot be told from anonymous memory, so a worker may not discard such pages.
-    #[serde(default)]
-    pub file_copy_addresses: Option<Vec<u64>>,
+    pub file_copy_addresses: Vec<u64>,
     pub data_length: u64,
 }
 
@@ -93,7 +79,7 @@ pub(crate) struct Clocks {
 }
 
 /// The vector state for which the process has sized its buffers.
-#[derive(Serialize, Deserialize, Debug, PartialEq, Clone, Copy)]
+#[derive(Serialize, Deserialize, Default, Debug, PartialEq, Clone, Copy)]
 pub(crate) struct VectorCapacity {
     /// The mask of the XSAVE components whose sizes CPUID reported.
     pub components: u64,
@@ -122,7 +108,6 @@ pub(crate) struct Thread {
     pub signal_stack: [u64; 3],
     pub clear_tid_address: u64,
     /// The address and the mask of a 32-bit word that counts the thread as a waiter.
-    #[serde(default)]
     pub waiter_count: Option<(u64, u32)>,
     /// The arguments of `set_robust_list`.
     pub robust_list: [u64; 2],
@@ -290,10 +275,8 @@ pub(crate) struct Channel {
     pub unread_messages: [Vec<HexBytes>; 2],
     pub has_shut_down_writes: [bool; 2],
     /// For TCP, the local address of side 0, and its peer as it names it.
-    #[serde(default)]
     pub addresses: Option<[std::net::SocketAddr; 2]>,
     /// For TCP, the local address of side 1 if that is open. It can be IPv6 where side 0 is IPv4.
-    #[serde(default)]
     pub peer_local_address: Option<std::net::SocketAddr>,
 }
 
@@ -338,9 +321,7 @@ impl StoredFileId {
 #[derive(Serialize, Deserialize, Debug, PartialEq)]
 pub(crate) struct TmpEntry {
     /// An index into `WRITABLE_DIRECTORIES`.
-    #[serde(default)]
     pub directory_index: usize,
-    #[serde(default)]
     pub inode: Option<u64>,
     /// Relative to the writable directory.
     pub path: String,
@@ -370,24 +351,28 @@ pub(crate) enum TmpEntryKind {
     },
 }
 
-/// From version 2 on the checksum covers `version`, so that a damaged digit is detected.
-fn compute_checksum(version: u32, json: &[u8]) -> blake3::Hash {
+/// The checksum covers the version, so that a damaged digit is detected.
+fn compute_checksum(json: &[u8]) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    if version > 1 {
-        hasher.update(&version.to_le_bytes());
-    }
+    hasher.update(&FORMAT_VERSION.to_le_bytes());
     hasher.update(json).finalize()
+}
+
+/// `manifest` is the content of [`MANIFEST_FILE_NAME`].
+pub fn has_obsolete_format(manifest: &[u8]) -> bool {
+    manifest.starts_with(format!("{MAGIC} 1 ").as_bytes())
 }
 
 impl ProcessImage {
     pub(crate) fn is_file_copy(&self, mapping: &Mapping) -> bool {
-        (self.file_copy_addresses.as_ref())
-            .is_some_and(|addresses| addresses.binary_search(&mapping.address).is_ok())
+        self.file_copy_addresses
+            .binary_search(&mapping.address)
+            .is_ok()
     }
 
     fn encode_manifest(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("an image has only serializable fields");
-        let checksum = compute_checksum(FORMAT_VERSION, &json);
+        let checksum = compute_checksum(&json);
         let header = format!("{MAGIC} {FORMAT_VERSION} {checksum}\n");
         [header.as_bytes(), &json].concat()
     }
@@ -399,14 +384,17 @@ impl ProcessImage {
         let [MAGIC, version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
             return Err(CheckpointError::Corrupt("the manifest has no header"));
         };
-        let Some(version) = (1..=FORMAT_VERSION).find(|known| version == known.to_string()) else {
+        if has_obsolete_format(bytes) {
+            return Err(CheckpointError::ObsoleteFormat);
+        }
+        if version != FORMAT_VERSION.to_string() {
             let found = version.to_owned();
             return Err(CheckpointError::UnknownVersion {
                 found,
                 supported: FORMAT_VERSION,
             });
-        };
-        if checksum != compute_checksum(version, json).to_hex().as_str() {
+        }
+        if checksum != compute_checksum(json).to_hex().as_str() {
             return Err(CheckpointError::Corrupt(
                 "the manifest does not match its checksum",
             ));
@@ -470,14 +458,15 @@ mod tests {
         assert!(matches!(error, CheckpointError::Corrupt(_)), "{error}");
     }
 
-    /// The file has every type and variant of version 1, and never changes.
+    /// The file has every type and variant of version 2, and never changes.
     #[test]
-    fn version_1_manifest_opens() {
-        let json = include_str!("../testdata/manifest-version-1.json");
-        let manifest = format!("{MAGIC} 1 {}\n{json}", blake3::hash(json.as_bytes()));
+    fn version_2_manifest_opens() {
+        let json = include_str!("../testdata/manifest-version-2.json");
+        let checksum = blake3::hash(&[&2u32.to_le_bytes(), json.as_bytes()].concat());
+        let manifest = format!("{MAGIC} 2 {checksum}\n{json}");
         let image = ProcessImage::decode_manifest(manifest.as_bytes()).unwrap();
         assert_eq!(image.threads[0].rseq, [8192, 32, 0, 1_392_848_979]);
-        assert_eq!(image.files.open_files.len(), 11);
+        assert_eq!(image.files.open_files.len(), 12);
     }
 
     #[test]

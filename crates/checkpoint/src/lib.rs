@@ -27,6 +27,6 @@ pub use dump::{
     dump_process,
 };
 pub use error::CheckpointError;
-pub use format::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES};
+pub use format::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, has_obsolete_format};
 pub use restore::{GenerationFiles, Image, MemoryCallServer, WorkingSet};
 pub use summary::{ProcessSummary, summarize_process};

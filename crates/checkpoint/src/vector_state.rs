@@ -19,7 +19,6 @@ const SIGNAL_FRAME_OVERHEAD: usize = 936;
 pub(crate) const XSAVE_LEAF: u32 = 0xd;
 // Masks of XSAVE components.
 pub(crate) const AVX_COMPONENTS: u64 = 1 << 2;
-pub(crate) const MPX_COMPONENTS: u64 = 0b11 << 3;
 pub(crate) const AVX_512_COMPONENTS: u64 = 0b111 << 5;
 pub(crate) const APX_COMPONENTS: u64 = 1 << 19;
 

@@ -6,6 +6,7 @@ mod deploy;
 mod function_logs;
 mod guarded_query;
 mod http;
+mod image_manifests;
 mod image_store;
 mod monitoring;
 mod versions;
@@ -94,10 +95,11 @@ impl ControlPlane {
         let _ = self.keys.set(keys.clone());
     }
 
-    /// Checks the image store's identity, and reloads the versions that hosts have lost.
+    /// Checks the image store's identity and the images' formats, and reloads the versions that hosts have lost.
     pub async fn follow_database(&self, database: &Database) -> Infallible {
         tokio::select! {
             never = self.store.monitor_identity() => never,
+            never = image_manifests::check_formats(&self.routing, &self.store) => never,
             never = deploy::reload_current_versions(&self.routing, database) => never,
         }
     }

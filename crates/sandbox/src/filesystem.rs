@@ -118,10 +118,8 @@ impl SlotFilesystem {
         let inode_count = 1024 + size / 4096;
         let options = format!("mode=1777,uid={uid},gid={gid},size={size},nr_inodes={inode_count}");
         let tmp_options = CString::new(options).context("format the options of /tmp")?;
-        // The root of an image with checkpoint format 1 has no `/dev/shm`.
         let writable_directories = WRITABLE_DIRECTORIES
             .into_iter()
-            .take_while(|path| *path == "/tmp" || join_absolute(GUEST_ROOT, path).exists())
             .map(|path| WritableDirectory::create(path, &tmp_options));
         Ok(Self {
             namespace,

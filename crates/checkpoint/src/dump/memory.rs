@@ -32,7 +32,6 @@ pub(super) fn dump_memory(
     let pagemap =
         File::open(format!("/proc/{}/pagemap", tracer.pid)).context("open the pagemap")?;
     let mut previous_end = 0;
-    let file_copy_addresses = image.file_copy_addresses.insert(Vec::new());
     for area in areas {
         if area.start < RESERVED_ADDRESSES.end && RESERVED_ADDRESSES.start < area.end {
             let description = format!("memory in the reserved range {RESERVED_ADDRESSES:#x?}");
@@ -47,7 +46,7 @@ pub(super) fn dump_memory(
                 mapping.length = area.end - mapping.address;
             }
             if matches!(mapping.backing, Backing::Zeros) && find_file_path(area).is_some() {
-                file_copy_addresses.push(mapping.address);
+                image.file_copy_addresses.push(mapping.address);
             }
             image.mappings.push(mapping);
         }

@@ -101,7 +101,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
 
     let cpu_profile = cpu::detect_cpu_profile();
     let mut image = ProcessImage {
-        vector_capacity: Some(VectorCapacity::for_builder(&cpu_profile)),
+        vector_capacity: VectorCapacity::for_builder(&cpu_profile),
         cpu_features: cpu_profile.features,
         clocks: Clocks::read(),
         reseed_thread_id: target.reseed_thread_id,

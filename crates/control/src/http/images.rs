@@ -3,8 +3,7 @@
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use clonesafe_checkpoint::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, summarize_process};
-use clonesafe_image::{TreeError, TreeIndex};
+use clonesafe_checkpoint::summarize_process;
 use clonesafe_invoke::ApiError;
 use clonesafe_invoke::versions::VersionError;
 use clonesafe_protocol::images::ImageReport;
@@ -13,6 +12,7 @@ use serde::Deserialize;
 
 use super::database::get_database;
 use super::{ControlState, FunctionName};
+use crate::image_manifests::read_manifest;
 use crate::versions::FunctionState;
 
 #[derive(Deserialize, JsonSchema)]
@@ -35,17 +35,7 @@ pub(super) async fn inspect_image(
     let number = selector.version.or(state.traffic.current_version);
     let number = number.ok_or_else(|| VersionError::NoCurrentVersion(name.clone()))?;
     let version = state.find_published_version(number)?;
-    let read_image = async {
-        let index = TreeIndex::fetch_metadata(&control.store, version.image_id.parse()?).await?;
-        let manifest = index
-            .read_file(
-                &control.store,
-                MANIFEST_FILE_NAME.as_ref(),
-                MAX_MANIFEST_BYTES,
-            )
-            .await?;
-        Ok::<_, TreeError>((index, manifest))
-    };
+    let read_image = read_manifest(&control.store, &version.image_id);
     let (index, manifest) = read_image.await.map_err(describe_failure)?;
     let process = summarize_process(&manifest).map_err(describe_failure)?;
     let key_counts = database.count_objects_by_key(version.version_id).await;

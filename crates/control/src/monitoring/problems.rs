@@ -29,6 +29,7 @@ pub(super) fn list_problems(
     functions: &[FunctionTraffic],
     expiries: Expiries,
     incomplete_functions: impl Iterator<Item = String>,
+    obsolete_versions: &[(String, u32)],
 ) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_database(status);
@@ -38,7 +39,8 @@ pub(super) fn list_problems(
         let summary = format!("Functions whose images the store lacks: {names}");
         problems.add_problem(true, summary, INCOMPLETE_STORE_REMEDY);
     }
-    problems.check_functions(status, functions);
+    problems.check_functions(functions);
+    problems.check_versions(status, obsolete_versions);
     problems.check_traffic(status);
     problems.check_expiries(expiries);
     problems.0.sort_by_key(|problem| !problem.is_critical);
@@ -121,7 +123,7 @@ impl Problems {
         }
     }
 
-    fn check_functions(&mut self, status: &ClusterStatus, functions: &[FunctionTraffic]) {
+    fn check_functions(&mut self, functions: &[FunctionTraffic]) {
         let list_functions = |predicate: fn(&FunctionTraffic) -> bool| {
             let functions = functions.iter().filter(|function| predicate(function));
             format_names(functions.map(|function| function.name.clone()))
@@ -135,9 +137,21 @@ impl Problems {
             let remedy = "They refuse new requests until `clonesafe unpause NAME`.";
             self.add_problem(false, format!("Paused functions: {names}"), remedy);
         }
+    }
+
+    fn check_versions(&mut self, status: &ClusterStatus, obsolete_versions: &[(String, u32)]) {
+        let names = obsolete_versions
+            .iter()
+            .map(|(name, number)| format!("{name} {number}"));
+        if let Some(names) = format_names(names) {
+            let summary = format!("Versions whose images have checkpoint format 1: {names}");
+            let remedy = "Hosts refuse that format of release 0.1.0, so they serve only replays; deploy again.";
+            self.add_problem(true, summary, remedy);
+        }
         for (is_critical, extent) in [(true, "no host has"), (false, "some hosts have not")] {
             let versions = status.versions.iter().filter(|version| {
                 version.traffic_percent > 0.0
+                    && !obsolete_versions.contains(&(version.function.clone(), version.version))
                     && version.ready_host_count < version.live_host_count
                     && (version.ready_host_count == 0) == is_critical
             });

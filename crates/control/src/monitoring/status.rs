@@ -14,6 +14,7 @@ use super::inventory::load_inventory;
 use super::problems::{Expiries, list_problems};
 use super::{Node, list_nodes};
 use crate::ControlPlane;
+use crate::image_manifests::list_obsolete_versions;
 
 const CREDENTIAL_WARNING_PERIOD: Duration = Duration::from_hours(7 * 24);
 
@@ -68,6 +69,7 @@ async fn load_status(control: &ControlPlane) -> ClusterStatus {
         &inventory.functions,
         expiries,
         incomplete_functions,
+        &list_obsolete_versions(&control.routing),
     );
     status
 }

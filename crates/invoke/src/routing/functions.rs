@@ -72,7 +72,15 @@ impl FunctionRoutes {
                 "function {name} is paused until an operator runs `clonesafe unpause {name}`"
             )));
         }
-        let find_route = |number: u32| routes.get(&number).cloned().map(Selection::Route);
+        let find_route = |number: u32| {
+            let route = routes.get(&number)?;
+            Some(match route.needs_new_deployment() {
+                true => Selection::Refusal(format!(
+                    "version {number} of {name} has an image of checkpoint format 1, which hosts refuse; deploy again"
+                )),
+                false => Selection::Route(Arc::clone(route)),
+            })
+        };
         if let Some(number) = target.qualifier {
             return Some(find_route(number).unwrap_or(Selection::InactiveVersion));
         }

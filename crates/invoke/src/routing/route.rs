@@ -1,6 +1,6 @@
 //! What one gateway knows about one version: its hosts, its latency and its budgets.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
@@ -26,6 +26,9 @@ const SHARED_PHASES: [&str; 2] = ["lease", "commit"];
 pub struct Route {
     pub backlog: BacklogWindow,
     pub metrics: Arc<VersionMetrics>,
+    pub image_id: String,
+    /// Whether hosts refuse the image's checkpoint format. It is read only for a version without a host.
+    pub has_obsolete_format: OnceLock<bool>,
     version_id: u64,
     attempt_timeout: Duration,
     allows_hedging: bool,
@@ -42,6 +45,8 @@ impl Route {
         Self {
             backlog: BacklogWindow::default(),
             metrics: Arc::new(VersionMetrics::new(version)),
+            image_id: version.image_id.clone(),
+            has_obsolete_format: OnceLock::new(),
             version_id: version.version_id,
             attempt_timeout: compute_attempt_timeout(version),
             max_concurrent_requests: (version.config.as_ref())
@@ -82,6 +87,11 @@ impl Route {
 
     pub fn has_available_host(&self) -> bool {
         self.selector.lock().has_available_host()
+    }
+
+    /// During a rolling upgrade, the remaining hosts of the previous release still run the image.
+    pub fn needs_new_deployment(&self) -> bool {
+        self.has_obsolete_format.get() == Some(&true) && !self.has_available_host()
     }
 
     pub fn has_accepting_host(&self) -> bool {

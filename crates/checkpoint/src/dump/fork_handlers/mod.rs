@@ -171,7 +171,12 @@ fn prepare_python(
         let failure = "an event loop's default executor could not be replaced";
         require_object(call_object, &[find_function(replace_executors)?], failure)?;
     }
-    require_object(call_object, &[find_function(run_before_handlers)?], failure)?;
+    let sdk_failure = "the Python interpreter did not list them, or the bundled SDK is too old";
+    require_object(
+        call_object,
+        &[find_function(run_before_handlers)?],
+        sdk_failure,
+    )?;
     let function = find_function(run_child_handlers)?;
     let records = find_function(generator_records)?;
     let records_address = call(get_array_address, &[records])?;

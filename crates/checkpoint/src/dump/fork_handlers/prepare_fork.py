@@ -166,8 +166,8 @@ def prepare_reseeding() -> None:
         record_generators()
         return
     vars(reseeding)["_is_rand_reseeded"] = True
-    # A scan always finds the generator of `random`. The SDK of version 0.1.0 has no such list.
-    if not getattr(reseeding, "_frozen_generators", True):
+    # A scan always finds the generator of `random`.
+    if not reseeding._frozen_generators:
         reseeding.prepare_reseeding()
         child_handlers.append(reseeding.reseed_worker)
 

@@ -7,7 +7,6 @@ use std::os::unix::fs::FileExt;
 use clonesafe_sandbox::{Context, MemoryCallFilter};
 use rustix::fs::{fstat, major, minor};
 
-use super::format_1::list_denied_ranges;
 use crate::dump::{convert_to_guest_path, find_retry_addresses};
 use crate::error::CheckpointError;
 use crate::format::{Backing, Extent, Mapping, ProcessImage};
@@ -44,7 +43,6 @@ pub(crate) struct ImageLayout {
     /// The offset of each of `extents` in `data`.
     data_offsets: Vec<u64>,
     data: File,
-    denied_ranges: Vec<Range<u64>>,
     file_ids: Vec<(String, u64)>,
 }
 
@@ -67,11 +65,7 @@ impl ImageLayout {
             };
             (extent.position..extent.position + extent.length, origin)
         }));
-        let denied_ranges = list_denied_ranges(process);
-        let mut ranges = Vec::from_iter(extents.iter().map(|(range, _)| range.clone()));
-        ranges.extend_from_slice(&denied_ranges);
-        ranges.sort_by_key(|range| range.start);
-        ranges.dedup();
+        let ranges = Vec::from_iter(extents.iter().map(|(range, _)| range.clone()));
         let filter = if clonesafe_faults::is_injected("skip_memory_call_emulation") {
             MemoryCallFilter::default()
         } else {
@@ -92,14 +86,8 @@ impl ImageLayout {
                 mapped_extents.iter().map(|(_, extent)| extent.data_offset),
             ),
             data: data.try_clone().context("open the image's data")?,
-            denied_ranges,
             file_ids,
         })
-    }
-
-    pub(super) fn is_denied(&self, range: &Range<u64>) -> bool {
-        let index = (self.denied_ranges).partition_point(|part| part.end <= range.start);
-        (self.denied_ranges.get(index)).is_some_and(|part| part.start < range.end)
     }
 
     fn find_extent_indexes(&self, range: &Range<u64>) -> Range<usize> {

@@ -7,7 +7,6 @@
 //! A mapping of the image never moves or grows, so the filter's fixed addresses cover all of them.
 
 mod caller;
-mod format_1;
 mod layout;
 mod operation;
 

@@ -50,14 +50,10 @@ impl Operation {
         let Some(range) = convert_to_page_range(address, length) else {
             return Ok(Err(Errno::INVAL));
         };
-        let is_remap = call.number == libc::SYS_mremap;
-        let is_lazy = !is_remap && advice & u64::from(u32::MAX) == libc::MADV_FREE as u64;
-        if layout.is_denied(&range) {
-            return Ok(if is_lazy { Ok(None) } else { Err(Errno::NOSYS) });
-        }
-        if is_remap {
+        if call.number == libc::SYS_mremap {
             return Remap::plan_call(layout, call, range);
         }
+        let is_lazy = advice & u64::from(u32::MAX) == libc::MADV_FREE as u64;
         // The kernel refuses `MADV_FREE` on a mapping of a file.
         if !is_lazy && layout.has_only_zeros(&range) {
             return Ok(Ok(None));
