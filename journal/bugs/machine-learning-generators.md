@@ -27,6 +27,8 @@ A PyTorch generator is reseeded whatever its seed, like NumPy's: a new `torch.Ge
 
 Numba needed the thread-local storage of a library. The loader stores the module ID at the library's `DTPMOD64` relocation, and it indexes each thread's table. That also finds `fastrand` in a library.
 
+TensorFlow aborted during initialization, because it reads `/proc/self/cmdline` in a Python process. The sandbox now has that file.
+
 PyTorch and TensorFlow take 1.4 GB each, so `tests/system/ml_libraries.rs` runs replicas of their layouts, beside the real ONNX Runtime and Numba.
 `tests/functions/ml-libraries` also has the modules for the real two.
 

@@ -79,3 +79,17 @@ def handler(event, context):
         "a pool's process cannot read its memory usage"
     );
 }
+
+/// TensorFlow aborts without the file.
+#[tokio::test]
+async fn command_line_is_readable_before_and_after_the_checkpoint() {
+    const SOURCE: &str = "import sys
+def has_command_line():
+    return open('/proc/self/cmdline').read().split(chr(0)) == [*sys.orig_argv, '']
+first_result = has_command_line()
+def handler(event, context): return [first_result, has_command_line()]";
+    assert_eq!(
+        invoke_with_requirements(SOURCE, "").await,
+        json!([true, true])
+    );
+}

@@ -79,7 +79,7 @@ impl Engine {
         let (engine, root) = (self.clone(), directory.get_root_path());
         let (limits, extra_addresses) = (spec.limits, spec.extra_addresses.clone());
         let create_slot = move || {
-            prepare_root(&root)?;
+            prepare_root(&root, &spec.command)?;
             let program = spec.command.first();
             let executable_path = program.and_then(|path| resolve_executable(&root, path));
             let config = SlotConfig {

@@ -14,6 +14,7 @@ use crate::generation_page::{GENERATION_PAGE_PATH, GenerationPage};
 use crate::guest_user::Owner;
 use crate::host::Host;
 use crate::mount_template::{SCAFFOLD, SOURCES};
+use crate::root_directory::COMMAND_LINE_PATH;
 use crate::slot::SlotConfig;
 use crate::writable_directory::{WRITABLE_DIRECTORIES, WritableDirectory};
 
@@ -97,6 +98,11 @@ impl SlotFilesystem {
             fs::create_dir(&directory)
                 .and_then(|()| symlink(executable_path, directory.join("exe")))
                 .context("create /proc/self/exe")?;
+            let source = resolve_mount_point(guest_root, COMMAND_LINE_PATH)?;
+            // An image of release 0.2.0 has none.
+            if source.exists() {
+                fs::copy(source, directory.join("cmdline")).context("copy /proc/self/cmdline")?;
+            }
             bind_read_only(&directory, &resolve_mount_point(guest_root, "/proc/self")?)?;
         }
         for path in WRITABLE_DIRECTORIES {

@@ -11,10 +11,15 @@ use crate::error::{Context, SystemError};
 use crate::filesystem::{DEVICE_PATHS, join_absolute};
 use crate::generation_page::GENERATION_PAGE_PATH;
 
+/// TensorFlow aborts in a Python process without this file.
+pub(crate) const COMMAND_LINE_PATH: &str = "/proc/self/cmdline";
+/// Each slot has a copy of that file.
+const MAX_COMMAND_LINE_BYTES: usize = 4096;
+
 /// Replaces `/dev`, `/proc` and `/tmp` of a root filesystem with mount points and static files.
 ///
 /// A real `/proc` belongs to one PID namespace, so it would cost a mount for each worker.
-pub fn prepare_root(root: &Path) -> Result<(), SystemError> {
+pub fn prepare_root(root: &Path, command: &[String]) -> Result<(), SystemError> {
     let prepare = || -> io::Result<()> {
         for directory in ["dev", "proc", "tmp"].map(|name| root.join(name)) {
             match fs::symlink_metadata(&directory) {
@@ -31,7 +36,10 @@ pub fn prepare_root(root: &Path) -> Result<(), SystemError> {
             fs::write(join_absolute(root, path), fs::read(path)?)?;
         }
         fs::create_dir(root.join("dev/shm"))?;
-        fs::create_dir(root.join("proc/self"))
+        fs::create_dir(root.join("proc/self"))?;
+        let mut command_line = (command.join("\0") + "\0").into_bytes();
+        command_line.truncate(MAX_COMMAND_LINE_BYTES);
+        fs::write(join_absolute(root, COMMAND_LINE_PATH), command_line)
     };
     prepare().context("prepare the root filesystem")
 }
