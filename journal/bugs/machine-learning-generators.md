@@ -23,6 +23,8 @@
 | Reset the guard of `New64`'s static, as for Arrow | Leaves the kernels that exist. Not built. |
 | **Run `New64`'s Mersenne Twister backward to its seeding** | Chosen. A Philox state with two consecutive outputs is proven, in any kernel class, and one with a constant seed never matches. |
 
+The first version still gave `Dataset.shuffle` one order in 30 workers, because its generator buffers the seeds of the next iterator. That buffer is now overwritten too.
+
 A PyTorch generator is reseeded whatever its seed, like NumPy's: a new `torch.Generator()` has a constant one, which nobody chose.
 
 Numba needed the thread-local storage of a library. The loader stores the module ID at the library's `DTPMOD64` relocation, and it indexes each thread's table. That also finds `fastrand` in a library.
@@ -30,7 +32,7 @@ Numba needed the thread-local storage of a library. The loader stores the module
 TensorFlow aborted during initialization, because it reads `/proc/self/cmdline` in a Python process. The sandbox now has that file.
 
 PyTorch and TensorFlow take 1.4 GB each, so `tests/system/ml_libraries.rs` runs replicas of their layouts, beside the real ONNX Runtime and Numba.
-`tests/functions/ml-libraries` also has the modules for the real two.
+`tests/functions/ml-libraries` also has the modules for the real two. With them, each row was distinct in 200 workers of PyTorch and in 30 of TensorFlow.
 
 ## What remains
 

@@ -6,6 +6,7 @@ functions = {
     "pytorch_cached_normal": pytorch.draw_normal,
     "pytorch_initial_seed": pytorch.get_initial_seed,
     "tensorflow_kernel": tensorflow.draw_from_kernel,
+    "tensorflow_adapter": tensorflow.draw_from_adapter,
     "tensorflow_constant": tensorflow.draw_from_constant_kernel,
     "tensorflow_source": tensorflow.draw_from_source,
 }

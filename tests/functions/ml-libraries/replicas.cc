@@ -32,9 +32,12 @@ uint64_t New64() {
 struct Philox {
     Philox(uint64_t key, uint64_t second_seed) : counter{0, second_seed}, key(key) {}
     volatile uint64_t counter[2], key;
+    Philox *adapted_generator = this;
+    volatile uint64_t buffered_outputs[2] = {};
 };
 
 static auto *generator = new at::CPUGeneratorImpl;
+static auto *kernel = new Philox{tsl::random::New64(), tsl::random::New64()};
 
 extern "C" {
 uint64_t draw_from_engine() { return uint64_t(generator->state[0]) << 32 | generator->state[623]; }
@@ -49,10 +52,9 @@ uint64_t draw_from_source() {
     return tsl::random::New64();
 }
 
-uint64_t draw_from_kernel() {
-    static auto *philox = new Philox{tsl::random::New64(), tsl::random::New64()};
-    return philox->key ^ philox->counter[1];
-}
+uint64_t draw_from_kernel() { return kernel->key ^ kernel->counter[1]; }
+
+uint64_t draw_from_adapter() { return kernel->buffered_outputs[1]; }
 
 uint64_t draw_from_constant_kernel() {
     static auto *philox = new Philox{UINT64_MAX / 3, UINT64_MAX / 7};

@@ -52,13 +52,15 @@ pub(super) fn find_generators(
     scan_words(
         memory,
         mappings,
-        |address, [lower_counter, upper_counter, key]| {
+        |address, [lower_counter, upper_counter, key, next_word]| {
             if !is_large_word(lower_counter)
                 && is_large_word(upper_counter | key)
                 && successors.get(&key) == Some(&upper_counter)
                 && state_ranges.len() < MAX_GENERATOR_COUNT
             {
                 state_ranges.push(address + 8..address + 24);
+                // In `tf.data`, a `SingleSampleAdapter` follows: the state's address and four outputs.
+                state_ranges.extend((next_word == address).then(|| address + 32..address + 48));
             }
         },
     )?;
