@@ -1,9 +1,10 @@
 //! What an operator may see of a stored process: no memory, registers, addresses or unread messages.
 
 use clonesafe_protocol::images::{DescriptorReport, MappingReport, ThreadReport};
+use serde::Deserialize;
 
 use crate::error::CheckpointError;
-use crate::format::{Backing, Mapping, OpenFileKind, ProcessImage};
+use crate::format::{Backing, FileTable, Mapping, OpenFileKind, Thread};
 
 pub struct ProcessSummary {
     pub data_bytes: u64,
@@ -13,9 +14,21 @@ pub struct ProcessSummary {
     pub mappings: Vec<MappingReport>,
 }
 
+/// The fields of `ProcessImage` that every format has, so that a refused image can be inspected too.
+#[derive(Deserialize)]
+struct CommonFields {
+    cpu_features: Vec<String>,
+    threads: Vec<Thread>,
+    mappings: Vec<Mapping>,
+    files: FileTable,
+    data_length: u64,
+}
+
 /// `manifest` is the content of [`crate::MANIFEST_FILE_NAME`].
 pub fn summarize_process(manifest: &[u8]) -> Result<ProcessSummary, CheckpointError> {
-    let image = ProcessImage::decode_manifest(manifest)?;
+    let json = manifest.splitn(2, |byte| *byte == b'\n').nth(1);
+    let image: CommonFields = serde_json::from_slice(json.unwrap_or_default())
+        .map_err(|_| CheckpointError::Corrupt("the manifest is invalid"))?;
     let descriptors = image.files.descriptors.iter().filter_map(|descriptor| {
         let open_file = image.files.open_files.get(descriptor.open_file_index)?;
         let target = describe_open_file(&open_file.kind).to_owned();
@@ -68,7 +81,11 @@ fn describe_mapping(mapping: Mapping) -> MappingReport {
         };
     MappingReport {
         size_bytes: mapping.length,
-        stored_bytes: mapping.extents.iter().map(|extent| extent.length).sum(),
+        stored_bytes: mapping
+            .extents
+            .iter()
+            .map(|extent| extent.length)
+            .fold(0, u64::saturating_add),
         protection: flags.into_iter().map(format_flag).collect(),
         path: match mapping.backing {
             Backing::Zeros => None,
