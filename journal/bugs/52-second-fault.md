@@ -16,3 +16,5 @@ election, so this cannot lose a commit. An earlier design reacted within 2.5 s a
 machine. A primary whose pauses are shorter than 0.3 s is slow, and stays. `primary_is_replaced_only_if_it_alone_is_paused_for_most_of_the_time` shows both outcomes.
 
 **Test:** `known_issue_commits_stop_if_the_successor_fails_before_the_former_primary_has_caught_up`, which is expected to fail.
+
+Later, [votes from WAL files](../decisions/votes-from-wal-files.md) ended the waits for replay and for a connection, and their tests lost the prefix `known_issue_`.

@@ -27,3 +27,5 @@ None was implemented.
 | A shutdown checkpoint in single-user mode | It writes to the old timeline. On an old disk, two members would then have different WAL under one timeline ID. The manual offers it to an operator who knows that the last primary's disk is current. With all three members blocked, it lost nothing in two runs on PostgreSQL 15; no test covers it. |
 | It votes as an empty member | That loses commits beside one old disk. The operator can choose it, by emptying the directory. |
 | It takes its position from the WAL files, and is promoted without a connection | Left to try. It would lead without the checks that follow replay: the flushed LSN, pages that are newer than the WAL, and orphaned files, of which the last two need the catalog. |
+
+Later, [votes from WAL files](../decisions/votes-from-wal-files.md) ended the waits for replay and for a connection, and their tests lost the prefix `known_issue_`.

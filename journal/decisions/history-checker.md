@@ -124,8 +124,8 @@ In an outage, thousands of attempts reached the deadline in each second. One wit
 | Seeds 1 to 4, at once on a 32-core machine | 1,000, 100, 40 each | 140 | 40 | 1,727,777 | 49,252 | 80,299 | 0 |
 | Rolling restart and six key rotations, with one build | 300, 40, 40 | 0 | 18 | 33,135 | 2,821 | 0 | 0 |
 | The primary's disk is full | 0, 0, 150 | 4 | 0 | 4,788 | 3,901 | 0 | 0 |
-| [16 separate machines](../../docs/operating/high-availability.md#sql-load-and-key-rotations), 10 minutes | 2,000, 200, 40 | 61 | 20 | 1,587,100 | 23,004 | 228,728 | 0 |
-| The same machines, with [two lease outages](../../docs/operating/high-availability.md#losing-the-primary-or-the-lease-service) | 5,000, 500, 0 | 2 | 0 | 524,711 | 0 | 598,280 | 0 |
+| [16 separate machines](../runs/faults-on-separate-machines.md#sql-load-and-key-rotations), 10 minutes | 2,000, 200, 40 | 61 | 20 | 1,587,100 | 23,004 | 228,728 | 0 |
+| The same machines, with [two lease outages](../runs/faults-on-separate-machines.md#losing-the-primary-or-the-lease-service) | 5,000, 500, 0 | 2 | 0 | 524,711 | 0 | 598,280 | 0 |
 
 Other work shared the 32-core machine, and the recorder stalled for up to 8.4 s in one attempt. On separate machines the slowest
 response took 7.85 s. No run was abandoned or repeated. Commit 8f2dfc0,

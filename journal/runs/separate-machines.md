@@ -4,7 +4,7 @@
 
 Failover had run only on one machine, where nodes share a disk, a clock and a kernel, and where no test
 can drop unsynced writes. We set up seven clusters on virtual machines from the manual alone.
-[High availability](../../docs/operating/high-availability.md#measurements) has the results; this file has the failures.
+[High availability](faults-on-separate-machines.md) has the results; this file has the failures.
 
 ## Commits stalled every 1.6 s
 

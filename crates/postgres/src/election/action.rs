@@ -14,6 +14,8 @@ pub(crate) enum Action {
     /// Remove the WAL that the primary lacks. The data is unusable until that is complete.
     Rewind {
         source: Incarnation,
+        /// The timeline on which the local WAL ends.
+        timeline: u32,
     },
     /// Replace the data with a copy of the detached `source`'s, followed by the local WAL.
     Repair {
@@ -26,9 +28,11 @@ pub(crate) enum Action {
     Follow {
         primary_index: usize,
     },
-    /// Promote the server to the timeline `term`.
+    /// Promote the server to the timeline `term`. If that forks before `required_lsn`, no later
+    /// incarnation may have it.
     Promote {
         term: u32,
+        required_lsn: u64,
     },
     /// Stop the server and start it as a standby.
     Restart,

@@ -5,12 +5,14 @@
 //! - A commit is acknowledged once the primary and one standby have flushed it.
 //! - Time is divided into *terms*. A term has at most one primary, whose timeline ID is the term.
 //! - A member that enters a term *detaches*: it receives no WAL until that term has a primary.
-//!   Then it reports its final position and votes once, for the member with the most WAL.
+//!   Then it reports the end of its WAL files and votes once, for the member with the most WAL.
 //! - A candidate needs the votes of a *quorum*: two trusted members, or all three. A quorum leaves
 //!   the old primary no standby, and includes an intact copy of every acknowledged commit.
 //! - A member that starts may have an old disk. It is *trusted* only after it has caught up with a
 //!   primary, and it follows none before both peers have told it their terms.
-//! - A member whose server gives no position may vote for a peer that has replayed all its WAL.
+//! - The winner replays its WAL in its promotion. It becomes the primary only if its timeline forks at
+//!   or after the last valid record of each member that it has outranked.
+//! - A member whose data is unusable may vote for a peer that has all its WAL.
 //!   If no peer has, it replays that WAL on a copy of a peer's data.
 //! - A standby receives WAL only once its own is known to be a prefix of the primary's.
 //!

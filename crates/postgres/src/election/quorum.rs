@@ -47,10 +47,10 @@ pub(super) fn has_better_standbys<'a>(
     better_standbys.count() == MEMBER_COUNT - 1
 }
 
-/// Returns whether a standby has replayed WAL that the primary of `term` does not have.
+/// Returns whether a standby has WAL records that the primary of `term` does not have.
 pub(super) fn is_diverged(position: Position, term: u32, history: &History) -> bool {
     let is_ancestor = |&(timeline, fork_lsn): &(u32, u64)| {
-        timeline == position.timeline && position.replayed_lsn <= fork_lsn
+        timeline == position.timeline && position.record_end_lsn <= fork_lsn
     };
     position.timeline != term && !history.iter().any(is_ancestor)
 }
@@ -93,7 +93,7 @@ mod tests {
         Position {
             timeline,
             flushed_lsn: lsn,
-            replayed_lsn: lsn,
+            record_end_lsn: lsn,
         }
     }
 
@@ -137,6 +137,7 @@ mod tests {
             is_stream_stalled: false,
             has_unreadable_page: false,
             has_orphaned_pages: false,
+            is_replaying: false,
         })
     }
 

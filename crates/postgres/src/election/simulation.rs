@@ -1,5 +1,5 @@
 //! Runs three real [`Elector`]s against a model of PostgreSQL, under seeded random faults: stale
-//! and lost statuses, pauses, restarts, and one old or empty disk at a time.
+//! and lost statuses, pauses, restarts, and one old, empty or corrupt disk at a time.
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ const SAFEGUARDS: Safeguards = Safeguards {
     distrusts_restarted_member: true,
     rebuilds_after_stalled_replay: true,
     verifies_history: true,
+    verifies_fork: true,
 };
 
 /// Each record is the timeline that wrote it, and its LSN is its index plus one.
@@ -23,6 +24,16 @@ struct Disk {
     newest_timeline: u32,
     /// Whether the data was rewound, and accepts no connection until it has streamed.
     is_incomplete: bool,
+}
+
+/// How a damaged WAL record appears to the agent that reads the files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RecordDamage {
+    InvalidChecksum,
+    /// The record passes for a partial one.
+    ExcessiveLength,
+    /// The record was valid when the agent read it.
+    Unnoticed,
 }
 
 struct Member {
@@ -45,6 +56,12 @@ struct Member {
     is_damaged: bool,
     /// Whether the server answers no probe until it is restarted.
     is_hanging: bool,
+    /// How many of the last records the standby has flushed, and not replayed or acknowledged.
+    unreplayed_count: usize,
+    /// The index of the record that the disk has damaged under the running server.
+    damaged_record: Option<(usize, RecordDamage)>,
+    /// The least fork LSN of this incarnation's promotion.
+    required_lsn: u64,
 }
 
 struct Simulation {
@@ -57,10 +74,12 @@ struct Simulation {
     has_unreadable_pages: bool,
     /// If servers can fail at their start or hang, how many records their members overlook in the WAL files.
     overlooked_record_count: Option<usize>,
-    /// Whether a server without a position stays in recovery, instead of exiting.
+    /// Whether a failing server accepts no connection until its promotion, instead of exiting.
     has_stalled_recoveries: bool,
     /// If data can count as damaged, whether its member knows that it has WAL.
     retains_damaged_wal: Option<bool>,
+    /// If replay lags and disks damage records, whether members compare their files with the flushed LSN.
+    checks_flushed_lsn: Option<bool>,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
@@ -82,7 +101,9 @@ impl Member {
         let (timeline, lsn) = (wal[wal.len() - 1], wal.len() as u64);
         if disk.is_incomplete {
             return ServerState::Recovering {
-                segment: lsn,
+                progress: lsn,
+                is_streaming: false,
+                position: None,
                 is_incomplete: true,
             };
         }
@@ -104,19 +125,51 @@ impl Member {
         }
         ServerState::Standby(StandbyState {
             received_lsn: lsn,
-            replayed_lsn: lsn,
-            upstream_index: self.upstream_index,
+            replayed_lsn: lsn - self.unreplayed_count as u64,
+            is_replay_idle: self.unreplayed_count == 0,
             streaming_timeline: self.streaming_timeline,
-            position: (self.replay_probe_count == 0).then_some(Position {
-                timeline,
-                flushed_lsn: lsn,
-                replayed_lsn: lsn,
-            }),
+            position: self
+                .read_position()
+                .filter(|_| self.replay_probe_count == 0),
             is_seed: timeline == 1,
         })
     }
 
+    fn read_position(&self) -> Option<Position> {
+        let wal = &self.disk.as_ref()?.wal;
+        let (flushed_count, valid_count) = match self.damaged_record {
+            Some((index, RecordDamage::InvalidChecksum)) => (index, index),
+            Some((index, RecordDamage::ExcessiveLength)) => (wal.len(), index),
+            _ => (wal.len(), wal.len()),
+        };
+        Some(Position {
+            timeline: wal[flushed_count - 1],
+            flushed_lsn: flushed_count as u64,
+            record_end_lsn: valid_count as u64,
+        })
+    }
+
     fn restart_server(&mut self) {
+        if let Some(Disk {
+            wal,
+            newest_timeline,
+            ..
+        }) = &mut self.disk
+        {
+            if let Some(&(timeline, fork_lsn)) = list_forks(wal).last()
+                && self.is_primary
+                && fork_lsn < self.required_lsn
+            {
+                wal.retain(|record| *record <= timeline);
+                *newest_timeline = timeline;
+            }
+            wal.truncate(self.damaged_record.map_or(usize::MAX, |(index, _)| index));
+        }
+        (
+            self.unreplayed_count,
+            self.damaged_record,
+            self.required_lsn,
+        ) = (0, None, 0);
         self.elector.start_incarnation();
         self.peers = Statuses::default();
         self.upstream_index = None;
@@ -134,6 +187,12 @@ impl Member {
         if let Some(term) = self.permitted_term.take() {
             disk.newest_timeline = term.max(disk.newest_timeline + 1);
             self.is_primary = true;
+            // Replay ends at a damaged record, unless it has passed it.
+            if let Some((index, _)) = self.damaged_record.take()
+                && index + self.unreplayed_count >= disk.wal.len()
+            {
+                disk.wal.truncate(index);
+            }
         }
         if self.is_primary {
             disk.wal.push(disk.newest_timeline);
@@ -165,6 +224,9 @@ impl Simulation {
             is_broken: false,
             is_damaged: false,
             is_hanging: false,
+            unreplayed_count: 0,
+            damaged_record: None,
+            required_lsn: 0,
         };
         Self {
             random: fastrand::Rng::with_seed(seed),
@@ -175,6 +237,7 @@ impl Simulation {
             overlooked_record_count: None,
             has_stalled_recoveries: false,
             retains_damaged_wal: None,
+            checks_flushed_lsn: None,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -205,9 +268,22 @@ impl Simulation {
                 lsn: disk.wal.len().saturating_sub(count).max(1) as u64,
             });
         member.elector.set_wal_end(wal_end);
+        member.is_broken &= !(self.has_stalled_recoveries && member.is_primary);
+        if matches!(
+            member.damaged_record,
+            Some((_, RecordDamage::InvalidChecksum))
+        ) && member.upstream_index.is_none()
+            && self.checks_flushed_lsn == Some(true)
+        {
+            member.restart_server();
+        }
         let server = match member.probe_server() {
             ServerState::Broken if self.has_stalled_recoveries => ServerState::Recovering {
-                segment: 0,
+                progress: 0,
+                is_streaming: false,
+                position: member
+                    .read_position()
+                    .filter(|_| member.upstream_index.is_none()),
                 is_incomplete: false,
             },
             server => server,
@@ -216,7 +292,13 @@ impl Simulation {
             .elector
             .run_step(&server, &member.peers, Duration::from_millis(100));
         member.replay_probe_count = member.replay_probe_count.saturating_sub(1);
-        if member.elector.get_status().is_trusted && self.damaged_index == Some(index) {
+        let status = member.elector.get_status();
+        // A member whose record was damaged stays trusted, but its disk is the faulty one.
+        let is_intact = self.checks_flushed_lsn.is_none()
+            || (member.damaged_record.is_none()
+                && status.role != Role::Elected
+                && action.is_none());
+        if status.is_trusted && is_intact && self.damaged_index == Some(index) {
             self.damaged_index = None;
         }
         match action {
@@ -226,7 +308,10 @@ impl Simulation {
                 (member.upstream_index, member.streaming_timeline) = (None, None)
             }
             Some(Action::Follow { primary_index }) => member.upstream_index = Some(primary_index),
-            Some(Action::Promote { term }) => member.permitted_term = Some(term),
+            Some(Action::Promote { term, required_lsn }) => {
+                member.permitted_term = Some(term);
+                member.required_lsn = required_lsn * u64::from(self.safeguards.verifies_fork);
+            }
             Some(Action::Restart) => member.restart_server(),
             Some(Action::Initialize) => {
                 member.restart_server();
@@ -242,7 +327,7 @@ impl Simulation {
                 self.damaged_index.get_or_insert(index);
             }
             Some(Action::Copy { source }) => self.rebuild_disk(index, source, false),
-            Some(Action::Rewind { source }) => self.rebuild_disk(index, source, true),
+            Some(Action::Rewind { source, .. }) => self.rebuild_disk(index, source, true),
             Some(Action::Repair { source }) => {
                 let old_disk = member.disk.clone().expect("a disk");
                 self.rebuild_disk(index, source, false);
@@ -294,13 +379,21 @@ impl Simulation {
             return;
         };
         if source.wal.starts_with(&disk.wal) {
+            let replayed_count = match member.damaged_record {
+                Some((index, _)) if index + member.unreplayed_count >= disk.wal.len() => index,
+                _ if self.checks_flushed_lsn.is_some() => {
+                    disk.wal.len() - member.unreplayed_count / 2
+                }
+                _ => source.wal.len(),
+            };
+            member.unreplayed_count = source.wal.len() - replayed_count;
             disk.wal.clone_from(&source.wal);
             disk.newest_timeline = disk.newest_timeline.max(source.newest_timeline);
             disk.is_incomplete = false;
             member.streaming_timeline = source.wal.last().copied();
         }
         // A WAL receiver reports an LSN without a timeline, so a diverged one counts too.
-        let flush_lsn = disk.wal.len();
+        let flush_lsn = disk.wal.len() - member.unreplayed_count;
         let upstream = &mut self.members[upstream_index];
         if upstream.is_primary {
             upstream.reported_flush_lsn = upstream.reported_flush_lsn.max(flush_lsn);
@@ -340,6 +433,18 @@ impl Simulation {
         member.elector = Elector::new(incarnation, timeline, self.safeguards);
     }
 
+    /// Damages one of a running standby's last records, unless another disk is faulty.
+    fn damage_record(&mut self, member_index: usize) {
+        use RecordDamage::{ExcessiveLength, InvalidChecksum, Unnoticed};
+        let member = &mut self.members[member_index];
+        let record_count = member.disk.as_ref().map_or(0, |disk| disk.wal.len());
+        if self.damaged_index.is_none() && member.streaming_timeline.is_some() && record_count > 5 {
+            let damage = [InvalidChecksum, ExcessiveLength, Unnoticed][self.random.usize(..3)];
+            member.damaged_record = Some((record_count - self.random.usize(1..4), damage));
+            self.damaged_index = Some(member_index);
+        }
+    }
+
     fn run_with_faults(&mut self) {
         let mut is_paused = [false; MEMBER_COUNT];
         let mut is_cut = [[false; MEMBER_COUNT]; MEMBER_COUNT];
@@ -358,6 +463,7 @@ impl Simulation {
                         member.is_primary && self.overlooked_record_count.is_some();
                     member.has_unreadable_page |= self.has_unreadable_pages;
                 }
+                4..7 if self.checks_flushed_lsn.is_some() => self.damage_record(index),
                 4..7 if self.damaged_index.is_none() && !self.acknowledged_wal.is_empty() => {
                     self.damaged_index = Some(index);
                     self.members[index].disk = self.members[index].snapshot.take();
@@ -536,6 +642,55 @@ fn no_commit_is_lost_when_several_members_in_recovery_vote_by_their_wal_files() 
 #[test]
 fn commits_are_lost_when_a_member_without_a_server_overlooks_its_wal() {
     assert!((0..SEED_COUNT).any(|seed| run_with_broken_servers(seed, usize::MAX).has_lost_commit));
+}
+
+fn run_with_damaged_records(
+    seed: u64,
+    safeguards: Safeguards,
+    checks_flushed_lsn: bool,
+) -> Simulation {
+    let mut simulation = Simulation::new(seed, safeguards, true);
+    simulation.checks_flushed_lsn = Some(checks_flushed_lsn);
+    simulation.run_with_faults();
+    simulation
+}
+
+#[test]
+fn no_commit_is_lost_when_the_disk_of_a_running_standby_damages_a_record() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = run_with_damaged_records(seed, SAFEGUARDS, true);
+        simulation.checks_flushed_lsn = None;
+        let members = simulation.members.iter_mut();
+        (members.filter(|member| member.damaged_record.is_some())).for_each(Member::restart_server);
+        assert!(
+            simulation.run_without_faults(),
+            "no recovery with seed {seed}"
+        );
+        assert!(
+            !simulation.has_lost_commit,
+            "lost a commit with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn commits_are_lost_when_a_trusted_member_votes_by_its_files_alone() {
+    assert!(
+        (0..SEED_COUNT)
+            .any(|seed| run_with_damaged_records(seed, SAFEGUARDS, false).has_lost_commit)
+    );
+}
+
+#[test]
+fn commits_are_lost_when_a_timeline_may_fork_before_the_voted_end() {
+    let safeguards = Safeguards {
+        verifies_fork: false,
+        ..SAFEGUARDS
+    };
+    assert!(
+        (0..SEED_COUNT)
+            .any(|seed| run_with_damaged_records(seed, safeguards, true).has_lost_commit)
+    );
 }
 
 /// Any number of members count as damaged although their WAL is complete, beside one old or empty disk.

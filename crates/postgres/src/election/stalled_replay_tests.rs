@@ -13,6 +13,7 @@ fn is_rebuilt(rebuilds_after_stalled_replay: bool, get_lsns: fn(u64) -> (u64, u6
         distrusts_restarted_member: false,
         rebuilds_after_stalled_replay,
         verifies_history: true,
+        verifies_fork: true,
     };
     let create_elector = |member_index| {
         let incarnation = Incarnation {
@@ -32,12 +33,11 @@ fn is_rebuilt(rebuilds_after_stalled_replay: bool, get_lsns: fn(u64) -> (u64, u6
         let server = ServerState::Standby(StandbyState {
             received_lsn,
             replayed_lsn,
-            upstream_index: Some(1),
             streaming_timeline: (step_index > 0).then_some(3),
             position: (step_index == 0).then_some(Position {
                 timeline: 2,
                 flushed_lsn: 1000,
-                replayed_lsn: 1000,
+                record_end_lsn: 1000,
             }),
             ..StandbyState::default()
         });

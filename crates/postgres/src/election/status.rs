@@ -9,11 +9,13 @@ use super::MEMBER_COUNT;
 /// The end of a standby's WAL. A greater position has every acknowledged commit of a lesser one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
-    /// The timeline of the last replayed record.
+    /// The timeline of the last valid record.
     pub(crate) timeline: u32,
     /// The end of the flushed WAL on that timeline, which can be inside a record.
     pub(crate) flushed_lsn: u64,
-    pub(crate) replayed_lsn: u64,
+    /// The end of the last valid record, or 0 if the data is unusable.
+    #[serde(rename = "replayed_lsn")]
+    pub(crate) record_end_lsn: u64,
 }
 
 /// A primary's most recent ancestor timelines, each with the LSN at which its successor forked.
@@ -94,6 +96,9 @@ pub struct Status {
     /// Whether unused files have pages that are newer than the WAL, so that no other WAL may follow it.
     #[serde(default)]
     pub(crate) has_orphaned_pages: bool,
+    /// Whether the server has not shown that it has replayed up to its position, and so can be copied.
+    #[serde(default)]
+    pub(crate) is_replaying: bool,
 }
 
 /// The recent status of each member that is reachable, by member index.
@@ -135,11 +140,11 @@ impl fmt::Display for Status {
         write!(formatter, "{role}, {trust}, term {}", self.term)?;
         if let Some(Position {
             timeline,
-            replayed_lsn,
+            record_end_lsn,
             ..
         }) = self.get_position()
         {
-            let (high, low) = (replayed_lsn >> 32, replayed_lsn & 0xffff_ffff);
+            let (high, low) = (record_end_lsn >> 32, record_end_lsn & 0xffff_ffff);
             write!(formatter, ", timeline {timeline}, LSN {high:X}/{low:X}")?;
         }
         formatter.write_str(match self.disk_state {

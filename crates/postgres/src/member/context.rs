@@ -132,9 +132,15 @@ impl Context {
 
     /// Returns a command for a PostgreSQL client that connects to the member `server_index`.
     pub(super) fn create_client_command(&self, program_name: &str, server_index: usize) -> Command {
-        let address = self.get_address(server_index).postgres;
         let mut command = self.create_command(self.program_directory.join(program_name));
-        command.envs([
+        command.envs(self.list_client_variables(server_index));
+        command
+    }
+
+    /// Returns the environment with which libpq connects to the member `server_index`.
+    pub(super) fn list_client_variables(&self, server_index: usize) -> Vec<(&str, String)> {
+        let address = self.get_address(server_index).postgres;
+        vec![
             ("PGHOST", address.ip().to_string()),
             ("PGPORT", address.port().to_string()),
             ("PGUSER", USER_NAME.to_owned()),
@@ -144,7 +150,6 @@ impl Context {
             ("PGSSLROOTCERT", self.format_path(MEMBERS_FILE)),
             ("PGCONNECT_TIMEOUT", "5".to_owned()),
             ("PGOPTIONS", SESSION_OPTIONS.to_owned()),
-        ]);
-        command
+        ]
     }
 }

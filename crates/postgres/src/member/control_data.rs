@@ -25,9 +25,13 @@ pub(super) struct ControlData {
 }
 
 pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> {
+    parse_control_data(&run_controldata(context).await?)
+}
+
+pub(super) async fn run_controldata(context: &Context) -> Result<String> {
     let mut command = context.create_command(context.program_directory.join(PROGRAM_NAME));
     command.arg(context.get_path(DATA_DIRECTORY));
-    parse_control_data(&ProcessGroup::run_command(PROGRAM_NAME, command).await?)
+    ProcessGroup::run_command(PROGRAM_NAME, command).await
 }
 
 pub(super) fn parse_control_data(output: &str) -> Result<ControlData> {
@@ -52,7 +56,11 @@ pub(super) fn parse_control_data(output: &str) -> Result<ControlData> {
     })
 }
 
-fn parse_field<T>(output: &str, label: &str, parse_value: fn(&str) -> Option<T>) -> Result<T> {
+pub(super) fn parse_field<T>(
+    output: &str,
+    label: &str,
+    parse_value: fn(&str) -> Option<T>,
+) -> Result<T> {
     let text = output.lines().find_map(|line| line.strip_prefix(label));
     text.and_then(|text| parse_value(text.trim()))
         .ok_or_else(|| PostgresError::ProgramFailed {

@@ -1,7 +1,5 @@
 //! Creates, replaces and inspects a member's data directory while its server is stopped.
 
-use std::io;
-use std::path::Path;
 use std::process::Command;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE, SEED_MARKER};
@@ -180,14 +178,4 @@ async fn fill_staging_directory(
     create_private_directory(&staging_directory, &context.account)?;
     command.arg("-D").arg(&staging_directory);
     ProcessGroup::run_command(program, command).await.map(drop)
-}
-
-pub(super) async fn run_in_data_directory<T: Send + 'static>(
-    context: &Context,
-    operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
-) -> Result<T> {
-    let directory = context.get_path(DATA_DIRECTORY);
-    let result = tokio::task::spawn_blocking(move || operation(&directory)).await;
-    let result = result.unwrap_or_else(|error| Err(error.into()));
-    result.with_path("read the files in", context.get_path(DATA_DIRECTORY))
 }

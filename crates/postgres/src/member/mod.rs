@@ -14,15 +14,18 @@ mod fork_segment;
 mod heartbeat;
 mod identity;
 mod legacy_peers;
+mod limits;
 mod page_lsns;
 mod postmaster;
 mod probe;
 mod process_group;
+mod promotion;
 mod replay_stall;
 mod retained_wal;
 mod timeline;
 mod wal_end;
 mod wal_files;
+mod wal_reader;
 
 use std::path::Path;
 

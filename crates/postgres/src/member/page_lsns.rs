@@ -33,38 +33,38 @@ pub(super) fn read_page_lsns(context: &Context) -> Option<(u32, PageLsns)> {
     serde_json::from_slice(&fs::read(context.get_path(RECORD_FILE)).ok()?).ok()
 }
 
-#[derive(Default)]
-pub(super) struct Verdict {
-    /// Describes a relation that is in use, and that has a page that is too new.
-    pub(super) damage: Option<String>,
-    /// Whether an unused file has pages that are too new. Another primary may give its number to a
-    /// new relation, and replay would keep those pages.
-    pub(super) has_orphaned_pages: bool,
+/// Returns whether an unused file has pages that are newer than the WAL. Another primary may give its
+/// number to a new relation, and replay would keep those pages. So the data may vote and lead, but must
+/// not replay another primary's WAL.
+pub(super) fn has_orphaned_pages(context: &Context) -> bool {
+    context.get_path(ORPHAN_MARKER).exists()
 }
 
-/// Judges the recorded files at `position`, the end of replay.
+/// Returns the recorded files that have a page from after `position`.
+pub(super) fn list_newer_files(context: &Context, position: Position) -> PageLsns {
+    let (timeline, mut lsns) = read_page_lsns(context).unwrap_or_default();
+    lsns.retain(|_, lsn| (timeline, *lsn) > (position.timeline, position.record_end_lsn));
+    lsns
+}
+
+/// Describes the first of `newer_files` that is in use at the end of replay, and so is damage.
 ///
 /// An index build or a table rewrite writes pages before it flushes their WAL. Nothing reads those files.
-pub(super) async fn judge_files(context: &Context, position: Position) -> Result<Verdict> {
-    let (timeline, lsns) = read_page_lsns(context).unwrap_or_default();
-    let marker_path = context.get_path(ORPHAN_MARKER);
-    let mut verdict = Verdict::default();
-    for (path, lsn) in lsns {
-        if (timeline, lsn) <= (position.timeline, position.replayed_lsn) {
-            continue;
-        }
-        if is_in_use(context, &path).await? {
-            verdict.damage = Some(format!(
+pub(super) async fn find_used_file(
+    context: &Context,
+    newer_files: PageLsns,
+) -> Result<Option<String>> {
+    for path in newer_files.keys() {
+        if is_in_use(context, path).await? {
+            return Ok(Some(format!(
                 "{DATA_DIRECTORY}/{path} has a page that is newer than the WAL"
-            ));
-            break;
+            )));
         }
-        if !marker_path.exists() {
-            write_private_file(&marker_path, "", &context.account)?;
+        if !has_orphaned_pages(context) {
+            write_private_file(&context.get_path(ORPHAN_MARKER), "", &context.account)?;
         }
     }
-    verdict.has_orphaned_pages = marker_path.exists();
-    Ok(verdict)
+    Ok(None)
 }
 
 async fn is_in_use(context: &Context, path: &str) -> Result<bool> {

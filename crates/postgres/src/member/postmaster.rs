@@ -13,6 +13,7 @@ use tokio::process::{Child, Command};
 use super::config::format_member_name;
 use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE};
 use super::fence;
+use super::limits::list_raised_limits;
 use super::timeline::trim_history_files;
 use crate::error::{IoContext, Result};
 use crate::restored_settings::remove_settings;
@@ -28,8 +29,7 @@ const RESERVED_SETTINGS: [&str; 3] = ["primary_", "promote_trigger_file", "recov
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
-const REPLICATION_SETTINGS: [(&str, &str); 12] = [
-    ("hot_standby", "on"),
+const REPLICATION_SETTINGS: [(&str, &str); 11] = [
     ("ssl", "on"),
     // A standby flushes WAL without verifying it, so a record that the primary's disk has damaged would
     // be acknowledged, and then be unreadable on all three members.
@@ -46,21 +46,27 @@ const REPLICATION_SETTINGS: [(&str, &str); 12] = [
     ("wal_retrieve_retry_interval", "200ms"),
     ("wal_receiver_timeout", "10s"),
     ("wal_sender_timeout", "10s"),
-    // An election waits for replay, so a query on a standby must not delay that.
+    // Commits wait for replay, so a query on a standby must not delay that.
     ("max_standby_streaming_delay", "500ms"),
-    // The agent reads the startup process's title.
+    // The agent reads the titles of the startup process and the WAL receiver.
     ("update_process_title", "on"),
 ];
 
 pub(super) struct Postmaster {
     child: Child,
     pid: Option<Pid>,
+    pub(super) has_raised_limits: bool,
     _writeback: TableWriteback,
 }
 
 impl Postmaster {
     /// Starts a standby that cannot stream. No earlier server may be running.
-    pub(super) fn start(context: &Context, store: &Store) -> Result<Self> {
+    /// Unless `is_hot_standby`, it has its configured limits, and accepts connections only as a primary.
+    pub(super) async fn start(
+        context: &Context,
+        store: &Store,
+        is_hot_standby: bool,
+    ) -> Result<Self> {
         fence::allow_upstream(context, None)?;
         trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
@@ -69,11 +75,19 @@ impl Postmaster {
             context.write_file(path, "")?;
         }
         remove_settings(&context.get_path(""), &context.account, &RESERVED_SETTINGS)?;
+        let options = list_settings(context).map(|(name, value)| format!("--{name}={value}"));
+        let options: Vec<String> = options
+            .chain([format!("--hot_standby={is_hot_standby}")])
+            .collect();
+        let raised_limits = match is_hot_standby {
+            true => list_raised_limits(context, &options).await?,
+            false => Vec::new(),
+        };
         let program = context.program_directory.join("postgres");
         let mut command = context.account.create_command(program, "QUIT");
         command.arg("-D").arg(context.get_path(DATA_DIRECTORY));
         // `ALTER SYSTEM` does not override the command line.
-        command.args(list_settings(context).map(|(name, value)| format!("--{name}={value}")));
+        command.args(options).args(&raised_limits);
         if !is_injected("skip_page_guard") {
             context.guard_library.guard_server(&mut command, store);
         }
@@ -87,6 +101,7 @@ impl Postmaster {
         Ok(Self {
             child,
             pid,
+            has_raised_limits: !raised_limits.is_empty(),
             _writeback: TableWriteback::spawn(&context.get_path(DATA_DIRECTORY)),
         })
     }
@@ -115,6 +130,11 @@ impl Postmaster {
     /// Returns whether the postmaster has written its PID file. Until then, SIGHUP would end it.
     pub(super) fn has_started(&self, context: &Context) -> bool {
         read_postmaster_pid(&context.get_path("")) == self.child.id()
+    }
+
+    /// Returns 0 once the postmaster was reaped.
+    pub(super) fn get_pid(&self) -> u32 {
+        self.child.id().unwrap_or(0)
     }
 
     pub(super) fn has_exited(&mut self) -> bool {

@@ -49,10 +49,9 @@ impl ReplayMonitor {
         &mut self,
         client: &Client,
         standby: &StandbyState,
-        is_replay_idle: bool,
     ) -> Result<(), Error> {
         let previous = self.stall.take();
-        if is_replay_idle {
+        if standby.is_replay_idle {
             return Ok(());
         }
         let previous = previous.filter(|stall| stall.replayed_lsn == standby.replayed_lsn);

@@ -13,6 +13,7 @@ use super::flush_record::{NO_FOLLOW, read_lsn_record};
 use super::timeline::read_history;
 use super::wal_end::find_last_record;
 use super::wal_files::WalFiles;
+use super::wal_reader::convert_size;
 use crate::election::{Position, RetainedWal, WalEnd};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::write_private_file;
@@ -32,10 +33,10 @@ pub(super) async fn find_retained_wal(
     if !directory.try_exists().with_path("find", &directory)? {
         return Ok(None);
     }
-    let Some((timeline, mut start_lsn)) = find_last_segment(context, wal_files).await? else {
+    let Some((timeline, mut start_lsn)) = find_last_segment(wal_files).await? else {
         return Ok(None);
     };
-    let timelines = wal_files.list_written_segments(context).await?;
+    let timelines = wal_files.list_written_segments().await?;
     while let Some(lsn) = start_lsn.checked_sub(wal_files.segment_bytes)
         && timelines.values().any(|lsns| lsns.contains(&lsn))
     {
@@ -45,14 +46,16 @@ pub(super) async fn find_retained_wal(
         start_lsn,
         timeline,
         // Without a history, only data on the same timeline is continued.
-        history: read_history(context, timeline).unwrap_or_default(),
+        history: read_history(context, timeline)
+            .unwrap_or(None)
+            .unwrap_or_default(),
     }))
 }
 
 /// Appends the member's WAL to that of the staged copy, whose replay then reaches all its valid records.
 pub(super) async fn append_retained_wal(context: &Context, wal_files: &WalFiles) -> Result<()> {
     let staged_files = wal_files.relocate(&context.get_path(STAGING_DIRECTORY));
-    let staged_end = find_last_segment(context, &staged_files).await?;
+    let staged_end = find_last_segment(&staged_files).await?;
     let retained_wal = find_retained_wal(context, wal_files).await?;
     let is_continued = |((timeline, lsn), wal): &((u32, u64), RetainedWal)| {
         *timeline > wal.timeline || *lsn >= wal.start_lsn
@@ -65,7 +68,7 @@ pub(super) async fn append_retained_wal(context: &Context, wal_files: &WalFiles)
             output: "the copy ends before this member's WAL starts".to_owned(),
         });
     };
-    let timelines = wal_files.list_written_segments(context).await?;
+    let timelines = wal_files.list_written_segments().await?;
     let fork = wal.history.iter().find(|entry| entry.0 == staged_timeline);
     let mut copies = Vec::new();
     for (timeline, lsn) in select_segments(&timelines, staged_timeline, staged_lsn) {
@@ -82,9 +85,9 @@ pub(super) async fn append_retained_wal(context: &Context, wal_files: &WalFiles)
     let histories = histories.filter(|name| wal_files.get_path(name).exists());
     copies.extend(histories.map(|name| (name, None)));
     let marker_path = context.get_path(STAGING_DIRECTORY).join(REPAIR_MARKER);
-    let marker = match find_last_record(context, wal_files).await {
-        Some((WalEnd { timeline, lsn }, true)) => format!("{timeline} {lsn}"),
-        _ => String::new(),
+    let marker = match find_last_record(wal_files).await {
+        Some(WalEnd { timeline, lsn }) => format!("{timeline} {lsn}"),
+        None => String::new(),
     };
     let (account, files) = (context.account.clone(), wal_files.clone());
     let copy_files = move || {
@@ -116,17 +119,18 @@ fn select_segments(
     segments.filter(move |segment| *segment >= (staged_timeline, staged_lsn))
 }
 
-/// Returns whether replay has ended at `position` before a valid record of the WAL that was appended.
+/// Returns whether replay ends at `position` before a valid record of the WAL that was appended.
 pub(super) fn is_repair_incomplete(context: &Context, position: Position) -> bool {
     let path = context.get_path(DATA_DIRECTORY).join(REPAIR_MARKER);
     // A timeline's first segment also has records of the previous one.
-    read_lsn_record(&path)
-        .is_some_and(|(timeline, lsn)| position.timeline <= timeline && position.replayed_lsn < lsn)
+    read_lsn_record(&path).is_some_and(|(timeline, lsn)| {
+        position.timeline <= timeline && position.record_end_lsn < lsn
+    })
 }
 
 /// Returns the newest timeline and the LSN at which its last written segment starts.
-async fn find_last_segment(context: &Context, wal_files: &WalFiles) -> Result<Option<(u32, u64)>> {
-    let timelines = wal_files.list_written_segments(context).await?.into_iter();
+async fn find_last_segment(wal_files: &WalFiles) -> Result<Option<(u32, u64)>> {
+    let timelines = wal_files.list_written_segments().await?.into_iter();
     let segments = timelines.filter_map(|(id, lsns)| Some((id, lsns.into_iter().max()?)));
     Ok(segments.max())
 }
@@ -140,7 +144,6 @@ fn read_file(path: &Path) -> io::Result<Vec<u8>> {
 /// Overwrites the start of `contents` with the first `shared_bytes` of `staged`, without its trailing
 /// zeros. The copy needs that WAL to become consistent, and the member's own may be damaged there.
 fn merge_segments(contents: &mut Vec<u8>, staged: &[u8], shared_bytes: u64, segment_bytes: u64) {
-    let convert_size = |size| usize::try_from(size).expect("a 64-bit machine");
     let last_index = staged.iter().rposition(|byte| *byte != 0);
     let length = last_index.map_or(0, |index| index + 1);
     let length = length.min(convert_size(shared_bytes.min(segment_bytes)));

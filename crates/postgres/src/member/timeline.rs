@@ -7,15 +7,13 @@ use std::fs;
 use std::io::ErrorKind;
 
 use super::context::{Context, DATA_DIRECTORY};
-use super::wal_files::SEGMENT_NAME_LENGTH;
+use super::wal_files::{SEGMENT_NAME_LENGTH, WalFiles};
 use crate::election::History;
 use crate::error::{IoContext, Result};
 use crate::files::remove_path;
 
 /// A history without entries. Standbys fetch a file for every ID, so placeholders are kept.
 const PLACEHOLDER: &str = "# No member was promoted to this timeline.\n";
-/// Bounds the size of a status. A member on an older timeline is rebuilt.
-const MAX_HISTORY_LENGTH: usize = 32;
 
 /// Writes a placeholder for each missing timeline before `term`.
 pub(super) fn reserve_timelines_before(context: &Context, term: u32) -> Result<()> {
@@ -53,10 +51,42 @@ pub(super) fn trim_history_files(context: &Context) -> Result<u32> {
     Ok(newest_timeline)
 }
 
-pub(super) fn read_history(context: &Context, timeline: u32) -> Result<History> {
+/// Returns `None` if the timeline has no history file.
+pub(super) fn read_history(context: &Context, timeline: u32) -> Result<Option<History>> {
     let path = context.get_path(&format_history_path(timeline));
-    let text = fs::read_to_string(&path).with_path("read", &path)?;
-    (parse_history(&text).ok_or(ErrorKind::InvalidData)).with_path("parse", &path)
+    let text = match fs::read_to_string(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+        text => text.with_path("read", &path)?,
+    };
+    (parse_history(&text).map(Some).ok_or(ErrorKind::InvalidData)).with_path("parse", &path)
+}
+
+/// Returns the timelines whose WAL a server replays from a checkpoint on `checkpoint_timeline`, newest
+/// first, each with an LSN before which it has none.
+pub(super) fn list_replayed_timelines(
+    context: &Context,
+    wal_files: &WalFiles,
+    checkpoint_timeline: u32,
+) -> Result<Vec<(u32, u64)>> {
+    let mut timelines = Vec::new();
+    let later_timelines = wal_files
+        .list_segments()?
+        .split_off(&(checkpoint_timeline + 1));
+    for mut timeline in later_timelines.into_keys().rev() {
+        // A promotion creates its first segment before its history file.
+        let history = read_history(context, timeline)?.unwrap_or_default();
+        if let Some(index) = history
+            .iter()
+            .position(|entry| entry.0 == checkpoint_timeline)
+        {
+            for &(parent, fork_lsn) in &history[..=index] {
+                timelines.push((std::mem::replace(&mut timeline, parent), fork_lsn));
+            }
+            break;
+        }
+    }
+    timelines.push((checkpoint_timeline, 0));
+    Ok(timelines)
 }
 
 /// Parses PostgreSQL's notation, such as `16/B374D848`.
@@ -81,7 +111,6 @@ pub(super) fn parse_history(text: &str) -> Option<History> {
         .map(str::trim_start)
         .filter(|line| !line.is_empty() && !line.starts_with('#'))
         .map(parse_line)
-        .take(MAX_HISTORY_LENGTH)
         .collect()
 }
 
@@ -94,7 +123,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn history_keeps_the_newest_entries_and_skips_comments() {
+    fn history_starts_with_the_newest_entry_and_skips_comments() {
         let mut random = fastrand::Rng::with_seed(1);
         let mut text = PLACEHOLDER.to_owned();
         let mut expected = History::new();
@@ -106,7 +135,6 @@ mod tests {
             text +=
                 &format!("{timeline}\t{high:X}/{low:0width$X}\tno recovery target specified\n\n");
             expected.insert(0, (timeline, lsn));
-            expected.truncate(MAX_HISTORY_LENGTH);
         }
         assert_eq!(parse_history(&(text + "100\t0x1000\n")), None);
     }

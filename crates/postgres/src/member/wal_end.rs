@@ -1,17 +1,117 @@
-//! Finds how much WAL a member has without its server, which may fail or replay for a long time.
+//! Finds in a member's files how much WAL it has.
+
+use std::io::{self, ErrorKind};
 
 use super::context::Context;
+use super::control_data::ControlData;
 use super::flush_record::read_flushed_lsn;
 use super::page_lsns::read_page_lsns;
-use super::process_group::ProcessGroup;
-use super::timeline::parse_lsn;
-use super::wal_files::{DUMP_PROGRAM, WalFiles};
-use crate::election::WalEnd;
-use crate::error::PostgresError;
+use super::timeline::{format_lsn, list_replayed_timelines};
+use super::wal_files::{PAGE_BYTES, WalFiles};
+use super::wal_reader::WalReader;
+use crate::election::{Position, WalEnd};
+use crate::error::{IoContext, Result};
 
-/// Returns `None` if the files do not show it. No server may be running.
+/// Returns where replay of the member's WAL will end. `replayed_lsn` is a lower bound for the replay of
+/// a running server. No WAL receiver may be running, and the data must not be a backup.
+pub(super) async fn find_replay_end(
+    context: &Context,
+    control_data: ControlData,
+    replayed_lsn: Option<u64>,
+) -> Result<WalEnd> {
+    let wal_files = WalFiles::new(context, &control_data);
+    let timelines = list_replayed_timelines(context, &wal_files, control_data.checkpoint_timeline)?;
+    let find_end = move |files: &WalFiles| {
+        let read_timelines = |timelines: &[(u32, u64)]| {
+            let mut reader = WalReader::new(files, timelines);
+            let lsn = find_start(
+                &mut reader,
+                control_data.redo_lsn,
+                replayed_lsn.unwrap_or(0),
+            )?;
+            let timeline = control_data.checkpoint_timeline;
+            reader.find_end(WalEnd { timeline, lsn })
+        };
+        let mut end = read_timelines(&timelines)?;
+        let Some(replayed_lsn) = replayed_lsn else {
+            return Ok(end);
+        };
+        // A new timeline is streamed from the start of its first segment, and that file hides the
+        // records that the server has replayed from the previous one.
+        let unreached_count = timelines.partition_point(|entry| entry.0 > end.timeline);
+        if unreached_count > 0 {
+            end = end.max(read_timelines(&timelines[unreached_count..])?);
+        }
+        end.lsn = end.lsn.max(replayed_lsn);
+        Ok(end)
+    };
+    wal_files.read_files(find_end).await
+}
+
+/// Returns the start of a record shortly before `replayed_lsn`, or else `redo_lsn`.
+fn find_start(reader: &mut WalReader<'_>, redo_lsn: u64, replayed_lsn: u64) -> io::Result<u64> {
+    for page_number in (redo_lsn.div_ceil(PAGE_BYTES)..replayed_lsn.div_ceil(PAGE_BYTES)).rev() {
+        let record_lsn = reader.find_first_record(page_number * PAGE_BYTES)?;
+        if let Some(lsn) = record_lsn.filter(|lsn| *lsn < replayed_lsn) {
+            return Ok(lsn);
+        }
+    }
+    Ok(redo_lsn)
+}
+
+/// Describes the evidence, other than table pages, that the member has had records after `end`.
+pub(super) fn describe_lost_wal(
+    context: &Context,
+    control_data: &ControlData,
+    end: WalEnd,
+) -> Result<Option<String>> {
+    let describe = |limit| {
+        Some(format!(
+            "the WAL ends at {}, before {limit}",
+            format_lsn(end.lsn)
+        ))
+    };
+    if end.lsn <= control_data.checkpoint_lsn || end.lsn < control_data.minimum_recovery_lsn {
+        return Ok(describe("the data is consistent"));
+    }
+    let flushed_end = read_flushed_lsn(context).map(|(timeline, lsn)| WalEnd { timeline, lsn });
+    let wal_files = WalFiles::new(context, control_data);
+    Ok(match extend_to_flushed_lsn(&wal_files, end, flushed_end)? {
+        Some(_) => None,
+        None => describe("the LSN that was flushed"),
+    })
+}
+
+/// Returns the position of WAL whose valid records reach `end`, and that was flushed up to
+/// `flushed_end`. Returns `None` if more than the beginning of one record lies between the two.
+pub(super) fn extend_to_flushed_lsn(
+    wal_files: &WalFiles,
+    end: WalEnd,
+    flushed_end: Option<WalEnd>,
+) -> Result<Option<Position>> {
+    let Some(flushed_end) = flushed_end.filter(|flushed_end| *flushed_end > end) else {
+        return Ok(Some(end.into()));
+    };
+    let position = Position {
+        flushed_lsn: flushed_end.lsn,
+        ..end.into()
+    };
+    let is_complete = flushed_end.timeline == end.timeline
+        && match wal_files.has_only_partial_record(position) {
+            Err(cause)
+                if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+            {
+                false
+            }
+            result => result.with_path("read", wal_files.get_path(""))?,
+        };
+    Ok(is_complete.then_some(position))
+}
+
+/// Returns an upper bound for the WAL that unusable data has had, or `None` if the files show none.
+/// No server may be running.
 pub(super) async fn find_wal_end(context: &Context, wal_files: &WalFiles) -> Option<WalEnd> {
-    let (WalEnd { timeline, lsn }, _) = find_last_record(context, wal_files).await?;
+    let WalEnd { timeline, lsn } = find_last_record(wal_files).await?;
     // WAL that the member has lost may have had acknowledged commits too.
     let (page_timeline, page_lsns) = read_page_lsns(context).unwrap_or_default();
     let page_end = page_lsns
@@ -23,30 +123,23 @@ pub(super) async fn find_wal_end(context: &Context, wal_files: &WalFiles) -> Opt
     Some(WalEnd { timeline, lsn })
 }
 
-/// Returns the end of the WAL files, and whether it is inside a valid record. Otherwise it is the end
-/// of a segment, which can be inside a partial record.
-pub(super) async fn find_last_record(
-    context: &Context,
-    wal_files: &WalFiles,
-) -> Option<(WalEnd, bool)> {
-    let mut timelines = wal_files.list_written_segments(context).await.ok()?;
-    let (timeline, mut lsns) = timelines.pop_last()?;
-    lsns.sort_unstable();
+/// Returns the end of the valid records in the newest segments, whatever gaps precede them.
+pub(super) async fn find_last_record(wal_files: &WalFiles) -> Option<WalEnd> {
+    let (timeline, lsns) = wal_files.list_written_segments().await.ok()?.pop_last()?;
+    let last_lsn = *lsns.iter().max()?;
     // The last complete record can start in the segment before the last one.
-    let (first_lsn, last_lsn) = (*lsns.get(lsns.len().saturating_sub(2))?, *lsns.last()?);
-    let mut command = context.create_command(context.program_directory.join(DUMP_PROGRAM));
-    command.arg("--quiet");
-    command.arg(wal_files.get_path(&wal_files.format_name(timeline, first_lsn)));
-    command.arg(wal_files.format_name(timeline, last_lsn));
-    let (lsn, is_record) = match ProcessGroup::run_command(DUMP_PROGRAM, command).await {
-        Ok(_) => (last_lsn + wal_files.segment_bytes, false),
-        // The message has the start of the last valid record. Any other failure is no evidence.
-        Err(PostgresError::ProgramFailed { output, .. }) => {
-            let text = output.split_once("error in WAL record at ")?.1;
-            let lsn = parse_lsn(text.split_once(':')?.0).filter(|lsn| *lsn >= first_lsn)?;
-            (lsn + 1, true)
+    let previous_lsn = last_lsn.checked_sub(wal_files.segment_bytes);
+    let first_lsn = (previous_lsn.filter(|lsn| lsns.contains(lsn))).unwrap_or(last_lsn);
+    let find_end = move |files: &WalFiles| {
+        let timelines = [(timeline, 0)];
+        let mut reader = WalReader::new(files, &timelines);
+        for page_number in first_lsn / PAGE_BYTES..(last_lsn + files.segment_bytes) / PAGE_BYTES {
+            if let Some(lsn) = reader.find_first_record(page_number * PAGE_BYTES)? {
+                return Ok(Some(reader.find_end(WalEnd { timeline, lsn })?.lsn));
+            }
         }
-        Err(_) => return None,
+        Ok(None)
     };
-    Some((WalEnd { timeline, lsn }, is_record))
+    let lsn = wal_files.read_files(find_end).await.ok()??;
+    Some(WalEnd { timeline, lsn })
 }

@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::ControlData;
-use super::data::run_in_data_directory;
-use super::process_group::ProcessGroup;
-use super::timeline::{format_lsn, read_history};
-use crate::election::{History, Position};
-use crate::error::{IoContext, PostgresError, Result};
+use crate::election::Position;
+use crate::error::{IoContext, Result};
 
 pub(super) const PAGE_BYTES: u64 = 8192;
-/// The offsets of `xlp_pageaddr` and `xlp_rem_len` in a page's header.
+/// The offsets of `xlp_tli`, `xlp_pageaddr` and `xlp_rem_len` in a page's header.
+pub(super) const PAGE_TIMELINE_OFFSET: u64 = 4;
 pub(super) const PAGE_ADDRESS_OFFSET: u64 = 8;
 pub(super) const REMAINING_LENGTH_OFFSET: u64 = 16;
 /// Timeline and segment number in hexadecimal.
@@ -31,18 +28,36 @@ pub(super) struct WalFiles {
 
 impl WalFiles {
     pub(super) fn new(context: &Context, control_data: &ControlData) -> Self {
+        let directory = context.get_path(DATA_DIRECTORY).join("pg_wal");
+        Self::open_directory(directory, control_data.wal_segment_bytes)
+    }
+
+    pub(super) fn open_directory(directory: PathBuf, segment_bytes: u64) -> Self {
         Self {
-            directory: context.get_path(DATA_DIRECTORY).join("pg_wal"),
-            segment_bytes: control_data.wal_segment_bytes,
+            directory,
+            segment_bytes,
         }
     }
 
     /// Returns the WAL files of a copy of the database in `data_directory`.
     pub(super) fn relocate(&self, data_directory: &Path) -> Self {
-        Self {
-            directory: data_directory.join("pg_wal"),
-            segment_bytes: self.segment_bytes,
-        }
+        Self::open_directory(data_directory.join("pg_wal"), self.segment_bytes)
+    }
+
+    /// Runs `operation` on a thread that may block.
+    pub(super) async fn read_files<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let files = self.clone();
+        let result = tokio::task::spawn_blocking(move || operation(&files)).await;
+        (result.unwrap_or_else(|error| Err(error.into()))).with_path("read", &self.directory)
+    }
+
+    /// Returns the LSN at which the segment `name` starts.
+    pub(super) fn parse_name(&self, name: &str) -> Option<u64> {
+        let number = u64::from_str_radix(name.get(8..SEGMENT_NAME_LENGTH)?, 16).ok()?;
+        Some(number >> 32 << 32 | ((number & 0xffff_ffff) * self.segment_bytes))
     }
 
     /// Returns the name of the segment that has `lsn`.
@@ -65,12 +80,12 @@ impl WalFiles {
         }
     }
 
-    /// Returns whether at most the beginning of one record was flushed and not replayed.
-    pub(super) fn has_replayed_all_records(&self, position: Position) -> io::Result<bool> {
+    /// Returns whether at most the beginning of one record was flushed after the last valid one.
+    pub(super) fn has_only_partial_record(&self, position: Position) -> io::Result<bool> {
         let read_length = |lsn| -> io::Result<u64> {
             Ok(u32::from_ne_bytes(self.read_bytes(position.timeline, lsn)?).into())
         };
-        let mut lsn = position.replayed_lsn;
+        let mut lsn = position.record_end_lsn;
         let mut remaining_bytes = None;
         loop {
             let start_lsn = lsn + self.get_header_bytes(lsn);
@@ -95,19 +110,18 @@ impl WalFiles {
 
     /// Returns whether the data was copied or rewound, so that its control file does not describe it.
     pub(super) fn is_backup(&self, control_data: &ControlData) -> bool {
-        control_data.is_incomplete || self.directory.with_file_name("backup_label").exists()
+        control_data.is_incomplete || self.has_backup_label()
+    }
+
+    pub(super) fn has_backup_label(&self) -> bool {
+        self.directory.with_file_name("backup_label").exists()
     }
 
     /// Returns by timeline the LSNs at which the segments start, without new and recycled files.
-    pub(super) async fn list_written_segments(
-        &self,
-        context: &Context,
-    ) -> Result<BTreeMap<u32, Vec<u64>>> {
-        let files = self.clone();
-        let list_lsns = move |_: &Path| {
+    pub(super) async fn list_written_segments(&self) -> Result<BTreeMap<u32, Vec<u64>>> {
+        let list_lsns = |files: &Self| {
             let parse_lsn = |timeline: u32, name: &str| {
-                let number = u64::from_str_radix(&name[8..], 16).ok()?;
-                let lsn = number >> 32 << 32 | ((number & 0xffff_ffff) * files.segment_bytes);
+                let lsn = files.parse_name(name)?;
                 let address = files.read_bytes(timeline, lsn + PAGE_ADDRESS_OFFSET).ok()?;
                 (u64::from_ne_bytes(address) == lsn).then_some(lsn)
             };
@@ -118,118 +132,11 @@ impl WalFiles {
             });
             Ok(timelines.collect())
         };
-        run_in_data_directory(context, list_lsns).await
-    }
-
-    /// Returns the error in the WAL without which the data cannot become consistent. There is no
-    /// result for a backup.
-    pub(super) async fn find_damage(
-        &self,
-        context: &Context,
-        control_data: &ControlData,
-    ) -> Result<Option<String>> {
-        let ControlData {
-            checkpoint_timeline: timeline,
-            checkpoint_lsn,
-            redo_lsn,
-            ..
-        } = *control_data;
-        if self.is_backup(control_data) {
-            return Ok(None);
-        }
-        let end_lsn = control_data.minimum_recovery_lsn.max(checkpoint_lsn);
-        let describe_range = |timeline, start_lsn, end_lsn: u64| {
-            let limit = format!("--end={}", format_lsn(end_lsn));
-            (end_lsn > start_lsn).then(|| (timeline, start_lsn, end_lsn - 1, limit))
-        };
-        // The server reads a segment from the newest timeline that has it.
-        let newest = self.list_segments()?.pop_last();
-        let ranges = match newest.filter(|(newest, _)| *newest > timeline) {
-            Some((newest, names)) if !names.contains(&self.format_name(newest, redo_lsn)) => {
-                let history = read_history(context, newest)?;
-                let Some(&(_, fork_lsn)) = history.first() else {
-                    return Ok(None);
-                };
-                let name = self.format_name(newest, fork_lsn);
-                if !names.contains(&name) {
-                    return Ok(Some(format!("pg_wal/{name} is missing")));
-                }
-                let ranges = self.split_by_timeline(redo_lsn..end_lsn, timeline, newest, &history);
-                (ranges.into_iter())
-                    .map(|(timeline, lsns)| describe_range(timeline, lsns.start, lsns.end))
-                    .collect()
-            }
-            newest => {
-                let timeline = newest.map_or(timeline, |(newest, _)| newest);
-                let last_lsn = checkpoint_lsn + self.segment_bytes;
-                vec![
-                    Some((timeline, checkpoint_lsn, last_lsn, "--limit=1".to_owned())),
-                    describe_range(timeline, redo_lsn, end_lsn),
-                ]
-            }
-        };
-        for (timeline, start_lsn, last_lsn, limit) in ranges.into_iter().flatten() {
-            let first_path = self.get_path(&self.format_name(timeline, start_lsn));
-            let mut command = context.create_command(context.program_directory.join(DUMP_PROGRAM));
-            command.args([
-                "--quiet",
-                &format!("--start={}", format_lsn(start_lsn)),
-                &limit,
-            ]);
-            command.arg(first_path);
-            // The program requires that the last file exists.
-            let last_name = self.format_name(timeline, last_lsn);
-            if self.get_path(&last_name).exists() || last_lsn < end_lsn {
-                command.arg(last_name);
-            }
-            match ProcessGroup::run_command(DUMP_PROGRAM, command).await {
-                Err(PostgresError::ProgramFailed { output, .. }) if is_damage_message(&output) => {
-                    return Ok(Some(output));
-                }
-                result => result?,
-            };
-        }
-        Ok(None)
-    }
-
-    /// Returns the part of `lsns` that replay reads from each timeline's files, from `first_timeline`
-    /// to `newest_timeline`, which has `history`. Parts without a complete record are omitted.
-    fn split_by_timeline(
-        &self,
-        lsns: Range<u64>,
-        first_timeline: u32,
-        newest_timeline: u32,
-        history: &History,
-    ) -> Vec<(u32, Range<u64>)> {
-        let mut parts = Vec::new();
-        // A record starts at `record_lsn`. If that one is incomplete, `pg_waldump` reports no valid record.
-        let mut add_part = |timeline, record_lsn: u64, part: Range<u64>| {
-            let position = Position {
-                timeline,
-                flushed_lsn: part.end,
-                replayed_lsn: record_lsn.max(lsns.start),
-            };
-            if !self.has_replayed_all_records(position).unwrap_or(false) {
-                parts.insert(0, (timeline, part.start.max(lsns.start)..part.end));
-            }
-        };
-        let (mut timeline, mut end_lsn) = (newest_timeline, lsns.end);
-        for &(parent, fork_lsn) in history {
-            let segment_lsn = fork_lsn - fork_lsn % self.segment_bytes;
-            add_part(timeline, fork_lsn, segment_lsn..end_lsn);
-            (timeline, end_lsn) = (parent, segment_lsn.min(end_lsn));
-            if timeline == first_timeline {
-                add_part(timeline, lsns.start, lsns.start..end_lsn);
-            }
-            if timeline <= first_timeline {
-                break;
-            }
-        }
-        parts
+        self.read_files(list_lsns).await
     }
 
     /// Returns the segments' names by timeline.
-    fn list_segments(&self) -> Result<BTreeMap<u32, Vec<String>>> {
+    pub(super) fn list_segments(&self) -> Result<BTreeMap<u32, Vec<String>>> {
         let mut timelines = BTreeMap::<_, Vec<_>>::new();
         for entry in fs::read_dir(&self.directory).with_path("list", &self.directory)? {
             let name = entry.with_path("list", &self.directory)?.file_name();
@@ -245,7 +152,7 @@ impl WalFiles {
     }
 
     /// Returns the size of the page header at `lsn`, or 0 inside a page.
-    fn get_header_bytes(&self, lsn: u64) -> u64 {
+    pub(super) fn get_header_bytes(&self, lsn: u64) -> u64 {
         match (lsn % self.segment_bytes, lsn % PAGE_BYTES) {
             (0, _) => 40,
             (_, 0) => 24,
@@ -261,38 +168,9 @@ impl WalFiles {
     }
 }
 
-/// Any other failure of `pg_waldump`, such as a lack of memory or of permission, is no evidence.
-fn is_damage_message(message: &str) -> bool {
-    let texts = [
-        "error in WAL record",
-        "could not find a valid record",
-        "No such file or directory",
-        "could not locate WAL file",
-        // The file is too short, as in "read 40 of 8192".
-        ": read ",
-    ];
-    // Only for a missing last file does this message have no cause.
-    let is_missing = message.contains("could not open file") && message.trim_end().ends_with('"');
-    message.starts_with("pg_waldump: error:")
-        && (is_missing || texts.iter().any(|text| message.contains(text)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn missing_or_short_file_is_damage_and_another_failure_is_not() {
-        for (text, expected) in [
-            ("could not locate WAL file \"1\"", true),
-            ("could not open file \"1\"\n", true),
-            ("could not read file \"1\": read 40 of 8192", true),
-            ("could not open file \"1\": Permission denied", false),
-        ] {
-            let message = format!("pg_waldump: error: {text}");
-            assert_eq!(is_damage_message(&message), expected, "{text}");
-        }
-    }
 
     #[test]
     fn segment_name_depends_on_the_segment_size() {
@@ -311,49 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn segment_with_a_fork_is_read_from_the_later_timeline() {
-        let files = WalFiles {
-            directory: PathBuf::from("/nonexistent"),
-            segment_bytes: 100,
-        };
-        let history = vec![(5, 650), (4, 620), (2, 350), (1, 50)];
-        let ancestors = [(2, 120..300), (4, 300..600)];
-        for (lsns, expected) in [
-            (120..700, [&ancestors[..], &[(7, 600..700)]].concat()),
-            (120..640, ancestors.to_vec()),
-            (300..500, vec![(4, 300..500)]),
-            (320..500, vec![(4, 320..500)]),
-            (120..340, vec![(2, 120..300)]),
-        ] {
-            let parts = files.split_by_timeline(lsns.clone(), 2, 7, &history);
-            assert_eq!(parts, expected, "{lsns:?}");
-        }
-    }
-
-    #[test]
-    fn timeline_whose_first_record_ends_in_the_next_ones_segment_is_not_read() {
-        const SEGMENT_BYTES: u64 = 1 << 20;
-        let directory = tempfile::tempdir().unwrap();
-        let files = WalFiles {
-            directory: directory.path().to_owned(),
-            segment_bytes: SEGMENT_BYTES,
-        };
-        let [redo_lsn, fork_lsn] = [1, 2].map(|number| number * SEGMENT_BYTES - 48);
-        let history = vec![(3, fork_lsn + 200), (2, fork_lsn)];
-        for (record_length, expected) in [(48_u32, vec![2, 3, 4]), (49, vec![4])] {
-            for (timeline, lsn) in [(2, redo_lsn), (3, fork_lsn)] {
-                let file = File::create(files.get_path(&files.format_name(timeline, lsn))).unwrap();
-                let bytes = record_length.to_ne_bytes();
-                file.write_all_at(&bytes, lsn % SEGMENT_BYTES).unwrap();
-            }
-            let parts = files.split_by_timeline(redo_lsn..fork_lsn + 400, 2, 4, &history);
-            let timelines: Vec<u32> = parts.into_iter().map(|part| part.0).collect();
-            assert_eq!(timelines, expected, "a record of {record_length} bytes");
-        }
-    }
-
-    #[test]
-    fn only_the_beginning_of_a_record_may_be_unreplayed() {
+    fn only_the_beginning_of_a_record_may_follow_the_last_valid_one() {
         let directory = tempfile::tempdir().unwrap();
         let files = WalFiles {
             directory: directory.path().to_owned(),
@@ -366,9 +202,9 @@ mod tests {
             let position = Position {
                 timeline: 2,
                 flushed_lsn,
-                replayed_lsn: 8000,
+                record_end_lsn: 8000,
             };
-            files.has_replayed_all_records(position).unwrap()
+            files.has_only_partial_record(position).unwrap()
         };
         // The record has 192 bytes on its first page, and 808 after the next one's header.
         write_length(8000, 1000);

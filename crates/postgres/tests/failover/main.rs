@@ -26,6 +26,7 @@ mod rewind;
 mod safety;
 mod start_check;
 mod unrecognized_data;
+mod voted_wal;
 mod wal_gaps;
 mod write_errors;
 mod writer;

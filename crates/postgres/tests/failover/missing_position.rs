@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, POLLER, connect_database, find_primary};
 use crate::writer::start_writing;
 
-/// Longer than the 5 s after which a member votes by its WAL files, and the election that follows.
+/// Longer than the start of the servers, and the election that follows.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(12);
 
 /// Restarts all members, and gives the member `index` the `settings`.
@@ -72,8 +72,7 @@ pub async fn assert_election(cluster: &Cluster) {
 
 /// No other member has the last acknowledged commits.
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_election_waits_for_the_replay_of_the_member_with_the_most_wal() {
+async fn member_with_the_most_wal_is_elected_before_it_has_replayed_it() {
     let (mut cluster, writer, [primary, slow, behind]) = start_writing("").await;
     writer.accept_unreplayed_commits();
     writer.wait_for_writes().await;
@@ -85,6 +84,7 @@ async fn known_issue_election_waits_for_the_replay_of_the_member_with_the_most_w
     restart_with_settings(&mut cluster, slow, "recovery_min_apply_delay = '1h'");
     wait_for_server(&cluster, slow).await;
     assert_election(&cluster).await;
+    assert_eq!(writer.count_lost_rows(&cluster).await, 0);
 }
 
 #[tokio::test]

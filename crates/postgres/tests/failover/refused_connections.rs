@@ -40,9 +40,8 @@ async fn copy_that_accepts_no_connection_streams_until_it_does() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_new_copy_that_accepts_no_connection_blocks_the_election() {
-    let (mut cluster, _writer, [primary, standby, _]) = start_writing("").await;
+async fn new_copy_that_accepts_no_connection_votes() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
     let client = overflow_subtransactions(&cluster, primary).await;
     start_streaming_copy(&mut cluster, standby).await;
     cluster.isolate_standby(standby, primary).await;
@@ -61,6 +60,7 @@ async fn known_issue_new_copy_that_accepts_no_connection_blocks_the_election() {
     cluster.signal_member(standby, Signal::CONT);
     wait_for_server(&cluster, primary).await;
     assert_election(&cluster).await;
+    writer.assert_recovery(&cluster).await;
 }
 
 #[tokio::test]
@@ -91,10 +91,8 @@ async fn two_standbys_that_accept_no_connection_vote_for_the_former_primary() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_blocks_the_election()
-{
-    let (mut cluster, _writer, [primary, first, second]) = start_writing("").await;
+async fn member_that_accepts_no_connection_after_a_power_loss_is_promoted() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
     let _transaction = overflow_subtransactions(&cluster, primary).await;
     let client = cluster.connect_member(primary).await;
     cluster.kill_member(first);
@@ -102,10 +100,9 @@ async fn known_issue_power_loss_after_a_checkpoint_beside_many_subtransactions_b
     client.batch_execute("CHECKPOINT").await.unwrap();
     cluster.kill_all_members();
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
-    cluster
-        .wait_for_reason(primary, "accepts no connection")
-        .await;
+    wait_for_server(&cluster, first).await;
     assert_election(&cluster).await;
+    writer.assert_recovery(&cluster).await;
 }
 
 #[tokio::test]
@@ -119,11 +116,40 @@ async fn members_restart_with_a_serializable_default() {
     cluster.wait_until_healthy().await;
 }
 
+async fn read_primarys_limit(cluster: &Cluster) -> String {
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    query_text(
+        &cluster.connect_member(primary).await,
+        "SHOW max_worker_processes",
+    )
+    .await
+}
+
+#[tokio::test]
+async fn standbys_follow_a_primary_with_more_worker_processes() {
+    let (mut cluster, writer, [former, successor, behind]) = start_writing("").await;
+    let client = cluster.connect_member(successor).await;
+    client
+        .batch_execute("ALTER SYSTEM SET max_worker_processes = 12")
+        .await
+        .unwrap();
+    cluster.kill_member(successor);
+    cluster.start_member(successor);
+    writer.assert_recovery(&cluster).await;
+    cluster.isolate_standby(behind, former).await;
+    writer.wait_for_writes().await;
+    cluster.kill_member(former);
+    cluster.signal_member(behind, Signal::CONT);
+    writer.wait_for_writes().await;
+    cluster.start_member(former);
+    writer.assert_recovery(&cluster).await;
+    assert_eq!(read_primarys_limit(&cluster).await, "12");
+}
+
 /// PostgreSQL starts no standby with a lower limit than its primary had.
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_members_do_not_start_with_fewer_worker_processes() {
-    let (mut cluster, _writer, _) = start_writing("").await;
+async fn members_restart_with_fewer_worker_processes() {
+    let (mut cluster, writer, _) = start_writing("").await;
     cluster.kill_all_members();
     for index in 0..MEMBER_COUNT {
         let path = cluster
@@ -132,15 +158,15 @@ async fn known_issue_members_do_not_start_with_fewer_worker_processes() {
         fs::write(path, "max_worker_processes = 4").unwrap();
         cluster.start_member(index);
     }
-    cluster.wait_for_reason(0, "exits at each start").await;
     assert_election(&cluster).await;
+    writer.assert_recovery(&cluster).await;
+    assert_eq!(read_primarys_limit(&cluster).await, "4");
 }
 
 /// `VACUUM FULL` takes this lock. Only further WAL or a promotion releases it on a standby.
 #[tokio::test]
-#[should_panic(expected = "no primary was elected")]
-async fn known_issue_failed_primarys_lock_on_a_catalog_blocks_the_election() {
-    let (mut cluster, _writer, [primary, ..]) = start_writing("").await;
+async fn failed_primarys_lock_on_a_catalog_blocks_no_election() {
+    let (mut cluster, writer, [primary, ..]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
     (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
     client.batch_execute("BEGIN; LOCK pg_authid").await.unwrap();
@@ -154,4 +180,7 @@ async fn known_issue_failed_primarys_lock_on_a_catalog_blocks_the_election() {
         cluster.signal_agent((primary + offset) % MEMBER_COUNT, Signal::CONT);
     }
     assert_election(&cluster).await;
+    writer.wait_for_writes().await;
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
 }

@@ -50,26 +50,10 @@ impl Elector {
                 self.leader_silence = Duration::ZERO;
             }
         }
-        if let ServerState::Standby(standby) = server {
-            let progress = (standby.received_lsn, standby.replayed_lsn);
-            // A primary that sends WAL is working, even if its agent gets no CPU time or its disk
-            // is slow. On a full disk it still reuses WAL files, but cannot extend a table.
-            if progress.0 != self.progress.0
-                && !has_resigned
-                && failed_disk != Some(DiskState::Full)
-            {
-                self.leader_silence = Duration::ZERO;
-            }
-            let is_receiving = progress.0 != self.progress.0 && !self.is_replay_required(standby);
-            if is_receiving || progress.1 != self.progress.1 {
-                self.stall_duration = Duration::ZERO;
-            }
-            self.progress = progress;
-        } else if let ServerState::Recovering { segment, .. } = *server
-            && self.progress != (0, segment)
-        {
-            self.progress = (0, segment);
-            self.stall_duration = Duration::ZERO;
+        // A primary that sends WAL is working, even if its agent gets no CPU time or its disk
+        // is slow. On a full disk it still reuses WAL files, but cannot extend a table.
+        if self.track_progress(server) && !has_resigned && failed_disk != Some(DiskState::Full) {
+            self.leader_silence = Duration::ZERO;
         }
         let is_intermittent = self.detect_intermittent_leader(peers, elapsed);
         let suspected_leader = self.status.suspects_leader;
@@ -80,6 +64,34 @@ impl Elector {
         if suspected_leader && !self.status.suspects_leader {
             self.stall_duration = Duration::ZERO;
         }
+    }
+
+    /// Ends the stall if the local server has made progress. Returns whether it has received WAL.
+    pub(super) fn track_progress(&mut self, server: &ServerState) -> bool {
+        let (received_lsn, replayed_lsn) = self.progress;
+        let (has_received, is_streaming) = match server {
+            ServerState::Standby(standby) => {
+                self.progress = (standby.received_lsn, standby.replayed_lsn);
+                let has_received = standby.received_lsn != received_lsn;
+                (
+                    has_received,
+                    has_received && !self.is_replay_required(standby),
+                )
+            }
+            ServerState::Recovering {
+                progress,
+                is_streaming,
+                ..
+            } => {
+                self.progress.1 = *progress;
+                (false, *is_streaming)
+            }
+            _ => (false, false),
+        };
+        if is_streaming || self.progress.1 != replayed_lsn {
+            self.stall_duration = Duration::ZERO;
+        }
+        has_received
     }
 
     /// Returns whether the leader is mostly paused while both standbys run. A shortage of CPU time or a

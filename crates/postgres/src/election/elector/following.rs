@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::{Elector, Phase};
 use crate::election::quorum::is_diverged;
-use crate::election::{Action, DiskState, MEMBER_COUNT, Role, ServerState, StandbyState, Status};
+use crate::election::{
+    Action, DiskState, MEMBER_COUNT, Position, Role, ServerState, StandbyState, Status,
+};
 
 /// How long a standby may lag without progress, for instance because the primary removed its WAL.
 const STREAMING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,10 +45,7 @@ impl Elector {
             self.set_vote(Some(source));
             self.set_phase(Phase::Verifying);
         }
-        let position = match server {
-            ServerState::Standby(standby) => standby.position,
-            _ => None,
-        };
+        let position = server.get_position();
         let has_diverged = position.is_some_and(|p| is_diverged(p, leader.term, history));
         // A WAL receiver reports the end of its replay as flushed, without a timeline, and the primary
         // then waits for no standby below that LSN. Rewound data has no position until it has streamed.
@@ -75,12 +74,16 @@ impl Elector {
         let has_spare_copy = peers
             .iter()
             .any(|peer| peer.role == Role::Standby { is_caught_up: true });
-        if has_diverged && has_spare_copy {
-            return Some(Action::Rewind { source });
+        // `pg_rewind` undoes only replayed records, and a crashed primary's pages can have later ones.
+        if let Some(Position { timeline, .. }) = position
+            && has_diverged
+            && has_spare_copy
+            && server.is_replay_complete()
+        {
+            return Some(Action::Rewind { source, timeline });
         }
-        let is_lagging = standby.upstream_index == Some(source.member_index)
-            && (standby.received_lsn.max(standby.replayed_lsn) < *flushed_lsn
-                || self.is_replay_required(standby));
+        let is_lagging = standby.received_lsn.max(standby.replayed_lsn) < *flushed_lsn
+            || self.is_replay_required(standby);
         if !has_diverged && !is_lagging && self.phase != Phase::Verifying {
             self.stall_duration = Duration::ZERO;
         }

@@ -9,11 +9,13 @@ mod voting;
 use std::time::Duration;
 
 use self::intermittence::Intermittence;
+use super::quorum::is_diverged;
 use super::status::{DiskState, Incarnation, Role, Status, Statuses};
-use super::{Action, MEMBER_COUNT, RetainedWal, ServerState, StandbyState, WalEnd};
+use super::{Action, MEMBER_COUNT, RetainedWal, ServerState, WalEnd};
 
 /// How long a leader may send neither a new status nor WAL. It is most of a failover's duration.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a promotion may replay nothing.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most time that one step counts, so a member that was itself stalled accuses nobody.
 const MAX_STEP_DURATION: Duration = Duration::from_millis(250);
@@ -24,6 +26,7 @@ pub(crate) struct Safeguards {
     pub(crate) distrusts_restarted_member: bool,
     pub(crate) rebuilds_after_stalled_replay: bool,
     pub(crate) verifies_history: bool,
+    pub(crate) verifies_fork: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +39,10 @@ enum Phase {
         target_lsn: u64,
         is_caught_up: bool,
     },
-    Leading,
+    /// The new timeline must have all WAL up to `required_end`.
+    Leading {
+        required_end: WalEnd,
+    },
 }
 
 /// Turns probes of the local server and the peers' statuses into actions and a status.
@@ -49,7 +55,7 @@ pub(crate) struct Elector {
     has_heard_from: [bool; MEMBER_COUNT],
     /// The primary to whose history the data was rewound just before this incarnation.
     rewind_source: Option<Incarnation>,
-    /// Known only while this incarnation has received no WAL.
+    /// Known only while this incarnation has no server.
     wal_end: Option<WalEnd>,
     /// Known only while this incarnation has no server.
     retained_wal: Option<RetainedWal>,
@@ -92,6 +98,7 @@ impl Elector {
                 is_stream_stalled: false,
                 has_unreadable_page: false,
                 has_orphaned_pages: false,
+                is_replaying: false,
             },
             phase: Phase::Detached,
             safeguards,
@@ -125,7 +132,7 @@ impl Elector {
         self.status.has_orphaned_pages = has_orphaned_pages;
     }
 
-    /// Lets the member vote without a position. It must be `None` after this incarnation's first action.
+    /// Lets a member with damaged or broken data vote.
     pub(crate) fn set_wal_end(&mut self, wal_end: Option<WalEnd>) {
         self.wal_end = wal_end;
     }
@@ -164,7 +171,7 @@ impl Elector {
             Phase::Detached => return None,
             Phase::Verifying => None,
             Phase::Following { .. } => Some(Action::Detach),
-            Phase::Leading => Some(Action::Restart),
+            Phase::Leading { .. } => Some(Action::Restart),
         };
         self.set_phase(Phase::Detached);
         action
@@ -200,14 +207,13 @@ impl Elector {
         if let Some(action) = self.replace_unreadable_data(&peers, elapsed) {
             return Some(action);
         }
-        if self.phase == Phase::Leading {
-            return self.lead_term(server, &peers);
+        if let Phase::Leading { required_end } = self.phase {
+            return self.lead_term(server, &peers, required_end);
         }
         self.update_role(server);
         self.substitute_wal_end(server, &peers);
         self.detect_leader_failure(server, &peers, elapsed);
-        let is_seed = matches!(server, ServerState::Standby(standby) if standby.is_seed);
-        if is_seed && self.status.suspects_leader && self.phase != Phase::Detached {
+        if server.is_seed() && self.status.suspects_leader && self.phase != Phase::Detached {
             self.set_phase(Phase::Detached);
             return Some(Action::Detach);
         }
@@ -238,20 +244,35 @@ impl Elector {
         self.leader_silence = Duration::ZERO;
     }
 
-    fn lead_term(&mut self, server: &ServerState, peers: &[&Status]) -> Option<Action> {
+    fn lead_term(
+        &mut self,
+        server: &ServerState,
+        peers: &[&Status],
+        required_end: WalEnd,
+    ) -> Option<Action> {
+        self.track_progress(server);
         self.status.role = match server {
             ServerState::Primary {
                 timeline,
                 flushed_lsn,
                 history,
             } if *timeline == self.status.term => {
+                if self.safeguards.verifies_fork
+                    && is_diverged(required_end.into(), *timeline, history)
+                {
+                    return Some(Action::Restart);
+                }
                 self.status.is_trusted = true;
                 Role::Primary {
                     flushed_lsn: *flushed_lsn,
                     history: history.clone(),
                 }
             }
-            ServerState::Standby(_) if self.stall_duration < PROMOTION_TIMEOUT => Role::Elected,
+            ServerState::Standby(_) | ServerState::Recovering { .. }
+                if self.stall_duration < PROMOTION_TIMEOUT =>
+            {
+                Role::Elected
+            }
             ServerState::Unavailable if !self.is_blocking_election(peers) => Role::Unavailable,
             _ => return Some(Action::Restart),
         };
@@ -275,18 +296,13 @@ impl Elector {
                     is_caught_up: *is_caught_up,
                 }
             }
-            (
-                ServerState::Standby(StandbyState {
-                    position: Some(position),
-                    is_seed,
-                    ..
+            _ => server
+                .get_position()
+                .map_or(Role::Unavailable, |position| Role::Detached {
+                    position,
+                    is_seed: server.is_seed() && server.is_replay_complete(),
                 }),
-                _,
-            ) => Role::Detached {
-                position: *position,
-                is_seed: *is_seed,
-            },
-            _ => Role::Unavailable,
         };
+        self.status.is_replaying = server.get_position().is_some() && !server.is_replay_complete();
     }
 }

@@ -9,7 +9,7 @@ use crate::election::{Action, MEMBER_COUNT, Position, Role, ServerState, Status}
 
 impl Elector {
     /// Chooses the peer on whose data this member replays its own WAL, if the election needs this
-    /// member and no peer has replayed that WAL.
+    /// member and no peer has that WAL.
     pub(super) fn select_repair(
         &mut self,
         server: &ServerState,
@@ -25,14 +25,20 @@ impl Elector {
             return None;
         }
         let is_usable = |position: Position| {
-            let is_continued = position.replayed_lsn > wal.start_lsn
+            let is_continued = position.record_end_lsn > wal.start_lsn
                 && !is_diverged(position, wal.timeline, &wal.history);
-            // A member that votes by its WAL files has replayed nothing.
-            is_continued || (position.timeline > wal.timeline && position.replayed_lsn > 0)
+            // A peer whose data is unusable too has no `record_end_lsn`.
+            is_continued || (position.timeline > wal.timeline && position.record_end_lsn > 0)
         };
         let source = (peers.iter())
             .filter(|peer| !peer.has_orphaned_pages && peer.get_position().is_some_and(is_usable))
-            .max_by_key(|peer| (!peer.has_unreadable_page, peer.get_position()));
+            .max_by_key(|peer| {
+                (
+                    !peer.is_replaying,
+                    !peer.has_unreadable_page,
+                    peer.get_position(),
+                )
+            });
         if source.is_none() {
             self.status.waiting_reason = Some(
                 "no promotion, because this member's WAL continues neither peer's data and may \
@@ -40,8 +46,16 @@ impl Elector {
                     .to_owned(),
             );
         }
-        source.map(|peer| Action::Repair {
-            source: peer.incarnation,
+        let source = source?;
+        if source.is_replaying {
+            self.status.waiting_reason = Some(format!(
+                "waiting to copy member {}, which is replaying its WAL or accepts no connection",
+                source.incarnation.member_index
+            ));
+            return None;
+        }
+        Some(Action::Repair {
+            source: source.incarnation,
         })
     }
 }

@@ -8,8 +8,22 @@ fn can_vote(member: &Status) -> bool {
     matches!(member.role, Role::Detached { .. } | Role::Empty)
 }
 
+/// Returns the WAL that the winner at `position` must have. Its own `record_end_lsn` would not do: a
+/// record with a damaged length can pass for a partial one, which counts in the ranking.
+fn find_required_end(position: Position, members: &[&Status]) -> WalEnd {
+    let positions = members.iter().filter_map(|member| member.get_position());
+    let outranked =
+        positions.filter(|other| other.timeline == position.timeline && *other <= position);
+    WalEnd {
+        timeline: position.timeline,
+        lsn: outranked
+            .map(|other| other.record_end_lsn)
+            .fold(0, u64::max),
+    }
+}
+
 impl Elector {
-    /// Lets a member without a position complete a quorum of all three, while a peer has replayed all
+    /// Lets a member with unusable data complete a quorum of all three, while a peer has all
     /// its WAL. It ranks below that peer, so its vote is the one that its server would have caused.
     pub(super) fn substitute_wal_end(&mut self, server: &ServerState, peers: &[&Status]) {
         let Some(WalEnd { timeline, lsn }) = self.wal_end else {
@@ -18,18 +32,16 @@ impl Elector {
         let mut positions = peers.iter().filter_map(|peer| peer.get_position());
         // A damaged disk may have lost WAL, so it is the one lost disk that the quorum tolerates.
         let has_empty_peer = peers.iter().any(|peer| peer.role == Role::Empty);
-        // Two members can both be in recovery, and neither may wait for the other's vote.
-        let is_recovering = matches!(server, ServerState::Recovering { .. });
-        let voters = peers.iter().filter(|peer| is_recovering || can_vote(peer));
+        let voters = peers.iter().filter(|peer| can_vote(peer));
         if self.status.role == Role::Unavailable
             && !(*server == ServerState::Damaged && has_empty_peer)
             && voters.count() == MEMBER_COUNT - 1
-            && positions.any(|other| (other.timeline, other.replayed_lsn) >= (timeline, lsn))
+            && positions.any(|other| (other.timeline, other.record_end_lsn) >= (timeline, lsn))
         {
             let position = Position {
                 timeline,
                 flushed_lsn: lsn,
-                replayed_lsn: 0,
+                record_end_lsn: 0,
             };
             self.status.role = Role::Detached {
                 position,
@@ -64,16 +76,20 @@ impl Elector {
                 self.set_vote(Some(candidate.incarnation));
                 return None;
             }
-        } else if own_status.get_position().is_some() && own_status.vote == own_vote {
+        } else if let Some(position) = own_status.get_position()
+            && own_status.vote == own_vote
+        {
             // Each voter chose this member from a quorum, but the votes must be a quorum too.
             if is_quorum(&select_members(&|member| {
                 can_vote(member) && member.vote == own_vote
             })) {
                 self.set_vote(own_vote);
-                self.set_phase(Phase::Leading);
+                let required_end = find_required_end(position, &members);
+                self.set_phase(Phase::Leading { required_end });
                 self.status.role = Role::Elected;
                 return Some(Action::Promote {
                     term: own_status.term,
+                    required_lsn: required_end.lsn,
                 });
             }
         }

@@ -1,14 +1,11 @@
 //! Controls a running server: observes it, and has it detach, follow or be promoted.
 
-use std::time::Duration;
-
 use clonesafe_faults::is_injected;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::condition::DataCondition;
-use super::startup::find_wal_damage;
 use super::{Agent, STEP_INTERVAL};
-use crate::election::{Action, Incarnation, Role, ServerState, WalEnd};
+use crate::election::{Action, Incarnation, MEMBER_COUNT, Role, ServerState, WalEnd};
 use crate::error::Result;
 use crate::files::remove_path;
 use crate::member::context::{DATA_DIRECTORY, SEED_MARKER};
@@ -16,27 +13,30 @@ use crate::member::fence;
 use crate::member::flush_record::record_flushed_lsn;
 use crate::member::fork_segment::PendingUpstream;
 use crate::member::identity::CONTROL_FILE;
+use crate::member::page_lsns::has_orphaned_pages;
 use crate::member::postmaster::Postmaster;
-use crate::member::timeline::reserve_timelines_before;
+use crate::member::probe::{Probe, Problem};
+use crate::member::promotion::{complete_promotion, prepare_promotion};
 use crate::member::wal_files::WalFiles;
 use crate::orphans::escalate_shutdown;
-
-/// How long a member waits for its replay before it votes by its WAL files.
-const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Agent<'_> {
     /// Starts the server, and returns the action that needs it stopped.
     pub(super) async fn run_server(
         &mut self,
         wal_files: &WalFiles,
-        wal_end: Option<WalEnd>,
+        replay_end: Option<WalEnd>,
     ) -> Result<Action> {
         let (context, reports) = (self.context, self.report.subscribe());
         let store = &self.integrity.get_checker().store;
-        self.postmaster = Some(Postmaster::start(context, store)?);
+        let is_hot_standby = !std::mem::take(&mut self.is_lowering_limits);
+        let postmaster = self
+            .postmaster
+            .insert(Postmaster::start(context, store, is_hot_standby).await?);
+        let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
-            action = self.control_server(wal_files, wal_end) => action,
+            action = self.control_server(wal_files, probe, is_hot_standby) => action,
             () = monitor => Ok(Action::Restart),
             () = record_flushed_lsn(context, reports) => Ok(Action::Restart),
         }
@@ -45,10 +45,10 @@ impl Agent<'_> {
     async fn control_server(
         &mut self,
         wal_files: &WalFiles,
-        mut wal_end: Option<WalEnd>,
+        mut probe: Probe<'_>,
+        is_hot_standby: bool,
     ) -> Result<Action> {
         let mut pending_upstream = None;
-        let start_time = Instant::now();
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
                 tracing::warn!("PostgreSQL exited");
@@ -60,16 +60,19 @@ impl Agent<'_> {
                 tracing::warn!("{CONTROL_FILE} was removed");
                 break;
             }
-            if !self.probe.has_connected() && !postmaster.has_started(self.context) {
+            if !probe.has_connected() && !postmaster.has_started(self.context) {
                 sleep(STEP_INTERVAL).await;
                 continue;
             }
             escalate_shutdown(&self.context.get_path(DATA_DIRECTORY));
-            let mut state = if postmaster.is_stopped() {
-                ServerState::Unavailable
-            } else {
-                self.probe.read_state(self.context, wal_files).await
+            let is_trusted = self.elector.get_status().is_trusted;
+            let (mut state, problem) = match postmaster.is_stopped() {
+                true => (ServerState::Unavailable, None),
+                false => probe.read_state(is_trusted).await,
             };
+            // A restart ends the trust, and a server with orphaned pages must accept connections.
+            let can_lower_limits =
+                postmaster.has_raised_limits && !is_trusted && !has_orphaned_pages(self.context);
             let unreadable_page = self.integrity.inspect_state(&mut state).await;
             self.elector
                 .set_has_unreadable_page(unreadable_page.is_some());
@@ -78,39 +81,13 @@ impl Agent<'_> {
                     "{page} is unreadable; the data is replaced once both other members work"
                 ))
             });
-            if self.probe.is_recovery_stalled() {
-                let problem = "recovery makes no progress, and the server accepts no connection";
-                self.condition = DataCondition::Impaired(problem.to_owned());
-                // After a checkpoint beside a transaction with over 64 subtransactions, a server
-                // accepts connections only once it has further WAL, like rewound data.
-                if let Some(source) = self.copied_primary.take() {
-                    self.elector.record_rewind(source);
-                }
-            }
-            if self.probe.is_repair_incomplete {
-                self.condition = DataCondition::Impaired(
-                    "replay ends before this member's last WAL record, which may be an acknowledged \
-                     commit; empty its directory to give that up"
-                        .to_owned(),
-                );
-            }
-            (self.elector).set_has_orphaned_pages(self.probe.has_orphaned_pages);
-            // The restart ends the trust, and the next position is the end of the valid WAL.
-            if self.probe.has_replay_failed() {
-                tracing::warn!("PostgreSQL cannot replay the WAL that it has received");
+            (self.elector).set_has_orphaned_pages(has_orphaned_pages(self.context));
+            if problem.is_some_and(|problem| self.handle_problem(problem)) {
                 break;
             }
-            let mut damage = self.probe.damage.take();
-            if damage.is_none() && self.probe.take_recovery_stall() {
-                damage = find_wal_damage(self.context).await;
-            }
-            if let Some(description) = damage {
-                self.condition = DataCondition::Damaged(description);
-                break;
-            }
-            if self.probe.has_connected() {
+            if probe.has_connected() {
                 self.has_new_data = false;
-                if self.elector.get_status().is_trusted {
+                if is_trusted {
                     self.start_failure_count = 0;
                 }
             }
@@ -118,33 +95,43 @@ impl Agent<'_> {
             if self.apply_consent()? {
                 break;
             }
-            let is_slow = start_time.elapsed() > REPLAY_TIMEOUT;
-            self.elector.set_wal_end(wal_end.filter(|_| is_slow));
+            let was_elected = self.elector.get_status().role == Role::Elected;
             let action = self.run_step(&state);
             if let Some(source) = self.find_required_copy(action) {
                 tracing::warn!("replacing the data, which has pages of an interrupted build");
                 return Ok(Action::Copy { source });
             }
-            wal_end.take_if(|_| action.is_some());
             // Every action ends the phase in which the elector chose the upstream.
             pending_upstream.take_if(|_| action.is_some());
             match action {
                 None => {}
-                Some(Action::Detach) if is_injected("skip_promotion_fence") => {}
                 Some(Action::Detach) => {
-                    fence::allow_upstream(self.context, None)?;
-                    self.probe.request_detachment();
+                    if !is_injected("skip_promotion_fence") {
+                        fence::allow_upstream(self.context, None)?;
+                    }
+                    probe.request_detachment();
                 }
+                Some(Action::Follow { .. }) if !is_hot_standby => break,
                 Some(Action::Follow { primary_index }) => {
+                    probe.discard_position();
                     remove_path(&self.context.get_path(SEED_MARKER))?;
                     pending_upstream =
                         Some(self.describe_upstream(&state, primary_index, wal_files));
                 }
-                Some(Action::Promote { term }) => {
-                    remove_path(&self.context.get_path(SEED_MARKER))?;
-                    reserve_timelines_before(self.context, term)?;
+                Some(Action::Promote { .. }) if can_lower_limits => {
+                    tracing::info!("restarting, to be promoted with the configured limits");
+                    self.is_lowering_limits = true;
+                    break;
                 }
-                Some(action) => return Ok(action),
+                Some(Action::Promote { term, required_lsn }) => {
+                    remove_path(&self.context.get_path(SEED_MARKER))?;
+                    prepare_promotion(self.context, term, required_lsn)?;
+                }
+                Some(action) => {
+                    // Otherwise a member whose promotions fail would win every election.
+                    self.start_failure_count += u32::from(was_elected);
+                    return Ok(action);
+                }
             }
             let postmaster = self.postmaster.as_mut().expect("a running server");
             if let Some(upstream) = &mut pending_upstream
@@ -154,8 +141,10 @@ impl Agent<'_> {
                 postmaster.set_upstream(self.context, upstream.primary_index)?;
                 pending_upstream = None;
             }
-            if self.elector.get_status().role == Role::Elected {
-                postmaster.request_promotion(self.context)?;
+            match self.elector.get_status().role {
+                Role::Elected => postmaster.request_promotion(self.context)?,
+                Role::Primary { .. } if was_elected => complete_promotion(self.context)?,
+                _ => {}
             }
             self.publish_report();
             sleep(STEP_INTERVAL).await;
@@ -163,13 +152,43 @@ impl Agent<'_> {
         Ok(Action::Restart)
     }
 
+    /// Returns whether the server must restart. That ends the trust, and so lets the member vote with
+    /// the WAL that it can read.
+    fn handle_problem(&mut self, problem: Problem) -> bool {
+        let (description, needs_restart) = match problem {
+            Problem::Damage(description) => {
+                self.condition = DataCondition::Damaged(description);
+                return true;
+            }
+            Problem::UnreadableWal => (
+                "PostgreSQL cannot replay the WAL that it has received",
+                true,
+            ),
+            Problem::UnknownFlushedLsn => (
+                "the server does not tell how much WAL it has flushed",
+                self.peers.iter().flatten().count() == MEMBER_COUNT - 1,
+            ),
+            Problem::IncompleteRepair => (
+                "replay ends before this member's last WAL record, which may be an acknowledged \
+                 commit; empty its directory to give that up",
+                false,
+            ),
+            Problem::StalledRecovery => (
+                "recovery makes no progress, and the server accepts no connection",
+                false,
+            ),
+        };
+        self.condition = DataCondition::Impaired(description.to_owned());
+        needs_restart
+    }
+
     /// Returns the primary whose WAL `action` would replay onto orphaned pages.
     fn find_required_copy(&self, action: Option<Action>) -> Option<Incarnation> {
-        match action.filter(|_| self.probe.has_orphaned_pages)? {
+        match action.filter(|_| has_orphaned_pages(self.context))? {
             Action::Follow { primary_index } => {
                 Some(self.peers[primary_index].as_ref()?.incarnation)
             }
-            Action::Rewind { source } => Some(source),
+            Action::Rewind { source, .. } => Some(source),
             _ => None,
         }
     }
@@ -180,11 +199,11 @@ impl Agent<'_> {
         primary_index: usize,
         wal_files: &WalFiles,
     ) -> PendingUpstream {
-        let position = match state {
-            ServerState::Standby(standby) => standby.position,
-            _ => None,
-        };
         let status = self.peers[primary_index].clone();
-        PendingUpstream::new(primary_index, position.zip(status), wal_files.clone())
+        PendingUpstream::new(
+            primary_index,
+            state.get_position().zip(status),
+            wal_files.clone(),
+        )
     }
 }

@@ -94,13 +94,13 @@ impl Integrity {
     /// the member is not elected with it, and describes a page that PostgreSQL would refuse to read.
     pub(super) async fn inspect_state(&mut self, state: &mut ServerState) -> Option<String> {
         let checked_position = self.checked_position.take();
-        if let ServerState::Standby(standby) = state {
-            let is_new = standby.position.is_some() && standby.position != checked_position;
-            if is_new && self.get_checker().find_damage(false).await {
-                standby.position = None;
-            }
-            self.checked_position = standby.position;
+        let is_new = state
+            .get_position()
+            .is_some_and(|position| Some(position) != checked_position);
+        if is_new && self.get_checker().find_damage(false).await {
+            *state = ServerState::Unavailable;
         }
+        self.checked_position = state.get_position();
         let page = self.get_checker().get_unreadable_page()?;
         let is_confirmed = self.confirmed_page.lock().as_ref() == Some(&page);
         is_confirmed.then(|| format!("page {} of {}", page.index, page.path))

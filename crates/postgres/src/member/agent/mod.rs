@@ -21,7 +21,6 @@ use super::disk::DiskMonitor;
 use super::heartbeat::{Heartbeat, Report};
 use super::identity::{Contents, read_identity};
 use super::postmaster::Postmaster;
-use super::probe::Probe;
 use super::timeline;
 use crate::election::{Action, Elector, Incarnation, Safeguards, Statuses};
 use crate::error::Result;
@@ -37,7 +36,6 @@ pub(super) struct Agent<'a> {
     elector: Elector,
     report: watch::Sender<Report>,
     postmaster: Option<Postmaster>,
-    probe: Probe,
     disk_monitor: DiskMonitor,
     integrity: Integrity,
     /// `None` if the data is not recognized.
@@ -47,8 +45,8 @@ pub(super) struct Agent<'a> {
     start_failure_count: u32,
     /// Whether the server has not run since its data was replaced, so another copy would not help.
     has_new_data: bool,
-    /// The primary from which the data was copied just before this incarnation.
-    copied_primary: Option<Incarnation>,
+    /// Whether the last incarnation has won an election with higher limits than the configured ones.
+    is_lowering_limits: bool,
     /// A reachable member whose data belongs to another database or history.
     foreign_index: Option<usize>,
     /// The statuses on which the elector's last step was based.
@@ -69,6 +67,7 @@ impl<'a> Agent<'a> {
             distrusts_restarted_member: !is_injected("trust_restarted_member"),
             rebuilds_after_stalled_replay: !is_injected("ignore_stalled_replay"),
             verifies_history: true,
+            verifies_fork: !is_injected("accept_early_fork"),
         };
         // Peers adopt a reported term unless the report shows that it is another database's.
         let (contents, database_id) = read_identity(&context.get_path(""))?;
@@ -89,7 +88,6 @@ impl<'a> Agent<'a> {
             }),
             elector,
             postmaster: None,
-            probe: Probe::default(),
             disk_monitor: DiskMonitor::start(context)?,
             integrity: Integrity::default(),
             contents,
@@ -97,7 +95,7 @@ impl<'a> Agent<'a> {
             condition: DataCondition::Usable,
             start_failure_count: 0,
             has_new_data: false,
-            copied_primary: None,
+            is_lowering_limits: false,
             foreign_index: None,
             peers: Statuses::default(),
             incarnation_start: Instant::now(),
@@ -114,7 +112,6 @@ impl<'a> Agent<'a> {
     pub(super) async fn run_incarnations(&mut self) {
         while !self.context.is_outdated(self.has_new_data) && !self.has_data_changed() {
             self.incarnation_start = Instant::now();
-            self.probe = Probe::default();
             if !self.condition.is_damaged() {
                 self.condition = DataCondition::Usable;
             }

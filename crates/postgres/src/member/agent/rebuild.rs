@@ -28,7 +28,6 @@ impl Agent<'_> {
             self.condition = DataCondition::Usable;
         }
         self.publish_report();
-        self.copied_primary = None;
         if let Some(postmaster) = &mut self.postmaster {
             let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
             postmaster
@@ -60,19 +59,16 @@ impl Agent<'_> {
             }
             Action::Discard => return data::discard_data(context),
             Action::Copy { source } | Action::Repair { source } => (source, None),
-            Action::Rewind { source } => (
-                source,
-                self.probe.get_position().map(|position| position.timeline),
-            ),
+            Action::Rewind { source, timeline } => (source, Some(timeline)),
             _ => return Ok(()),
         };
         let rebuild = async {
             match data::try_rewind(context, source.member_index, timeline).await {
-                true => Ok((true, source)),
-                false => Result::Ok((false, self.copy_data(source).await?)),
+                true => Ok(true),
+                false => self.copy_data(source).await.map(|()| false),
             }
         };
-        let (is_rewound, origin) = tokio::select! {
+        let is_rewound = tokio::select! {
             result = rebuild => result?,
             () = async { while self.confirm_incarnation(source).await {} } => return Ok(()),
         };
@@ -88,19 +84,13 @@ impl Agent<'_> {
             self.condition = DataCondition::Usable;
             if is_rewound {
                 self.elector.record_rewind(source);
-            } else if !is_repair {
-                let status = self.peers[origin.member_index].as_ref();
-                let is_primary =
-                    status.is_some_and(|peer| matches!(peer.role, Role::Primary { .. }));
-                self.copied_primary = is_primary.then_some(origin);
             }
         }
         Ok(())
     }
 
     /// Stages a copy of `source` or, if that has an unreadable page or fails, of its standby.
-    /// Returns the member that was copied.
-    async fn copy_data(&self, source: Incarnation) -> Result<Incarnation> {
+    async fn copy_data(&self, source: Incarnation) -> Result<()> {
         let primary = self.peers[source.member_index].as_ref();
         let standby = self.peers.iter().flatten().find(|peer| {
             peer.role == Role::Standby { is_caught_up: true }
@@ -108,13 +98,12 @@ impl Agent<'_> {
                 && !peer.has_unreadable_page
         });
         let Some(standby) = standby.map(|standby| standby.incarnation) else {
-            data::copy_data(self.context, source.member_index).await?;
-            return Ok(source);
+            return data::copy_data(self.context, source.member_index).await;
         };
         // `pg_basebackup` does not verify a page whose damaged header has a high LSN.
         if !primary.is_some_and(|primary| primary.has_unreadable_page) {
             match data::copy_data(self.context, source.member_index).await {
-                Ok(()) => return Ok(source),
+                Ok(()) => return Ok(()),
                 Err(error) => tracing::warn!(%error, "cannot copy the primary"),
             }
         }
@@ -124,7 +113,7 @@ impl Agent<'_> {
             () = async { while self.confirm_incarnation(standby).await {} } => None,
         };
         if result.is_some() && self.confirm_incarnation(standby).await {
-            return Ok(standby);
+            return Ok(());
         }
         Err(PostgresError::ProgramFailed {
             program: "pg_basebackup".to_owned(),

@@ -7,17 +7,18 @@ use tokio::time::{Instant, sleep};
 use super::condition::DataCondition;
 use super::{Agent, RETRY_DELAY, STEP_INTERVAL};
 use crate::backup_manifest::verify_base_backup;
-use crate::election::{Action, MEMBER_COUNT, Role, ServerState, Status};
+use crate::election::{Action, MEMBER_COUNT, Role, ServerState, Status, WalEnd};
 use crate::error::Result;
 use crate::files::{remove_path, write_private_file};
-use crate::member::context::{Context, DATA_MARKER, SEED_MARKER};
-use crate::member::control_data::read_control_data;
+use crate::member::context::{DATA_MARKER, SEED_MARKER};
+use crate::member::control_data::{ControlData, read_control_data};
 use crate::member::identity::{
     CONTROL_FILE, Contents, MEMBER_MARKER, inspect_contents, is_consent_pending, read_database_id,
     start_history,
 };
+use crate::member::promotion::remove_early_fork;
 use crate::member::retained_wal::find_retained_wal;
-use crate::member::wal_end::find_wal_end;
+use crate::member::wal_end::{describe_lost_wal, find_replay_end, find_wal_end};
 use crate::member::wal_files::WalFiles;
 
 /// How long a member whose server fails postpones the next start for an election that it can join.
@@ -68,33 +69,24 @@ impl Agent<'_> {
         let context = self.context;
         let control_data = read_control_data(context).await?;
         let wal_files = WalFiles::new(context, &control_data);
+        remove_early_fork(context, &wal_files)?;
         if self.condition.is_damaged() {
             return self.wait_as_damaged(&wal_files).await;
         }
         let is_broken = self.start_failure_count >= MAX_START_FAILURES;
-        let check = self.integrity.check_stopped_server(context, control_data);
-        let mut damage = match check.await {
-            Ok(damage) => damage,
+        let replay_end = match self.check_data(&wal_files, control_data).await {
+            Ok(replay_end) => replay_end,
             Err(error) if is_broken => return self.wait_as_broken(error.to_string()).await,
             Err(error) => {
                 self.start_failure_count += 1;
                 return Err(error);
             }
         };
-        // A copy's maps describe what the source sent, so another copy does help.
-        self.has_new_data &= damage.is_none();
-        if damage.is_none() && is_broken {
-            damage = find_wal_damage(context).await;
-        }
-        if let Some(description) = damage {
-            self.condition = DataCondition::Damaged(description);
+        if self.condition.is_damaged() {
             return self.wait_as_damaged(&wal_files).await;
         }
-        let wal_end = match wal_files.is_backup(&control_data) {
-            true => None,
-            false => find_wal_end(self.context, &wal_files).await,
-        };
         if is_broken {
+            let wal_end = replay_end.and(find_wal_end(context, &wal_files).await);
             self.elector.set_wal_end(wal_end);
             if wal_end.is_some() {
                 let retained_wal = find_retained_wal(self.context, &wal_files).await?;
@@ -103,7 +95,31 @@ impl Agent<'_> {
             let problem = "PostgreSQL exits at each start; see this member's log";
             return self.wait_as_broken(problem.to_owned()).await;
         }
-        self.run_server(&wal_files, wal_end).await
+        self.run_server(&wal_files, replay_end).await
+    }
+
+    /// Records any damage in `condition`. Returns where replay will end, unless the data is a backup.
+    async fn check_data(
+        &mut self,
+        wal_files: &WalFiles,
+        control_data: ControlData,
+    ) -> Result<Option<WalEnd>> {
+        let context = self.context;
+        let mut damage = self
+            .integrity
+            .check_stopped_server(context, control_data)
+            .await?;
+        // A copy's maps describe what the source sent, so another copy does help.
+        self.has_new_data &= damage.is_none();
+        let mut replay_end = None;
+        if damage.is_none() && !wal_files.is_backup(&control_data) {
+            let end = replay_end.insert(find_replay_end(context, control_data, None).await?);
+            damage = describe_lost_wal(context, &control_data, *end)?;
+        }
+        if let Some(description) = damage {
+            self.condition = DataCondition::Damaged(description);
+        }
+        Ok(replay_end)
     }
 
     /// Tells the elector which WAL the damaged data has, so that no election overlooks it.
@@ -193,23 +209,11 @@ impl Agent<'_> {
             if peers.filter(|peer| peer.role == Role::Empty).count() == MEMBER_COUNT - 1 {
                 start_history(&directory, &self.context.account)?;
                 self.database_id = Some(read_database_id(&directory, system_id)?);
+                // The consent may cover the damage.
+                self.condition = DataCondition::Usable;
                 return Ok(true);
             }
         }
         Ok(false)
     }
-}
-
-/// Damaged data is replaced, so a failed check must not count as evidence.
-pub(super) async fn find_wal_damage(context: &Context) -> Option<String> {
-    let check = async {
-        let control_data = read_control_data(context).await?;
-        WalFiles::new(context, &control_data)
-            .find_damage(context, &control_data)
-            .await
-    };
-    let result: Result<_> = check.await;
-    result
-        .inspect_err(|error| tracing::warn!(%error, "cannot check the WAL"))
-        .ok()?
 }

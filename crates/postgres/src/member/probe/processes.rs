@@ -1,0 +1,72 @@
+//! Reads the titles of a standby's processes, which needs no connection to it.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use rustix::io::Errno;
+
+use crate::error::{IoContext, Result};
+use crate::member::timeline::parse_lsn;
+use crate::member::wal_files::WalFiles;
+use crate::orphans::list_pids;
+
+#[derive(Default)]
+pub(super) struct RecoveryProcesses {
+    pub(super) has_startup_process: bool,
+    /// The start of the segment that the startup process replays or waits for.
+    pub(super) segment_lsn: Option<u64>,
+    /// A WAL receiver has its title before it connects.
+    pub(super) receiver_pid: Option<i32>,
+    /// How far the WAL receiver has written, if it is streaming.
+    pub(super) received_lsn: Option<u64>,
+}
+
+/// Reads all of `/proc`, because a process's list of children can omit one while another exits.
+pub(super) fn inspect_processes(
+    postmaster_pid: u32,
+    wal_files: &WalFiles,
+) -> Result<RecoveryProcesses> {
+    let mut processes = RecoveryProcesses::default();
+    for pid in list_pids()? {
+        let stat = read_process_file(pid, "stat")?;
+        let parent_pid = (stat.rsplit_once(") ")).and_then(|(_, fields)| fields.split(' ').nth(1));
+        if parent_pid.and_then(|text| text.parse().ok()) != Some(postmaster_pid) {
+            continue;
+        }
+        let title = read_process_file(pid, "cmdline")?;
+        let words: Vec<&str> = title.trim_end_matches('\0').split_whitespace().collect();
+        match words[..] {
+            // A session's title starts with the name that its client gave, and has the client's port.
+            _ if title.contains('(') => {}
+            ["postgres:", _, "startup", ref activity @ ..] => {
+                processes.has_startup_process = true;
+                processes.segment_lsn = activity.iter().find_map(|name| wal_files.parse_name(name));
+            }
+            ["postgres:", _, "walreceiver", ref activity @ ..] => {
+                processes.receiver_pid = Some(pid);
+                if let ["streaming", lsn] = activity {
+                    processes.received_lsn = parse_lsn(lsn);
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(processes)
+}
+
+/// Returns no text for a process that has exited or that `hidepid` hides. Any other error could
+/// conceal a WAL receiver.
+fn read_process_file(pid: i32, name: &str) -> Result<String> {
+    let path = format!("/proc/{pid}/{name}");
+    match fs::read(&path) {
+        Err(cause)
+            if matches!(
+                cause.kind(),
+                ErrorKind::NotFound | ErrorKind::PermissionDenied
+            ) || Errno::from_io_error(&cause) == Some(Errno::SRCH) =>
+        {
+            Ok(String::new())
+        }
+        bytes => Ok(String::from_utf8_lossy(&bytes.with_path("read", &path)?).into_owned()),
+    }
+}

@@ -1,0 +1,115 @@
+//! A disk that damages a WAL record of the standby that an election needs. Each scenario returns the
+//! number of lost rows, and runs once more as a negative control without its protection.
+
+use std::path::PathBuf;
+
+use clonesafe_postgres::Role;
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
+use crate::damaged_files::{invert_byte, locate_lsn, query_text};
+use crate::writer::{Writer, start_writing};
+
+/// Returns the file and the offset of the transaction ID in a new record of the member `index`, on a
+/// page that a stopped startup process has not read.
+async fn write_record(cluster: &Cluster, primary: usize, index: usize) -> (PathBuf, u64) {
+    let client = cluster.connect_member(primary).await;
+    loop {
+        let query = "SELECT pg_logical_emit_message(true, '', repeat('x', 30000))::text";
+        let (path, offset) = locate_lsn(&client, &query_text(&client, query).await).await;
+        // A page starts with its own header.
+        if !offset.is_multiple_of(8192) {
+            return (cluster.get_directory(index).join(path), offset + 4);
+        }
+    }
+}
+
+/// Starts the `former` primary if the standbys say that they need it.
+async fn count_rows_lost_in_election(mut cluster: Cluster, writer: Writer, former: usize) -> i64 {
+    let find_outcome = |statuses: &Statuses| {
+        let mut reasons = statuses
+            .iter()
+            .flatten()
+            .flat_map(|status| &status.waiting_reason);
+        let is_waiting = reasons.any(|reason| reason.contains("no promotion"))
+            && statuses.iter().flatten().any(|status| !status.is_trusted);
+        (is_waiting || find_primary(statuses).is_some()).then_some(is_waiting)
+    };
+    if cluster.wait_for_statuses("an outcome", find_outcome).await {
+        cluster.start_member(former);
+        writer.assert_recovery(&cluster).await;
+    }
+    writer.count_lost_rows(&cluster).await
+}
+
+/// The only standby with the last commits answers no query, and its agent has not seen them replayed.
+async fn damage_replayed_record(fault_names: &'static str) -> i64 {
+    let (mut cluster, writer, [primary, damaged, behind]) = start_writing(fault_names).await;
+    let client = cluster.connect_member(primary).await;
+    cluster.signal_agent(damaged, Signal::STOP);
+    writer.wait_for_writes().await;
+    let (path, offset) = write_record(&cluster, primary, damaged).await;
+    writer.wait_for_writes().await;
+    let wait_for_replay = async |standby_count: &str| {
+        let lsn = query_text(&client, "SELECT pg_switch_wal()::text").await;
+        let query =
+            format!("SELECT count(*)::text FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'");
+        let is_replayed = async || query_text(&client, &query).await == standby_count;
+        POLLER.wait_until("the replay", is_replayed).await;
+    };
+    wait_for_replay("2").await;
+    cluster.isolate_standby(behind, primary).await;
+    writer.wait_for_writes().await;
+    client.batch_execute("BEGIN; LOCK pg_authid").await.unwrap();
+    wait_for_replay("1").await;
+    cluster.kill_member(primary);
+    invert_byte(path, offset);
+    cluster.signal_agent(damaged, Signal::CONT);
+    cluster.signal_member(behind, Signal::CONT);
+    count_rows_lost_in_election(cluster, writer, primary).await
+}
+
+#[tokio::test]
+async fn damaged_record_does_not_shorten_a_trusted_vote() {
+    assert_eq!(damage_replayed_record("").await, 0);
+}
+
+#[tokio::test]
+async fn trusted_vote_from_files_alone_loses_rows() {
+    assert!(damage_replayed_record("trust_wal_files").await > 0);
+}
+
+/// The winner has not replayed a record that its disk damages after the vote.
+async fn damage_voted_record(fault_names: &'static str) -> i64 {
+    let (mut cluster, writer, [primary, damaged, behind]) = start_writing(fault_names).await;
+    cluster.signal_child(damaged, "startup", Signal::STOP);
+    writer.wait_for_writes().await;
+    let (path, offset) = write_record(&cluster, primary, damaged).await;
+    writer.wait_for_writes().await;
+    cluster.isolate_standby(behind, primary).await;
+    let statement = "SET synchronous_commit = on; CREATE TABLE flushed ()";
+    cluster
+        .connect_member(primary)
+        .await
+        .batch_execute(statement)
+        .await
+        .unwrap();
+    cluster.kill_member(primary);
+    cluster.signal_member(behind, Signal::CONT);
+    let is_elected =
+        |statuses: &Statuses| (statuses[damaged].as_ref()?.role == Role::Elected).then_some(());
+    cluster.wait_for_statuses("the election", is_elected).await;
+    invert_byte(path, offset);
+    cluster.signal_member(damaged, Signal::CONT);
+    count_rows_lost_in_election(cluster, writer, primary).await
+}
+
+#[tokio::test]
+async fn timeline_that_forks_before_the_voted_end_is_removed() {
+    assert_eq!(damage_voted_record("").await, 0);
+}
+
+#[tokio::test]
+async fn timeline_that_forks_before_the_voted_end_loses_rows_when_accepted() {
+    assert!(damage_voted_record("accept_early_fork").await > 0);
+}
