@@ -12,7 +12,8 @@ use crate::{Database, DatabaseError, Row, parameters};
 pub const MAX_CREDENTIAL_COUNT: u16 = 10_000;
 /// A credential stays known for 30 days after its expiry, so that a failed login can name it.
 const SELECT_CREDENTIALS: &str = "
-    SELECT access_key_id, name, scopes, function_names, encrypted_secret, expires_at_unix_ms, is_revoked
+    SELECT access_key_id, name, scopes, function_names, encrypted_secret, expires_at_unix_ms, is_revoked,
+        caller, trusts_invocation_ids IS TRUE AS trusts_invocation_ids
     FROM clonesafe.credentials
     WHERE expires_at_unix_ms > (extract(epoch FROM now() - interval '30 days') * 1000)::bigint
     ORDER BY name, expires_at_unix_ms";
@@ -32,9 +33,15 @@ impl Database {
             status.functions.clone(),
             encrypt_secret(ring, &status.access_key_id, secret),
             status.expires_at_unix_ms.cast_signed(),
+            status.caller.clone(),
+            status.trusts_invocation_ids,
             i64::from(MAX_CREDENTIAL_COUNT),
         ];
-        let call = self.call_procedure("clonesafe.create_credential", parameters, FAILOVER_TIMEOUT);
+        let call = self.call_procedure(
+            "clonesafe.create_credential_v2",
+            parameters,
+            FAILOVER_TIMEOUT,
+        );
         Ok(call.await?.get("is_created"))
     }
 
@@ -45,7 +52,20 @@ impl Database {
         call.await.map(drop)
     }
 
-    /// Returns a value that changes with each creation and revocation.
+    /// Returns false if a command with a higher `ticket` has set the caller.
+    pub async fn set_credential_caller(
+        &self,
+        key_ids: Vec<String>,
+        caller: String,
+        ticket: u64,
+    ) -> Result<bool, DatabaseError> {
+        let parameters = parameters![key_ids, caller, ticket.cast_signed()];
+        let procedure_name = "clonesafe.set_credential_caller";
+        let call = self.call_procedure(procedure_name, parameters, FAILOVER_TIMEOUT);
+        Ok(call.await?.get("is_applied"))
+    }
+
+    /// Returns a value that changes with each change of a credential.
     pub async fn get_credential_revision(&self) -> Result<String, DatabaseError> {
         let sql = "SELECT revision FROM clonesafe.credential_revision";
         Ok(self.query_rows(sql, parameters![], READ_TIMEOUT).await?[0].get(0))
@@ -115,6 +135,8 @@ fn parse_status(row: &Row) -> CredentialStatus {
         functions: row.get("function_names"),
         expires_at_unix_ms: row.get::<_, i64>("expires_at_unix_ms").cast_unsigned(),
         is_revoked: row.get("is_revoked"),
+        caller: row.get("caller"),
+        trusts_invocation_ids: row.get("trusts_invocation_ids"),
     }
 }
 

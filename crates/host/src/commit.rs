@@ -39,6 +39,7 @@ pub enum CommitOutcome {
     /// Another execution has committed this response for the request.
     Replayed(StoredResponse),
     Conflict,
+    CallerConflict,
     InvalidEntry(String),
     /// Another request has committed the value at this pointer of `unique_fields`.
     RepeatedValue(String),
@@ -154,6 +155,7 @@ impl From<CommitResult> for CommitOutcome {
         match result.status() {
             CommitStatus::Committed => Self::Committed,
             CommitStatus::Duplicate => result.stored_response.map_or(Self::Unknown, Self::Replayed),
+            CommitStatus::CallerConflict => Self::CallerConflict,
             CommitStatus::Conflict => Self::Conflict,
             CommitStatus::InvalidEntry => Self::InvalidEntry(result.message),
             CommitStatus::RepeatedValue => Self::RepeatedValue(result.message),

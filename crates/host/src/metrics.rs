@@ -35,7 +35,7 @@ pub fn record_dispatch(outcome: &Outcome) {
     DISPATCHES.increment_counter(match outcome {
         Outcome::Acknowledgement(_) => DispatchOutcome::Acknowledged,
         Outcome::FunctionError(_) => DispatchOutcome::FunctionError,
-        Outcome::Conflict(_) => DispatchOutcome::Conflict,
+        Outcome::Conflict(_) | Outcome::CallerConflict(_) => DispatchOutcome::Conflict,
         Outcome::Refused(_) => DispatchOutcome::Refused,
         Outcome::Aborted(_) | Outcome::RepeatedField(_) => DispatchOutcome::Aborted,
         Outcome::Unknown(_) => DispatchOutcome::Unknown,

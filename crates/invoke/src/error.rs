@@ -50,6 +50,11 @@ pub enum ApiError {
          Idempotency-Key to prevent this"
     )]
     InvocationIdConflict,
+    #[error(
+        "the request ID is committed by another caller; a new key would commit in addition. If this \
+         credential replaces that caller's, run `clonesafe credentials set-caller` and retry"
+    )]
+    CallerConflict,
     #[error("{0}; retry later")]
     Refused(String),
     #[error("{0}; the outcome is unknown, so retry with the same Idempotency-Key")]
@@ -80,6 +85,7 @@ impl ApiError {
             Self::Superseded(_) | Self::InvocationIdConflict => {
                 (StatusCode::CONFLICT, "ResourceConflictException")
             }
+            Self::CallerConflict => (StatusCode::CONFLICT, "CallerConflictException"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
             Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
             Self::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "RequestTooLargeException"),
@@ -137,6 +143,9 @@ impl IntoResponse for ApiError {
             Self::Unauthenticated {
                 is_signed: false, ..
             } => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            Self::CallerConflict => {
+                headers.insert("clonesafe-committed", HeaderValue::from_static("true"))
+            }
             _ => None,
         };
         response

@@ -172,6 +172,9 @@ pub(crate) fn decide_result(
         (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Conflict) => {
             CommitStatus::Conflict
         }
+        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::CallerConflict) => {
+            CommitStatus::CallerConflict
+        }
         (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,
         (Outcome::DeadlineExceeded, _) => CommitStatus::DeadlineExceeded,
         (Outcome::Fenced, _) => {

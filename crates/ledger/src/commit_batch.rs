@@ -1,4 +1,4 @@
-//! One call of the `commit_requests_v2` procedure for each batch.
+//! One call of the `commit_requests_v3` procedure for each batch.
 
 use std::sync::Arc;
 
@@ -138,7 +138,7 @@ pub(crate) async fn start_batcher(
     database: Database,
 ) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
     let procedure = database
-        .resolve_procedure("commit_requests_v2", &MUTATIONS)
+        .resolve_procedure("commit_requests_v3", &MUTATIONS)
         .await?;
     Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
         commit_batch(database.clone(), procedure.clone(), rows)
@@ -166,7 +166,7 @@ async fn commit_batch(
         .collect()
 }
 
-/// `clonesafe_api.authorize_request` takes the same parameters.
+/// `clonesafe_api.authorize_request_v2` takes the same parameters.
 pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
     let split_row = |row: CommitRow| {
         let fingerprints = (row.fingerprint, row.canonical_fingerprint);
@@ -193,6 +193,7 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
         value_items.resize(value_hashes.len(), item_number);
     }
     let commits = || commits.iter();
+    let callers = commits().map(|commit| commit.key.caller.clone());
     parameters![
         Vec::from_iter(commits().map(|commit| commit.host_id.clone())),
         Vec::from_iter(commits().map(|commit| commit.slot_index.cast_signed())),
@@ -213,5 +214,6 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
         canonical_fingerprints,
         value_items,
         value_hashes,
+        Vec::from_iter(callers.map(|caller| (!caller.is_empty()).then_some(caller))),
     ]
 }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use clonesafe_database::{Database, DatabaseError, Keys, Mutation, parameters};
+use clonesafe_faults::is_injected;
 use clonesafe_protocol::keys::{KeyError, KeyRing};
 use clonesafe_protocol::limits::{MAX_CALL_ITEM_COUNT, MAX_RPC_MESSAGE_BYTES};
 use clonesafe_protocol::rpc::{RequestKey, StoredResponse};
@@ -75,6 +76,8 @@ pub(crate) enum Record {
     },
     /// Committed with another payload.
     Conflict,
+    /// Committed by another caller, with any payload.
+    CallerConflict,
     /// Committed, but the response did not fit into the batch or cannot be decrypted.
     Deferred,
 }
@@ -91,7 +94,7 @@ impl Lookups {
         keys: Keys,
     ) -> Result<Self, DatabaseError> {
         let procedure = database
-            .resolve_procedure("lookup_requests_v2", &MUTATIONS)
+            .resolve_procedure("lookup_requests_v3", &MUTATIONS)
             .await?;
         let spawn_batcher = |max_response_bytes| {
             let (database, keys, procedure) = (database.clone(), keys.clone(), procedure.clone());
@@ -151,6 +154,13 @@ impl Lookups {
     }
 }
 
+/// A commit or an attempt without a caller matches every caller.
+fn is_other_caller(stored_caller: Option<&str>, caller: &str) -> bool {
+    !caller.is_empty()
+        && stored_caller.is_some_and(|stored_caller| stored_caller != caller)
+        && !is_injected("skip_caller_check")
+}
+
 async fn look_up_batch(
     database: Database,
     keys: Arc<KeyRing>,
@@ -179,6 +189,7 @@ async fn look_up_batch(
     let fingerprints: Vec<&[u8]> = row.get("fingerprints");
     let canonical_fingerprints: Vec<&[u8]> = row.get("canonical_fingerprints");
     let attempt_ids: Vec<i64> = row.get("attempt_ids");
+    let callers: Vec<Option<&str>> = row.get("callers");
     let mut encrypted_responses: Vec<Option<&[u8]>> = row.get("encrypted_responses");
     let get_request_index = |index: usize| item_numbers[index].cast_unsigned() as usize - 1;
 
@@ -206,6 +217,10 @@ async fn look_up_batch(
     }
 
     let decode_record = |request: &RequestKey, index: usize| -> Result<Record, KeyError> {
+        // Precedes the comparison of payloads, which would confirm another caller's guess.
+        if is_other_caller(callers[index], &request.caller) {
+            return Ok(Record::CallerConflict);
+        }
         let Some(encrypted) = encrypted_responses[index] else {
             return Ok(Record::Deferred);
         };

@@ -35,7 +35,7 @@ pub(crate) fn record_commit(result: &CommitResult) {
     COMMITS.increment_counter(match result.status() {
         CommitStatus::Committed => Status::Committed,
         CommitStatus::Duplicate => Status::Duplicate,
-        CommitStatus::Conflict => Status::Conflict,
+        CommitStatus::Conflict | CommitStatus::CallerConflict => Status::Conflict,
         CommitStatus::Fenced => Status::Fenced,
         CommitStatus::DeadlineExceeded => Status::DeadlineExceeded,
         CommitStatus::InvalidCredential => Status::InvalidCredential,

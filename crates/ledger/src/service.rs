@@ -50,6 +50,7 @@ impl Ledger for LedgerService {
         let keys = check_item_count(request.keys)?;
         let build_result = |record| LookupResult {
             is_conflict: matches!(record, Record::Conflict),
+            is_caller_conflict: matches!(record, Record::CallerConflict),
             is_deferred: matches!(record, Record::Deferred),
             stored_response: match record {
                 Record::Stored { response, .. } => Some(response),

@@ -258,6 +258,7 @@ impl SqlService {
                 ..build_result(CommitStatus::Duplicate)
             }),
             Some(Record::Conflict) => Some(build_result(CommitStatus::Conflict)),
+            Some(Record::CallerConflict) => Some(build_result(CommitStatus::CallerConflict)),
             Some(Record::Deferred) | None => Some(build_result(CommitStatus::Unspecified)),
         };
         response

@@ -127,6 +127,9 @@ fn check_content(
     if !is_valid_key(key) {
         return Err("the function name or the request ID is malformed".into());
     }
+    if !key.caller.is_empty() && !is_valid_function_name(&key.caller) {
+        return Err("the caller is malformed".into());
+    }
     if response.body.len() > MAX_PAYLOAD_BYTES {
         return Err(format!("the response exceeds {MAX_PAYLOAD_BYTES} bytes"));
     }

@@ -17,13 +17,17 @@ pub enum Scope {
     ReadOnly,
     /// Includes `read-only`.
     Deploy,
+    /// Includes `read-only`, and shows the content of ledger entries.
+    Ledger,
     /// Includes every other scope.
     Admin,
 }
 
 impl Scope {
     pub fn includes_scope(self, other: Self) -> bool {
-        self == other || self == Self::Admin || (self, other) == (Self::Deploy, Self::ReadOnly)
+        self == other
+            || self == Self::Admin
+            || matches!((self, other), (Self::Deploy | Self::Ledger, Self::ReadOnly))
     }
 }
 
@@ -50,6 +54,19 @@ pub struct CredentialRequest {
     /// The functions that the scopes apply to. Null means all of them, and the cluster itself.
     pub functions: Option<Vec<String>>,
     pub lifetime_seconds: u64,
+    /// The credentials of one caller get each other's stored responses. The default is `name`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caller: Option<String>,
+    /// Whether the invocation ID of any AWS SDK serves as a request ID.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trusts_invocation_ids: bool,
+}
+
+/// The request of `PUT /v1/credentials/{credential}/caller`.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CallerRequest {
+    pub caller: String,
 }
 
 /// A credential without its secret.
@@ -62,6 +79,12 @@ pub struct CredentialStatus {
     pub functions: Option<Vec<String>>,
     pub expires_at_unix_ms: u64,
     pub is_revoked: bool,
+    /// Null for a credential of an earlier release, which gets the stored responses of every caller.
+    #[serde(default)]
+    pub caller: Option<String>,
+    /// Whether the invocation ID of any AWS SDK serves as a request ID.
+    #[serde(default)]
+    pub trusts_invocation_ids: bool,
 }
 
 /// The response of `POST /v1/credentials`, and the only one that shows the secret.

@@ -43,14 +43,17 @@ pub struct CommitReport {
     pub generation: String,
     pub worker_id: String,
     pub is_cold_start: bool,
+    /// Null if the credential had no caller.
+    #[serde(default)]
+    pub caller: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct EntryReport {
     pub unix_time_ms: u64,
     pub index: u32,
-    /// JSON text, so that no number loses digits.
-    pub entry: String,
+    /// JSON text, so that no number loses digits. Null without the `ledger` scope.
+    pub entry: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]

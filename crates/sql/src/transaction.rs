@@ -31,8 +31,8 @@ const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
 const SERVER_TIMEOUT_MARGIN_MS: u128 = 100;
 
-/// The types of the parameters of `clonesafe_api.authorize_request`.
-const AUTHORIZATION_TYPES: [Type; 20] = [
+/// The types of the parameters of `clonesafe_api.authorize_request_v2`.
+const AUTHORIZATION_TYPES: [Type; 21] = [
     Type::BYTEA,
     Type::TEXT_ARRAY,
     Type::INT4_ARRAY,
@@ -53,9 +53,11 @@ const AUTHORIZATION_TYPES: [Type; 20] = [
     Type::BYTEA_ARRAY,
     Type::INT4_ARRAY,
     Type::UUID_ARRAY,
+    Type::TEXT_ARRAY,
 ];
-const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request(\
-    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20)";
+const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request_v2(\
+    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, \
+    $21)";
 
 pub enum CommitVerdict {
     /// The transaction has committed, or may have. A function can cancel the replication wait of

@@ -27,6 +27,8 @@ thread_local! {
 pub struct Context {
     /// The client's idempotency key. Every retry of the request has the same one.
     pub request_id: String,
+    /// The caller of the client's credential. `None` for the API token and for a probe.
+    pub caller: Option<String>,
     /// When the host stops this invocation.
     pub deadline: SystemTime,
     pub(crate) execution_id: String,
@@ -39,6 +41,7 @@ impl Context {
             .map_err(|_| SdkError::InvalidResponse(DEADLINE_HEADER))?;
         Ok(Self {
             request_id: response.require_header("Clonesafe-Request-Id")?.into(),
+            caller: response.find_header("Clonesafe-Caller").map(String::from),
             deadline: UNIX_EPOCH + Duration::from_millis(deadline_ms),
             execution_id: (response.require_header("Lambda-Runtime-Aws-Request-Id")?).into(),
         })

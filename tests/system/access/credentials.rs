@@ -4,18 +4,10 @@ use clonesafe_protocol::access::{EventOutcome, LoggedEvent};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::{FUNCTION_DIRECTORY, create_credential, list_events};
+use super::{FUNCTION_DIRECTORY, create_credential, list_events, run_with_token};
 use crate::harness::{
-    Client, Cluster, CommandOutput, Pause, Response, find_files, find_repository_path, run_command,
-    wait_until,
+    Client, Cluster, Pause, Response, find_files, find_repository_path, wait_until,
 };
-
-async fn run_with_token(cluster: &Cluster, token: &str, arguments: &[&str]) -> CommandOutput {
-    let mut command = cluster.create_client_command(arguments);
-    command.args(["--gateway-url", &cluster.get_client().gateway_url]);
-    command.env("CLONESAFE_API_TOKEN", token);
-    run_command(command).await
-}
 
 async fn send_json(client: &Client, method: Method, path: &str, body: Value) -> Response {
     Response::send_request(client.build_request(method, path).json(&body))

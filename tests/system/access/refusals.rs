@@ -20,9 +20,10 @@ const PUBLIC_PATHS: [&str; 5] = [
     "/status.js",
 ];
 /// Each scope, and the scopes of the routes that it may call.
-const PERMISSIONS: [(Scope, &[&str]); 4] = [
+const PERMISSIONS: [(Scope, &[&str]); 5] = [
     (Scope::Invoke, &["invoke"]),
     (Scope::ReadOnly, &["read-only"]),
+    (Scope::Ledger, &["read-only"]),
     (Scope::Deploy, &["read-only", "deploy"]),
     (Scope::Admin, &["invoke", "read-only", "deploy", "admin"]),
 ];

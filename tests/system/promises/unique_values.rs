@@ -110,7 +110,7 @@ async fn values_repeat_without_the_index() {
     deploy_refunds(&cluster).await;
     let mutation = mutate_routine(
         &cluster,
-        "commit_requests_v2",
+        "commit_requests_v3",
         "cardinality(value_items) > 0",
         "false",
     );

@@ -143,7 +143,7 @@ async fn check_privileges(cluster: &Cluster) {
         run_steps(cluster, json!([accessible_tables, privileged_routines])).await,
         json!([
             0,
-            "authorize_commit authorize_request begin_invocation lock_request queue_trigger_round"
+            "authorize_commit authorize_request_v2 begin_invocation lock_request queue_trigger_round"
         ])
     );
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clonesafe_protocol::access::{CredentialRequest, CredentialStatus, NewCredential, Scope};
+use clonesafe_protocol::access::{
+    CallerRequest, CredentialRequest, CredentialStatus, NewCredential, Scope,
+};
 use clonesafe_protocol::api::ErrorBody;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use clonesafe_protocol::time::get_unix_time_ms;
@@ -21,6 +23,13 @@ pub enum Command {
     Create(CreateArguments),
     /// List the credentials, without their secrets
     List(OutputOptions),
+    /// Change whose stored responses a credential gets
+    SetCaller {
+        name: String,
+        caller: String,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
     /// Make every gateway refuse a credential
     Revoke {
         name: String,
@@ -34,7 +43,7 @@ pub enum Command {
 pub struct CreateArguments {
     /// The principal in the event log
     name: String,
-    /// invoke, read-only, deploy or admin; repeatable
+    /// invoke, read-only, ledger, deploy or admin; repeatable
     #[arg(
         long = "scope",
         value_name = "SCOPE",
@@ -49,6 +58,13 @@ pub struct CreateArguments {
     /// Apply the scopes to every function, and to the cluster itself
     #[arg(long, conflicts_with = "functions")]
     all_functions: bool,
+    /// The owner of the stored responses; keep it when you rotate a credential [default: NAME]
+    #[arg(long)]
+    caller: Option<String>,
+    /// Accept any AWS SDK's invocation ID as a request ID; only for clients that are never
+    /// restored from a snapshot or forked
+    #[arg(long)]
+    trust_invocation_ids: bool,
     /// At most 730d
     #[arg(long, value_name = "DURATION", default_value = "90d")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -61,11 +77,13 @@ pub async fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Create(arguments) => create_credential(arguments).await,
         Command::List(options) => list_credentials(options).await,
+        Command::SetCaller {
+            name,
+            caller,
+            cluster,
+        } => set_caller(&name, caller, cluster).await,
         Command::Revoke { name, cluster } => {
-            ensure!(
-                is_valid_function_name(&name),
-                "expected a credential's name; `clonesafe credentials list` prints them"
-            );
+            check_name(&name)?;
             let client = cluster.connect_client().await?;
             let mut credentials = fetch_credentials(&client).await?;
             credentials.retain(|status| status.name == name);
@@ -76,6 +94,28 @@ pub async fn run_command(command: Command) -> Result<()> {
             Ok(())
         }
     }
+}
+
+fn check_name(name: &str) -> Result<()> {
+    ensure!(
+        is_valid_function_name(name),
+        "expected a credential's name; `clonesafe credentials list` prints them"
+    );
+    Ok(())
+}
+
+async fn set_caller(name: &str, caller: String, cluster: ClusterOptions) -> Result<()> {
+    check_name(name)?;
+    let client = cluster.connect_client().await?;
+    let body = CallerRequest { caller };
+    let request = client.build_request(Method::PUT, &format!("{PATH}/{name}/caller"));
+    let has_caller = |status: &CredentialStatus| {
+        status.name == name && status.caller.as_ref() == Some(&body.caller)
+    };
+    let is_applied = async || Ok(fetch_credentials(&client).await?.iter().any(has_caller));
+    client.send_change(request.json(&body), is_applied).await?;
+    print_line!("Credential {name} has the caller {}", body.caller);
+    Ok(())
 }
 
 async fn fetch_credentials(client: &GatewayClient) -> Result<Vec<CredentialStatus>> {
@@ -110,6 +150,8 @@ async fn create_credential(arguments: CreateArguments) -> Result<()> {
             scopes: arguments.scopes,
             functions: arguments.functions,
             lifetime_seconds: arguments.lifetime.as_secs(),
+            caller: arguments.caller,
+            trusts_invocation_ids: arguments.trust_invocation_ids,
         });
     let credential: NewCredential = client.fetch_document(request).await?;
     if arguments.options.json {
@@ -146,9 +188,18 @@ async fn list_credentials(options: OutputOptions) -> Result<()> {
             status
                 .functions
                 .map_or("*".to_owned(), |names| names.join(",")),
+            status.caller.unwrap_or("-".to_owned()),
         ]
     };
-    let headers = ["NAME", "KEY ID", "STATE", "EXPIRES", "SCOPES", "FUNCTIONS"];
+    let headers = [
+        "NAME",
+        "KEY ID",
+        "STATE",
+        "EXPIRES",
+        "SCOPES",
+        "FUNCTIONS",
+        "CALLER",
+    ];
     print_table(headers, credentials.into_iter().map(format_row));
     Ok(())
 }

@@ -106,24 +106,30 @@ fn print_report(report: &RequestReport) {
         Vec::from_iter(events.map(|event| (event.unix_time_ms, event.description.clone())));
     lines.extend(report.commit.iter().map(|commit| {
         let start = if commit.is_cold_start { "cold" } else { "warm" };
+        let caller = commit.caller.as_ref();
+        let suffix = caller.map_or(String::new(), |caller| format!(" for caller {caller}"));
         let text = format!(
-            "committed by version {} on {}, worker {} (generation {}, {start})",
+            "committed by version {} on {}, worker {} (generation {}, {start}){suffix}",
             commit.version, commit.host, commit.worker_id, commit.generation
         );
         (commit.unix_time_ms, text)
     }));
     let entries = report.entries.iter();
-    lines.extend(entries.map(|item| {
+    lines.extend(entries.filter_map(|item| {
         let origin = if is_expired(item) {
             " (of an expired commit)"
         } else {
             ""
         };
-        let text = format!("entry {}: {}{origin}", item.index, item.entry);
-        (item.unix_time_ms, text)
+        let text = format!("entry {}: {}{origin}", item.index, item.entry.as_ref()?);
+        Some((item.unix_time_ms, text))
     }));
     lines.sort_by_key(|(unix_time_ms, _)| *unix_time_ms);
     for (unix_time_ms, text) in lines {
         print_line!("  {}  {text}", format_precise_time(unix_time_ms));
+    }
+    if report.entries.iter().any(|item| item.entry.is_none()) {
+        let entry_count = report.entries.len();
+        print_line!("  Ledger entries: {entry_count}. Their content needs the ledger scope.");
     }
 }

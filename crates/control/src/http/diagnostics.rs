@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::Response;
+use axum::{Extension, Json};
 use clonesafe_database::DatabaseError;
 use clonesafe_invoke::ApiError;
-use clonesafe_invoke::http::stream_events;
+use clonesafe_invoke::http::{Caller, stream_events};
 use clonesafe_invoke::request_events::collect_events;
+use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::diagnostics::{EventReport, RequestReport};
 use clonesafe_protocol::identifiers::is_valid_request_id;
 use clonesafe_protocol::rpc::FindEventsRequest;
@@ -68,6 +69,7 @@ pub(super) async fn read_logs(
 
 pub(super) async fn describe_request(
     State(control): ControlState,
+    Extension(caller): Extension<Caller>,
     FunctionName(function_name): FunctionName,
     query: Result<Query<RequestQuery>, QueryRejection>,
 ) -> Result<Json<RequestReport>, ApiError> {
@@ -94,7 +96,11 @@ pub(super) async fn describe_request(
         timeout(SEARCH_TIMEOUT, search),
         collect_events(&control.gateways, &query)
     );
-    let (commit, entries) = history.unwrap_or(Err(DatabaseError::Timeout))?;
+    let (commit, mut entries) = history.unwrap_or(Err(DatabaseError::Timeout))?;
+    if !caller.credential.has_scope(Scope::Ledger) {
+        // Their times remain, because only they show a commit whose ID has expired.
+        entries.iter_mut().for_each(|item| item.entry = None);
+    }
     let events = events.into_iter().map(|event| EventReport {
         unix_time_ms: event.unix_time_ms,
         description: event.description,

@@ -6,7 +6,9 @@ use clonesafe_image::MAX_OBJECT_BYTES;
 use clonesafe_invoke::http::Access::{AnyFunction, Cluster, Function, Public};
 use clonesafe_invoke::http::{InvokeQuery, OPTION_HEADERS, invoke_function};
 use clonesafe_protocol::access::Scope::{Admin, Deploy, Invoke, ReadOnly};
-use clonesafe_protocol::access::{CredentialRequest, CredentialStatus, LoggedEvent, NewCredential};
+use clonesafe_protocol::access::{
+    CallerRequest, CredentialRequest, CredentialStatus, LoggedEvent, NewCredential,
+};
 use clonesafe_protocol::api::{
     AuditReport, DeployEvent, DeployRequest, HostStateRequest, HostStatus, JoinTokenRequest,
     JoinTokenStatus, KeyStatus, MigrationReport, MigrationRequest, NewJoinToken, ObjectIdList,
@@ -118,6 +120,8 @@ pub(super) fn list_routes() -> Vec<Route> {
             .with_response::<Vec<CredentialStatus>>(),
         Route::new("POST /v1/credentials", Cluster(Admin), credentials::create_credential)
             .with_logged_request::<CredentialRequest>().with_response::<NewCredential>(),
+        Route::new("PUT /v1/credentials/{credential}/caller", Cluster(Admin), credentials::set_credential_caller)
+            .with_logged_request::<CallerRequest>().with_empty_response(StatusCode::OK),
         Route::new("DELETE /v1/credentials/{credential}", Cluster(Admin), credentials::revoke_credential)
             .with_empty_response(StatusCode::OK),
     ]

@@ -30,6 +30,7 @@ pub(super) fn list_problems(
     expiries: Expiries,
     incomplete_functions: impl Iterator<Item = String>,
     obsolete_versions: &[(String, u32)],
+    credentials_without_caller: Vec<String>,
 ) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_database(status);
@@ -43,6 +44,11 @@ pub(super) fn list_problems(
     problems.check_versions(status, obsolete_versions);
     problems.check_traffic(status);
     problems.check_expiries(expiries);
+    if let Some(names) = format_names(credentials_without_caller.into_iter()) {
+        let summary = format!("Credentials without a caller: {names}");
+        let remedy = "They share stored responses with every caller. Run `clonesafe credentials set-caller NAME CALLER`.";
+        problems.add_problem(false, summary, remedy);
+    }
     problems.0.sort_by_key(|problem| !problem.is_critical);
     problems.0
 }

@@ -70,6 +70,7 @@ async fn load_status(control: &ControlPlane) -> ClusterStatus {
         expiries,
         incomplete_functions,
         &list_obsolete_versions(&control.routing),
+        control.invoke_path.credentials.list_names_without_caller(),
     );
     status
 }

@@ -15,10 +15,10 @@ BEGIN
     IF NOT FOUND THEN
         RAISE insufficient_privilege USING MESSAGE = 'a node of release 0.1.0 cannot commit; upgrade it';
     END IF;
-    CALL clonesafe.commit_requests_v2(
+    CALL clonesafe.commit_requests_v3(
         marker, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,
         encrypted_responses, entry_items, entry_indexes, entry_texts,
         added.attempt_ids, added.canonical_fingerprints,
-        added.value_items, added.value_hashes, outcomes, errors);
+        added.value_items, added.value_hashes, added.callers, outcomes, errors);
 END $$;

@@ -1,17 +1,10 @@
--- Stores nothing if a valid credential has the name, or if max_count are valid.
+-- Called by gateways of release 0.2.0, whose credentials have no caller.
 CREATE OR REPLACE PROCEDURE clonesafe.create_credential(
     INOUT marker bigint[], new_id text, new_name text, new_scopes text[], new_functions text[],
     new_secret bytea, new_expiry_ms bigint, max_count bigint, INOUT is_created boolean DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
-DECLARE
-    now_ms bigint := clonesafe.get_unix_time_us() / 1000;
 BEGIN
-    UPDATE clonesafe.credential_revision SET revision = gen_random_uuid();
-    INSERT INTO clonesafe.credentials
-    SELECT new_id, new_name, new_scopes, new_functions, new_secret, new_expiry_ms
-    FROM clonesafe.credentials WHERE expires_at_unix_ms > now_ms AND NOT is_revoked
-    HAVING count(*) < max_count AND bool_or(name = new_name) IS NOT TRUE
-    ON CONFLICT DO NOTHING;
-    is_created := EXISTS (SELECT FROM clonesafe.credentials WHERE access_key_id = new_id);
-    CALL clonesafe.commit_with_marker(marker);
+    CALL clonesafe.create_credential_v2(
+        marker, new_id, new_name, new_scopes, new_functions, new_secret, new_expiry_ms, NULL, false,
+        max_count, is_created);
 END $$;

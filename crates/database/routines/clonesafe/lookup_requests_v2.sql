@@ -1,8 +1,4 @@
--- Returns the committed requests; items holds their positions in the input, from 1. A response
--- of more than max_bytes is NULL.
---
--- The marker proves that a result is replicated, and that an empty result does not come from a
--- deposed primary. Without synchronous standbys, it would prove nothing about an empty result.
+-- Called by ledger nodes of release 0.2.0, which replay a response to any caller.
 CREATE OR REPLACE PROCEDURE clonesafe.lookup_requests_v2(
     INOUT marker bigint[], function_names text[], request_ids text[], max_bytes bigint,
     INOUT items integer[] DEFAULT NULL, INOUT generations bigint[] DEFAULT NULL,
@@ -11,20 +7,10 @@ CREATE OR REPLACE PROCEDURE clonesafe.lookup_requests_v2(
     INOUT fingerprints bytea[] DEFAULT NULL, INOUT canonical_fingerprints bytea[] DEFAULT NULL,
     INOUT encrypted_responses bytea[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
+DECLARE
+    callers text[];
 BEGIN
-    SELECT array_agg(index), array_agg(generation), array_agg(version_id),
-        array_agg(deadline_unix_ms), array_agg(is_cold_start), array_agg(attempt_id),
-        array_agg(fingerprint), array_agg(canonical_fingerprint),
-        array_agg(CASE WHEN octet_length(encrypted_response) <= max_bytes THEN encrypted_response END)
-    INTO items, generations, version_ids, deadlines_ms, cold_starts, attempt_ids, fingerprints,
-        canonical_fingerprints, encrypted_responses
-    FROM generate_subscripts(request_ids, 1) AS index, LATERAL (
-        SELECT * FROM clonesafe.requests
-        WHERE function_name = function_names[index] AND request_id = request_ids[index] OFFSET 0
-    ) AS request;
-    IF items IS NULL AND current_setting('synchronous_standby_names') = '' THEN
-        marker := NULL;
-    ELSE
-        CALL clonesafe.commit_with_marker(marker);
-    END IF;
+    CALL clonesafe.lookup_requests_v3(
+        marker, function_names, request_ids, max_bytes, items, generations, version_ids, deadlines_ms,
+        cold_starts, attempt_ids, fingerprints, canonical_fingerprints, encrypted_responses, callers);
 END $$;

@@ -126,6 +126,7 @@ impl ledger_server::Ledger for TestLedger {
             let is_deferred = matching.is_some() && self.defers_once.swap(false, SeqCst);
             LookupResult {
                 is_deferred,
+                is_caller_conflict: false,
                 is_conflict: stored.is_some() && matching.is_none(),
                 stored_response: matching
                     .filter(|_| !is_deferred)

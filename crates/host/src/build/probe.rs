@@ -17,6 +17,8 @@ use crate::guest::{HandlerResult, describe_error_document, encode_error_document
 use crate::version::Version;
 use crate::worker::{HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
 
+/// A probe has no caller.
+const PROBE_CALLER: &str = "";
 /// The workers from which the working set is taken.
 const SAMPLE_COUNT: usize = 3;
 /// A hook may fail now and then, which costs only a resume.
@@ -210,7 +212,7 @@ pub(super) async fn run_probe(
     let payload = Bytes::copy_from_slice(payload.as_bytes());
     // A probe has no deadline apart from the handler's timeout.
     let deadline = Instant::now() + 2 * image.limits.handler_timeout;
-    worker.deliver_request(&request_id, payload, deadline)?;
+    worker.deliver_request(&request_id, PROBE_CALLER, payload, deadline)?;
     let mut output = worker.wait_for_output().await?;
     // The next probe must not wait for this one's row locks.
     if let Some(transaction) = output.transaction.take()

@@ -185,8 +185,12 @@ impl WorkerTask {
             worker.session.server.output.start_capture();
         }
         let (delivered_at, deadline) = (Instant::now(), request.get_deadline());
-        let delivery =
-            worker.deliver_request(&request.key.request_id, request.payload.clone(), deadline);
+        let delivery = worker.deliver_request(
+            &request.key.request_id,
+            &request.key.caller,
+            request.payload.clone(),
+            deadline,
+        );
         delivery.ok()?;
         let output = match worker.wait_for_output().await {
             Ok(output) => output,
@@ -297,6 +301,7 @@ impl WorkerTask {
             }
             CommitOutcome::Replayed(stored) => (stored, true),
             CommitOutcome::Conflict => return Outcome::Conflict(true),
+            CommitOutcome::CallerConflict => return Outcome::CallerConflict(true),
             CommitOutcome::InvalidEntry(message) => {
                 let document = encode_error_document("Function.InvalidLedgerEntry", message);
                 return Outcome::FunctionError(document);

@@ -170,6 +170,7 @@ impl Worker {
     pub fn deliver_request(
         &mut self,
         request_id: &str,
+        caller: &str,
         payload: Bytes,
         deadline: Instant,
     ) -> Result<(), WorkerError> {
@@ -187,7 +188,7 @@ impl Worker {
             payload
         };
         self.event = payload.clone();
-        let response = Response::new("200 OK", payload)
+        let mut response = Response::new("200 OK", payload)
             .add_header("Lambda-Runtime-Aws-Request-Id", &execution.id)
             .add_header("Lambda-Runtime-Deadline-Ms", deadline_unix_ms)
             .add_header(
@@ -195,6 +196,9 @@ impl Worker {
                 format_args!("arn:aws:lambda:local:000000000000:function:{name}"),
             )
             .add_header("Clonesafe-Request-Id", request_id);
+        if !caller.is_empty() {
+            response = response.add_header("Clonesafe-Caller", caller);
+        }
         self.has_uncommitted_execution = true;
         if let Some(sql) = &self.sql {
             sql.begin_invocation(request_id, deadline, self.lifecycle.get_deadline());

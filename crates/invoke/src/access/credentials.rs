@@ -104,6 +104,8 @@ impl CredentialDirectory {
             functions: None,
             expires_at_unix_ms: u64::MAX,
             is_revoked: false,
+            caller: None,
+            trusts_invocation_ids: false,
         };
         Self {
             api_token: Credential::new(status, api_token.to_vec()),
@@ -145,20 +147,22 @@ impl CredentialDirectory {
 
     /// Returns the names of the valid credentials that expire within `duration`.
     pub fn list_expiring_names(&self, duration: Duration) -> Vec<String> {
-        let now_ms = get_unix_time_ms();
+        let end_time = Duration::from_millis(get_unix_time_ms()) + duration;
+        self.list_valid_names(|item| {
+            Duration::from_millis(item.status.expires_at_unix_ms) < end_time
+        })
+    }
+
+    /// Returns the names of the valid credentials that can invoke and have no caller.
+    pub fn list_names_without_caller(&self) -> Vec<String> {
+        self.list_valid_names(|item| item.status.caller.is_none() && item.has_scope(Scope::Invoke))
+    }
+
+    fn list_valid_names(&self, predicate: impl Fn(&Credential) -> bool) -> Vec<String> {
         let snapshot = self.snapshot.borrow();
-        let statuses = snapshot
-            .by_key_id
-            .values()
-            .map(|credential| &credential.status);
-        let is_expiring = |status: &&CredentialStatus| {
-            let remaining_ms = status.expires_at_unix_ms.checked_sub(now_ms);
-            !status.is_revoked
-                && remaining_ms.is_some_and(|time| Duration::from_millis(time) < duration)
-        };
-        statuses
-            .filter(is_expiring)
-            .map(|status| status.name.clone())
+        (snapshot.by_key_id.values())
+            .filter(|item| !item.status.is_revoked && !item.has_expired() && predicate(item))
+            .map(|item| item.status.name.clone())
             .collect()
     }
 

@@ -188,6 +188,7 @@ impl Attempt {
                 self.record_acknowledgement(now, Acknowledgement::from_ledger(response));
             }
             LookupResult::Conflict => self.answer = Some((Outcome::Conflict, now)),
+            LookupResult::CallerConflict => self.answer = Some((Outcome::CallerConflict, now)),
             LookupResult::NotCommitted => {}
             LookupResult::Failed => {
                 self.lookup_state = LookupState::Required;
@@ -220,6 +221,10 @@ impl Attempt {
             }
             DispatchResult::Conflict => {
                 self.answer = Some((Outcome::Conflict, now));
+                return;
+            }
+            DispatchResult::CallerConflict => {
+                self.answer = Some((Outcome::CallerConflict, now));
                 return;
             }
             DispatchResult::Overloaded(cause) if !is_other_running => {

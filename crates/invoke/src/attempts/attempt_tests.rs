@@ -252,7 +252,7 @@ proptest! {
             Outcome::FunctionError { .. } => dispatches.iter().all(is_uncommitted),
             Outcome::Acknowledged(item) => item.is_replayed != dispatches.iter().any(is_original),
             Outcome::Unavailable(_) | Outcome::TimedOut => !dispatches.iter().any(is_answer),
-            Outcome::Conflict => true,
+            Outcome::Conflict | Outcome::CallerConflict => true,
             Outcome::ForeignCommit => false,
         };
         prop_assert!(is_justified);

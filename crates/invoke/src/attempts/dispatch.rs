@@ -128,6 +128,7 @@ fn convert_outcome(
             }
         }
         Some(HostOutcome::Conflict(_)) => DispatchResult::Conflict,
+        Some(HostOutcome::CallerConflict(_)) => DispatchResult::CallerConflict,
         Some(HostOutcome::Refused(cause)) => DispatchResult::Refused(describe(cause)),
         Some(HostOutcome::Aborted(cause)) => DispatchResult::Aborted(describe(cause)),
         Some(HostOutcome::Unknown(cause)) => DispatchResult::Unknown(describe(cause)),

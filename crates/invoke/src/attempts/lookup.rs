@@ -85,6 +85,7 @@ async fn send_batch(
 
 fn convert_result(result: rpc::LookupResult) -> Option<LookupResult> {
     match result.stored_response {
+        _ if result.is_caller_conflict => Some(LookupResult::CallerConflict),
         _ if result.is_conflict => Some(LookupResult::Conflict),
         _ if result.is_deferred => None,
         Some(response) => Some(LookupResult::Committed(response)),

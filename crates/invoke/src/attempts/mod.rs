@@ -52,6 +52,8 @@ pub struct Invocation {
 struct CoalescingKey {
     function_name: String,
     request_id: String,
+    /// A handler's result can depend on it.
+    caller: String,
     payload_digest: Bytes,
     qualifier: Option<u32>,
 }
@@ -62,6 +64,7 @@ impl Invocation {
         CoalescingKey {
             function_name: self.key.function_name.clone(),
             request_id: self.key.request_id.clone(),
+            caller: self.key.caller.clone(),
             payload_digest: digest.unwrap_or(&self.key.payload_digest).clone(),
             qualifier: self.qualifier,
         }
@@ -186,6 +189,7 @@ impl Invoker {
                 Outcome::Acknowledged(Acknowledgement::from_ledger(response))
             }
             LookupResult::Conflict => Outcome::Conflict,
+            LookupResult::CallerConflict => Outcome::CallerConflict,
             LookupResult::NotCommitted => return None,
             LookupResult::Failed => Outcome::Unavailable("the ledger is unavailable".to_owned()),
         })

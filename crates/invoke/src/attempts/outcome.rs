@@ -43,6 +43,8 @@ pub enum Outcome {
     },
     /// The request ID is committed with another payload.
     Conflict,
+    /// Another caller has committed the request ID.
+    CallerConflict,
     /// Another attempt has committed the request ID, and this one may not use its response.
     ForeignCommit,
     /// No handler has run for the attempt, and none will.
@@ -64,6 +66,7 @@ pub enum DispatchResult {
     Acknowledged(Acknowledgement),
     FunctionError(ErrorDocument),
     Conflict,
+    CallerConflict,
     /// No handler ran.
     Refused(String),
     /// No handler ran, because the host is overloaded, and no other host is likely to do better.
@@ -87,7 +90,10 @@ pub enum DispatchResult {
 impl DispatchResult {
     pub fn describe_failure(&self) -> Option<String> {
         let (summary, cause) = match self {
-            Self::Acknowledged(_) | Self::FunctionError(_) | Self::Conflict => return None,
+            Self::Acknowledged(_)
+            | Self::FunctionError(_)
+            | Self::Conflict
+            | Self::CallerConflict => return None,
             Self::Refused(cause) | Self::Overloaded(cause) | Self::NotSent(cause) => {
                 ("a dispatch ran no handler", cause)
             }
@@ -107,6 +113,7 @@ impl DispatchResult {
 pub enum LookupResult {
     Committed(StoredResponse),
     Conflict,
+    CallerConflict,
     NotCommitted,
     /// The lookup has to be repeated.
     Failed,

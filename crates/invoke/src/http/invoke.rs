@@ -200,7 +200,7 @@ fn parse_options(headers: &HeaderMap, request_id: ParsedRequestId) -> Result<Opt
 
 /// The key of a large payload lacks its canonical digest, which is too expensive for a request that
 /// may yet be refused.
-fn create_request_key(target: Target<'_>, payload: &[u8]) -> RequestKey {
+fn create_request_key(target: Target<'_>, caller: Option<String>, payload: &[u8]) -> RequestKey {
     RequestKey {
         function_name: target.function_name.to_owned(),
         request_id: target.request_id.to_owned(),
@@ -210,6 +210,7 @@ fn create_request_key(target: Target<'_>, payload: &[u8]) -> RequestKey {
             _ => Bytes::new(),
         },
         attempt_id: u64::from_ne_bytes(generate_random_bytes()).max(1),
+        caller: caller.unwrap_or_default(),
     }
 }
 
@@ -271,7 +272,7 @@ async fn run_invocation(
     let payload =
         (invoke_path.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
     let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
-    let mut key = create_request_key(target, &payload);
+    let mut key = create_request_key(target, caller.credential.status.caller.clone(), &payload);
     let destination = limit_admission(receipt_time, find_destination(invoke_path, target)).await?;
     caller.confirm_credential(invoke_path, receipt_time).await?;
     let find_replay = |key| (invoke_path.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
@@ -368,6 +369,7 @@ async fn run_invocation(
             )
         }
         Outcome::Conflict => return Err(options.request_id.describe_conflict()),
+        Outcome::CallerConflict => return Err(ApiError::CallerConflict),
         Outcome::ForeignCommit => return Err(ApiError::InvocationIdConflict),
         Outcome::Refused(cause) => return Err(ApiError::Refused(cause)),
         Outcome::Unavailable(cause) => return Err(ApiError::OutcomeUnknown(cause)),

@@ -19,12 +19,15 @@ class Context:
 
     request_id: str
     """The client's idempotency key. It is the same in every attempt."""
+    caller: str | None
+    """The caller of the client's credential. None for the API token and for a probe."""
     aws_request_id: str
     """The ID of this one execution."""
 
     def __init__(self, headers: dict[str, str]) -> None:
         self.aws_request_id = headers["lambda-runtime-aws-request-id"]
         self.request_id = headers.get("clonesafe-request-id", self.aws_request_id)
+        self.caller = headers.get("clonesafe-caller")
         self.invoked_function_arn = headers.get("lambda-runtime-invoked-function-arn", "")
         self._deadline_unix_ms = int(headers["lambda-runtime-deadline-ms"])
 

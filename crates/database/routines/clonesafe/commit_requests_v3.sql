@@ -1,0 +1,117 @@
+-- Fences, deduplicates and commits a batch. Arrays named entry_* have one element for each entry,
+-- those named value_* one for each unique value, and the others one for each item. An item's values
+-- are consecutive and distinct. No statement has a join, so the generic plans do not depend on
+-- table or batch size.
+--
+-- Outcomes: committed, duplicate, fenced, lease_expired, credential_expired, deadline_exceeded,
+-- invalid_entry, repeated_value. For the last, the element of errors is the value's index.
+CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v3(
+    INOUT marker bigint[], host_ids text[], slot_indexes integer[], generations bigint[],
+    credential_expiries_ms bigint[], deadlines_ms bigint[], function_names text[],
+    request_ids text[], version_ids bigint[], cold_starts boolean[], declared_counts integer[],
+    fingerprints bytea[], encrypted_responses bytea[],
+    entry_items integer[], entry_indexes integer[], entry_texts text[],
+    attempt_ids bigint[], canonical_fingerprints bytea[], value_items integer[], value_hashes uuid[],
+    callers text[], INOUT outcomes text[] DEFAULT NULL, INOUT errors text[] DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+DECLARE
+    item_count integer := cardinality(host_ids);
+    item integer;
+    entries jsonb[];
+    commit_time timestamptz;
+    commit_tick integer;
+    expired_host_ids text[];
+    now_ms bigint;
+    rejection text;
+    inserted_outcomes text[];
+    repeated_indexes integer[];
+    value_index integer;
+BEGIN
+    SELECT * INTO entries, errors
+    FROM clonesafe.parse_entries(entry_texts, entry_items, entry_indexes, item_count);
+
+    -- The fence. A takeover that started earlier makes this statement wait and then read the new
+    -- generation. One that starts later waits until this transaction is replicated.
+    outcomes := ARRAY(
+        SELECT outcome FROM (
+            SELECT index, CASE
+                WHEN errors[index] IS NOT NULL THEN 'invalid_entry'
+                WHEN (
+                    SELECT true FROM clonesafe.slots
+                    WHERE host_id = host_ids[index] AND slot_index = slot_indexes[index]
+                        AND generation = generations[index] AND version_id = version_ids[index]
+                    FOR SHARE
+                ) THEN 'duplicate'
+                ELSE 'fenced' END AS outcome
+            FROM (
+                SELECT index FROM generate_series(1, item_count) AS index
+                ORDER BY host_ids[index] COLLATE "C", slot_indexes[index] OFFSET 0
+            ) AS in_lock_order OFFSET 0
+        ) AS locked ORDER BY index);
+
+    commit_time := clock_timestamp();
+    commit_tick := clonesafe.get_retention_tick();
+    FOR item IN
+        INSERT INTO clonesafe.requests
+        SELECT commit_time, generations[index], version_ids[index], deadlines_ms[index], index,
+            declared_counts[index], cold_starts[index], function_names[index], request_ids[index],
+            fingerprints[index], encrypted_responses[index], commit_tick, host_ids[index],
+            canonical_fingerprints[index], attempt_ids[index], callers[index]
+        FROM (
+            SELECT index FROM generate_series(1, item_count) AS index
+            WHERE outcomes[index] = 'duplicate'
+            ORDER BY function_names[index] COLLATE "C", request_ids[index] COLLATE "C",
+                deadlines_ms[index] DESC OFFSET 0
+        ) AS in_lock_order
+        ON CONFLICT DO NOTHING RETURNING batch_index
+    LOOP
+        outcomes[item] := 'committed';
+    END LOOP;
+
+    -- After the request keys, or a resent commit would collide with its own values.
+    IF cardinality(value_items) > 0 THEN
+        inserted_outcomes := outcomes;
+        repeated_indexes :=
+            clonesafe.insert_unique_values(outcomes, value_items, value_hashes, commit_tick);
+    END IF;
+
+    -- The clock is read after the last lock wait, while this transaction holds the request keys.
+    -- Another copy of a rejected item has therefore either committed already or will be rejected
+    -- too, unless the clock steps back.
+    expired_host_ids := ARRAY(
+        SELECT host_id FROM clonesafe.hosts
+        WHERE host_id = ANY (host_ids) AND expires_at <= clock_timestamp());
+    now_ms := clonesafe.get_unix_time_us() / 1000;
+    FOR index IN 1..item_count LOOP
+        rejection := CASE
+            WHEN outcomes[index] IN ('invalid_entry', 'fenced') THEN NULL
+            WHEN host_ids[index] = ANY (expired_host_ids) THEN 'lease_expired'
+            WHEN credential_expiries_ms[index] <= now_ms THEN 'credential_expired'
+            WHEN deadlines_ms[index] <= now_ms THEN 'deadline_exceeded' END;
+        CONTINUE WHEN rejection IS NULL;
+        IF outcomes[index] = 'committed' THEN
+            DELETE FROM clonesafe.requests
+            WHERE function_name = function_names[index] AND request_id = request_ids[index];
+        END IF;
+        outcomes[index] := rejection;
+    END LOOP;
+
+    IF cardinality(repeated_indexes) > 0 OR outcomes <> inserted_outcomes THEN
+        FOR item, rejection, value_index IN
+            SELECT * FROM clonesafe.release_unique_values(
+                inserted_outcomes, outcomes, value_items, value_hashes, repeated_indexes)
+        LOOP
+            DELETE FROM clonesafe.requests
+            WHERE function_name = function_names[item] AND request_id = request_ids[item];
+            outcomes[item] := rejection;
+            errors[item] := value_index;
+        END LOOP;
+    END IF;
+
+    INSERT INTO clonesafe.ledger_entries
+    SELECT function_names[entry_item], request_ids[entry_item], entry_indexes[index],
+        generations[entry_item], entries[index], commit_time, commit_tick
+    FROM unnest(entry_items) WITH ORDINALITY AS entry (entry_item, index)
+    WHERE outcomes[entry_item] = 'committed';
+    CALL clonesafe.commit_with_marker(marker);
+END $$;

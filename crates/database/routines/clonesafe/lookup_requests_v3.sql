@@ -1,0 +1,30 @@
+-- Returns the committed requests; items holds their positions in the input, from 1. A response
+-- of more than max_bytes is NULL.
+--
+-- The marker proves that a result is replicated, and that an empty result does not come from a
+-- deposed primary. Without synchronous standbys, it would prove nothing about an empty result.
+CREATE OR REPLACE PROCEDURE clonesafe.lookup_requests_v3(
+    INOUT marker bigint[], function_names text[], request_ids text[], max_bytes bigint,
+    INOUT items integer[] DEFAULT NULL, INOUT generations bigint[] DEFAULT NULL,
+    INOUT version_ids bigint[] DEFAULT NULL, INOUT deadlines_ms bigint[] DEFAULT NULL,
+    INOUT cold_starts boolean[] DEFAULT NULL, INOUT attempt_ids bigint[] DEFAULT NULL,
+    INOUT fingerprints bytea[] DEFAULT NULL, INOUT canonical_fingerprints bytea[] DEFAULT NULL,
+    INOUT encrypted_responses bytea[] DEFAULT NULL, INOUT callers text[] DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+BEGIN
+    SELECT array_agg(index), array_agg(generation), array_agg(version_id),
+        array_agg(deadline_unix_ms), array_agg(is_cold_start), array_agg(attempt_id),
+        array_agg(fingerprint), array_agg(canonical_fingerprint), array_agg(caller),
+        array_agg(CASE WHEN octet_length(encrypted_response) <= max_bytes THEN encrypted_response END)
+    INTO items, generations, version_ids, deadlines_ms, cold_starts, attempt_ids, fingerprints,
+        canonical_fingerprints, callers, encrypted_responses
+    FROM generate_subscripts(request_ids, 1) AS index, LATERAL (
+        SELECT * FROM clonesafe.requests
+        WHERE function_name = function_names[index] AND request_id = request_ids[index] OFFSET 0
+    ) AS request;
+    IF items IS NULL AND current_setting('synchronous_standby_names') = '' THEN
+        marker := NULL;
+    ELSE
+        CALL clonesafe.commit_with_marker(marker);
+    END IF;
+END $$;
