@@ -8,6 +8,7 @@ mod deadlines;
 mod failures;
 mod fairness;
 mod http;
+mod invocation_ids;
 mod isolation;
 mod management;
 mod peers;

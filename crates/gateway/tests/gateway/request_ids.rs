@@ -9,16 +9,28 @@ use crate::cluster::{
     Cluster, INVOKE_PATH, POLLER, TestResult, assert_error, create_deploy_request, get_header,
 };
 
+const KNOWN_AGENT: &str = "Botocore/1.45.16";
+
 fn create_sdk_request(cluster: &Cluster, id: &str, attempt_number: u32) -> RequestBuilder {
+    create_client_request(cluster, KNOWN_AGENT, id, attempt_number)
+}
+
+pub fn create_client_request(
+    cluster: &Cluster,
+    user_agent: &str,
+    id: &str,
+    attempt_number: u32,
+) -> RequestBuilder {
     let request = cluster.gateway.create_post_request(INVOKE_PATH);
     let attempt = format!("ttl=20270101T000000Z; attempt={attempt_number}; max=3");
     (request.header("amz-sdk-invocation-id", id))
         .header("amz-sdk-request", attempt)
+        .header("user-agent", user_agent)
         .body("{}")
 }
 
 #[track_caller]
-fn assert_replayed(response: &Response, expected_value: &str) {
+pub fn assert_replayed(response: &Response, expected_value: &str) {
     assert_eq!(response.status(), 200);
     assert_eq!(get_header(response, "clonesafe-replayed"), expected_value);
 }
@@ -39,7 +51,9 @@ async fn first_sdk_attempt_does_not_get_the_response_of_another_call() -> TestRe
 
     let send_php_request = async |retry| {
         let request = cluster.gateway.create_post_request(INVOKE_PATH);
-        let request = request.header("aws-sdk-invocation-id", "php");
+        let request = request
+            .header("aws-sdk-invocation-id", "php")
+            .header("user-agent", KNOWN_AGENT);
         request.header("aws-sdk-retry", retry).send().await
     };
     assert_replayed(&send_php_request("0/0").await?, "false");
@@ -201,18 +215,6 @@ async fn error_of_the_authorization_has_the_request_id() -> TestResult {
     assert_eq!(get_header(&response, "clonesafe-request-id"), "a");
     assert_eq!(cluster.ledger.looked_up_key_count.load(SeqCst), 0);
     Ok(())
-}
-
-#[tokio::test]
-#[should_panic(expected = "a second call got the first call's response")]
-async fn known_issue_repeated_invocation_id_is_not_detected_on_a_retry() {
-    let cluster = Cluster::start_nodes(1).await.expect("a cluster");
-    let first_call = create_sdk_request(&cluster, "a", 1).send().await;
-    assert_replayed(&first_call.expect("a response"), "false");
-    // The second call's first attempt was lost before it reached a gateway.
-    let second_call = create_sdk_request(&cluster, "a", 2).send().await;
-    let status = second_call.expect("a response").status();
-    assert_ne!(status, 200, "a second call got the first call's response");
 }
 
 #[tokio::test]

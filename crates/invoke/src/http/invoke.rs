@@ -276,6 +276,16 @@ async fn run_invocation(
     let destination = limit_admission(receipt_time, find_destination(invoke_path, target)).await?;
     caller.confirm_credential(invoke_path, receipt_time).await?;
     let find_replay = |key| (invoke_path.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
+    if !options.is_dry_run
+        && let Err(error) = options.request_id.check_uniqueness(&caller.credential)
+    {
+        // An earlier attempt may have used a gateway of release 0.2.0, or another credential.
+        if options.request_id.is_sdk_retry() && find_replay(key).await.is_some() {
+            let cause = "the invocation ID may be committed, by this call or by another";
+            return Err(ApiError::OutcomeUnknown(cause.to_owned()));
+        }
+        return Err(error);
+    }
     let resolve_replay = |outcome, key| {
         resolve_replay(
             invoke_path,

@@ -6,6 +6,7 @@ mod invoke;
 mod qualifier;
 mod request_id;
 mod stream;
+mod user_agent;
 
 pub use self::authorization::{Access, Caller, authorize_request, reauthorize_request};
 pub use self::extensions::{CommandStart, PeerAddress, ReceiptTime};

@@ -9,7 +9,8 @@ use clonesafe_faults::is_injected;
 use clonesafe_protocol::identifiers::is_valid_request_id;
 use uuid::Uuid;
 
-use crate::access::SIGNATURE_SCHEME;
+use super::user_agent::has_unique_invocation_ids;
+use crate::access::{Credential, SIGNATURE_SCHEME};
 use crate::error::ApiError;
 
 pub(super) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
@@ -36,6 +37,8 @@ pub struct RequestId {
     /// From 1, if an AWS SDK has sent it.
     attempt_number: Option<u32>,
     is_signed: bool,
+    /// Whether `User-Agent` names a client whose invocation IDs cannot repeat.
+    is_known_client: bool,
 }
 
 /// The extension of every invocation. An error is reported only after the authorization.
@@ -87,6 +90,7 @@ impl RequestId {
             text,
             header_name,
             attempt_number: parse_attempt_number(headers),
+            is_known_client: has_unique_invocation_ids(headers),
             is_signed: authorization
                 .is_some_and(|value| value.starts_with(SIGNATURE_SCHEME.as_bytes())),
         })
@@ -108,17 +112,37 @@ impl RequestId {
         Ok(())
     }
 
+    fn is_invocation_id(&self) -> bool {
+        matches!(
+            self.header_name,
+            Some(SDK_INVOCATION_ID | PHP_INVOCATION_ID)
+        )
+    }
+
+    /// Refuses an invocation ID that two calls can share, because the second call's retry would get
+    /// the first one's response.
+    pub fn check_uniqueness(&self, credential: &Credential) -> Result<(), ApiError> {
+        if !self.is_invocation_id()
+            || self.is_known_client
+            || credential.status.trusts_invocation_ids
+        {
+            return Ok(());
+        }
+        Err(ApiError::InvalidRequest(format!(
+            "this client's {SDK_INVOCATION_ID} can repeat, so it is not accepted as a request ID; \
+             pass DurableExecutionName or the header {IDEMPOTENCY_KEY}. If the client's process is \
+             never restored from a snapshot or forked, a credential with --trust-invocation-ids also works"
+        )))
+    }
+
     /// Returns whether an AWS SDK generated the ID, and has not sent this call before. Callers that
     /// were restored from one snapshot generate the same IDs, so another attempt's commit may be
     /// another call's.
     pub fn requires_own_response(&self) -> bool {
-        matches!(
-            self.header_name,
-            Some(SDK_INVOCATION_ID | PHP_INVOCATION_ID)
-        ) && self.attempt_number == Some(1)
+        self.is_invocation_id() && self.attempt_number == Some(1)
     }
 
-    fn is_sdk_retry(&self) -> bool {
+    pub fn is_sdk_retry(&self) -> bool {
         self.attempt_number > Some(1)
     }
 
