@@ -34,6 +34,7 @@ mod invoke_api;
 mod keys;
 mod loaded_libraries;
 mod log_failures;
+mod long_handlers;
 mod lost_commits;
 mod manual;
 mod membership;

@@ -53,6 +53,8 @@ impl GatewayClient {
         let parsed_urls = parsed_urls.collect::<Result<Vec<_>>>()?;
         let mut builder = Client::builder()
             .connect_timeout(CONNECT_TIMEOUT)
+            // Ends a request without a timeout whose connection is lost silently.
+            .tcp_keepalive(PROBE_INTERVAL)
             // A gateway never redirects, and the target's 200 would pass for a gateway's.
             .redirect(Policy::none());
         if parsed_urls.iter().any(is_loopback) {
@@ -113,7 +115,7 @@ impl GatewayClient {
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
         let response = tokio::select! {
             response = request.send() => response,
-            error = self.wait_for_stall() => Err(error),
+            error = self.wait_for_stall(PROBE_TIMEOUT) => Err(error),
         };
         let response = response.map_err(|error| self.describe_connection_error(error))?;
         if response.status().is_success() {
@@ -167,14 +169,14 @@ impl GatewayClient {
 
     /// Completes once a health check times out. A gateway that drains refuses the connection, and
     /// still finishes its requests.
-    async fn wait_for_stall(&self) -> reqwest::Error {
+    pub async fn wait_for_stall(&self, probe_timeout: Duration) -> reqwest::Error {
         let url = format!("{}/healthz", self.get_gateway_url());
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             match self
                 .http_client
                 .get(&url)
-                .timeout(PROBE_TIMEOUT)
+                .timeout(probe_timeout)
                 .send()
                 .await
             {

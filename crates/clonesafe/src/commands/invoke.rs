@@ -20,8 +20,8 @@ use crate::output::try_write_output;
 use crate::secrets::generate_token;
 use crate::standard_error::print_diagnostic;
 
-/// A gateway answers within 8 s unless the function has a longer handler timeout.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An attempt lasts as long as its function needs, while its gateway answers health checks in this time.
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -156,12 +156,16 @@ async fn invoke_with_retries(
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
     loop {
         let request = client
-            .build_request(Method::POST, &path)
+            .build_long_request(Method::POST, &path)
             .header("idempotency-key", request_id)
-            .body(payload.clone())
-            .timeout(FIRST_ATTEMPT_TIMEOUT + start_time.elapsed());
+            .body(payload.clone());
         let previous_state = std::mem::replace(commit_state, CommitState::Unknown);
-        let result = send_attempt(client, request, request_id).await;
+        let result = tokio::select! {
+            result = send_attempt(client, request, request_id) => result,
+            error = client.wait_for_stall(HEALTH_CHECK_TIMEOUT) => {
+                Err(AttemptError::Unknown(client.describe_connection_error(error)))
+            }
+        };
         if !matches!(result, Err(AttemptError::Unknown(_))) {
             *commit_state = previous_state;
         }

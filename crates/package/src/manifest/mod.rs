@@ -15,6 +15,7 @@ use serde::Deserialize;
 use self::fields::{Address, CommandLine, ErrorStatus, Handler, JsonPointer, Runtime, Timeout};
 pub use self::fields::{FunctionName, SecretName, VariableName, VariableValue};
 
+const DEFAULT_HANDLER_TIMEOUT_MS: u32 = 5_000;
 pub(crate) const MANIFEST_FILE_NAME: &str = "function.toml";
 const MAX_MANIFEST_BYTES: u64 = 1024 * 1024;
 
@@ -201,6 +202,20 @@ impl Manifest {
         }
     }
 
+    /// A gateway cannot tell a long job from a stalled worker.
+    fn has_long_handler(&self) -> bool {
+        (self.handler_timeout)
+            .is_some_and(|timeout| timeout.milliseconds > DEFAULT_HANDLER_TIMEOUT_MS)
+    }
+
+    /// Returns a notice if `handler_timeout` has changed the default of `hedge`.
+    pub fn describe_hedge_default(&self) -> Option<&'static str> {
+        (self.hedge.is_none() && self.outbound.is_empty() && self.has_long_handler()).then_some(
+            "handler_timeout exceeds 5 s, so a slow request gets no second execution; \
+             set hedge = true if every request is short",
+        )
+    }
+
     /// Returns the settings that apply while the function serves requests.
     pub fn create_function_config(&self) -> FunctionConfig {
         FunctionConfig {
@@ -213,7 +228,7 @@ impl Manifest {
                 .map_or(2_000, |timeout| timeout.milliseconds),
             handler_timeout_ms: self
                 .handler_timeout
-                .map_or(5_000, |timeout| timeout.milliseconds),
+                .map_or(DEFAULT_HANDLER_TIMEOUT_MS, |timeout| timeout.milliseconds),
             idle_timeout_ms: self
                 .idle_timeout
                 .map_or(60_000, |timeout| timeout.milliseconds),
@@ -228,7 +243,9 @@ impl Manifest {
             secret_names: (self.secrets.iter().chain(&self.init_secrets))
                 .map(SecretName::to_string)
                 .collect(),
-            allows_hedging: self.hedge.unwrap_or(self.outbound.is_empty()),
+            allows_hedging: self
+                .hedge
+                .unwrap_or(self.outbound.is_empty() && !self.has_long_handler()),
             has_sql_endpoint: self.sql.is_some(),
             http: self.http.as_ref().map(|http| HttpConfig {
                 commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),

@@ -54,6 +54,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let ticket = reserve_ticket(&client, &manifest.name).await?;
     let sink = GatewaySink::connect_gateway(client.clone()).await?;
     let reporter = ProgressReporter::new();
+    if let Some(notice) = manifest.describe_hedge_default() {
+        reporter.report_notice(notice);
+    }
 
     let package = tokio::task::block_in_place(|| {
         let options = PackageOptions {
