@@ -130,14 +130,14 @@ pub async fn run_traffic_change(
     request: TrafficRequest,
     reporter: &Reporter<'_>,
 ) {
-    let switch = TrafficShift {
+    let shift = TrafficShift {
         database,
         routing,
         reporter,
         ticket,
     };
     reporter
-        .report_result(switch.apply_request(function_name, request).await)
+        .report_result(shift.apply_request(function_name, request).await)
         .await;
 }
 
@@ -190,13 +190,13 @@ async fn deploy_version(
     );
     let message = format!("Published version {}", version.number);
     reporter.report_progress(message).await;
-    let switch = TrafficShift {
+    let shift = TrafficShift {
         database,
         routing,
         reporter,
         ticket,
     };
-    switch.move_traffic(&version, percent).await
+    shift.move_traffic(&version, percent).await
 }
 
 /// Runs `call`, and fails it once `host` has been unresponsive for `silence_timeout`.

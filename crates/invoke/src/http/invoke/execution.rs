@@ -1,0 +1,164 @@
+//! Admits an invocation, and runs or replays it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::rpc::RequestKey;
+use tokio::time::{Instant, timeout};
+
+use super::options::Options;
+use super::request_key::{complete_request_key, create_request_key};
+use super::response::encode_outcome;
+use crate::admission::limit_admission;
+use crate::attempts::{Invocation, Outcome};
+use crate::error::ApiError;
+use crate::http::authorization::Caller;
+use crate::http::qualifier::{Destination, find_destination};
+use crate::http::request_id::RequestId;
+use crate::metrics::Observation;
+use crate::payload_hasher::MAX_INLINE_HASH_BYTES;
+use crate::routing::Target;
+use crate::state::InvokePath;
+
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(7);
+/// How long a refusal waits for the lookup that can replace it with a stored response.
+const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns what `outcome`, the result of a lookup with the incomplete `key`, means for the request.
+async fn resolve_replay(
+    invoke_path: &InvokePath,
+    request_id: &RequestId,
+    mut outcome: Outcome,
+    mut key: RequestKey,
+    payload: &Bytes,
+    receipt_time: Instant,
+) -> Outcome {
+    if outcome == Outcome::Conflict && payload.len() > MAX_INLINE_HASH_BYTES {
+        let replay = match complete_request_key(invoke_path, &mut key, payload, receipt_time).await
+        {
+            Ok(()) => {
+                (invoke_path.invoker)
+                    .find_replay(key, receipt_time + REPLAY_TIMEOUT)
+                    .await
+            }
+            Err(_) => None,
+        };
+        // The request ID is committed, so this cannot be a refusal.
+        outcome = replay.unwrap_or_else(|| {
+            Outcome::Unavailable("the gateway cannot compare the payload in time".to_owned())
+        });
+    }
+    match outcome {
+        Outcome::Acknowledged(_) if request_id.requires_own_response() => Outcome::ForeignCommit,
+        outcome => outcome,
+    }
+}
+
+pub(super) async fn run_invocation(
+    invoke_path: &InvokePath,
+    caller: &Caller,
+    target: Target<'_>,
+    options: &Options,
+    receipt_time: Instant,
+    observation: &mut Observation<'_>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let is_request_id_new = options.request_id.is_generated();
+    let requires_own_response = options.request_id.requires_own_response();
+    let payload =
+        (invoke_path.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
+    let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
+    let mut key = create_request_key(target, caller.credential.status.caller.clone(), &payload);
+    let destination = limit_admission(receipt_time, find_destination(invoke_path, target)).await?;
+    caller.confirm_credential(invoke_path, receipt_time).await?;
+    let find_replay = |key| (invoke_path.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
+    if !options.is_dry_run
+        && let Err(error) = options.request_id.check_uniqueness(&caller.credential)
+    {
+        // An earlier attempt may have used a gateway of release 0.2.0, or another credential.
+        if options.request_id.is_sdk_retry() && find_replay(key).await.is_some() {
+            let cause = "the invocation ID may be committed, by this call or by another";
+            return Err(ApiError::OutcomeUnknown(cause.to_owned()));
+        }
+        return Err(error);
+    }
+    let resolve_replay = |outcome, key| {
+        resolve_replay(
+            invoke_path,
+            &options.request_id,
+            outcome,
+            key,
+            &payload,
+            receipt_time,
+        )
+    };
+    let destination = match destination? {
+        Destination::Route(_)
+            if !options.is_dry_run
+                && !(invoke_path.invoker).admits_attempt(invoke_path.max_starved_attempt_count) =>
+        {
+            let cause = "the gateway is short of CPU time".to_owned();
+            Destination::ReplayOnly(ApiError::Refused(cause))
+        }
+        destination => destination,
+    };
+    let mut deadline = receipt_time + REPLAY_TIMEOUT;
+    let outcome = match destination {
+        Destination::Route(_) if options.is_dry_run => {
+            return Ok(StatusCode::NO_CONTENT.into_response());
+        }
+        Destination::Route(route) => {
+            observation.version = Some(Arc::clone(&route.metrics));
+            let admission = async {
+                admission_permit.start_invocation(route.get_max_concurrent_requests())?;
+                complete_request_key(invoke_path, &mut key, &payload, receipt_time).await
+            };
+            match admission.await {
+                Ok(()) => {
+                    deadline = receipt_time + route.get_attempt_timeout();
+                    let invocation = Invocation {
+                        key,
+                        is_request_id_new,
+                        requires_own_response,
+                        qualifier: target.qualifier,
+                        payload,
+                        requests_log_tail: options.requests_log_tail,
+                        _admission_permit: admission_permit,
+                        deadline,
+                        route,
+                    };
+                    invoke_path.invoker.run_invocation(invocation).await
+                }
+                Err(refusal) if is_request_id_new => return Err(refusal),
+                // A replay needs no worker.
+                Err(refusal) => {
+                    let outcome = timeout(REFUSAL_LOOKUP_TIMEOUT, find_replay(key.clone()))
+                        .await
+                        .unwrap_or_default()
+                        .filter(|outcome| !matches!(outcome, Outcome::Unavailable(_)));
+                    resolve_replay(outcome.ok_or(refusal)?, key).await
+                }
+            }
+        }
+        Destination::ReplayOnly(error) if is_request_id_new || options.is_dry_run => {
+            return Err(error);
+        }
+        Destination::ReplayOnly(error) => {
+            resolve_replay(find_replay(key.clone()).await.ok_or(error)?, key).await
+        }
+    };
+    encode_outcome(
+        invoke_path,
+        target.function_name,
+        options,
+        outcome,
+        deadline,
+        observation,
+    )
+    .await
+}

@@ -1,0 +1,70 @@
+//! The AWS Lambda Invoke API.
+
+mod execution;
+mod options;
+mod request_key;
+mod response;
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request};
+use axum::response::Response;
+
+use self::execution::run_invocation;
+use self::options::parse_options;
+pub use self::options::{InvokeQuery, OPTION_HEADERS};
+use self::response::{classify_response, describe_unusual_response};
+use super::authorization::Caller;
+use super::extensions::ReceiptTime;
+use super::qualifier::{parse_qualifier, split_function_reference};
+use super::request_id::ParsedRequestId;
+use crate::error::{ApiError, create_function_name_error};
+use crate::routing::Target;
+use crate::state::InvokePath;
+
+pub async fn invoke_function(
+    Extension(invoke_path): Extension<Arc<InvokePath>>,
+    Extension(caller): Extension<Caller>,
+    Extension(ReceiptTime(receipt_time)): Extension<ReceiptTime>,
+    Extension(request_id): Extension<ParsedRequestId>,
+    path: Result<Path<String>, PathRejection>,
+    query: Result<Query<InvokeQuery>, QueryRejection>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let reference = path
+        .as_ref()
+        .ok()
+        .and_then(|path| split_function_reference(path));
+    let (function_name, qualifier) = reference.ok_or_else(create_function_name_error)?;
+    let query = query.map_err(|_| {
+        ApiError::InvalidRequest("the only supported query parameter is Qualifier".to_owned())
+    })?;
+    let qualifier = parse_qualifier(qualifier, query.qualifier.as_deref())?;
+    let options = parse_options(request.headers(), request_id)?;
+    let request_id = &options.request_id.text;
+    let target = Target {
+        function_name,
+        request_id,
+        qualifier,
+    };
+    let mut observation =
+        (invoke_path.metrics).observe_request(request.headers(), caller.arrival_time);
+    let response = run_invocation(
+        &invoke_path,
+        &caller,
+        target,
+        &options,
+        receipt_time,
+        &mut observation,
+        request.into_body(),
+    )
+    .await
+    .map_err(|error| options.request_id.convert_refusal(error));
+    observation.outcome = classify_response(&response);
+    if let Some(description) = describe_unusual_response(&response, observation.outcome) {
+        (invoke_path.request_events).record_event(function_name, request_id, description);
+    }
+    response
+}

@@ -1,0 +1,76 @@
+//! What an invocation's headers and query select.
+
+use axum::http::{HeaderMap, HeaderValue};
+use schemars::JsonSchema;
+use serde::Deserialize;
+
+use crate::error::ApiError;
+use crate::http::request_id::{
+    EXECUTION_NAME, IDEMPOTENCY_KEY, ParsedRequestId, RequestId, SDK_INVOCATION_ID,
+};
+
+const INVOCATION_TYPE: &str = "X-Amz-Invocation-Type";
+const LOG_TYPE: &str = "X-Amz-Log-Type";
+const UNSUPPORTED_HEADERS: [&str; 2] = ["X-Amz-Client-Context", "X-Amz-Tenant-Id"];
+
+pub const OPTION_HEADERS: [&str; 5] = [
+    IDEMPOTENCY_KEY,
+    EXECUTION_NAME,
+    SDK_INVOCATION_ID,
+    INVOCATION_TYPE,
+    LOG_TYPE,
+];
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvokeQuery {
+    /// `$LATEST` or a version number.
+    #[serde(rename = "Qualifier")]
+    pub(super) qualifier: Option<String>,
+}
+
+/// What a request's headers select.
+pub(super) struct Options {
+    pub request_id: RequestId,
+    pub is_dry_run: bool,
+    pub requests_log_tail: bool,
+}
+
+/// Refuses the options of Lambda's API that are not supported, since ignoring one could do harm.
+pub(super) fn parse_options(
+    headers: &HeaderMap,
+    request_id: ParsedRequestId,
+) -> Result<Options, ApiError> {
+    let refuse = |message: &str| Err(ApiError::InvalidRequest(message.to_owned()));
+    if let Some(name) = UNSUPPORTED_HEADERS
+        .iter()
+        .find(|name| headers.contains_key(**name))
+    {
+        return refuse(&format!(
+            "{name} is not supported; put the data in the payload"
+        ));
+    }
+    let is_dry_run = match headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
+        None | Some(b"RequestResponse") => false,
+        Some(b"DryRun") => true,
+        _ => {
+            return refuse(
+                "X-Amz-Invocation-Type must be RequestResponse or DryRun; asynchronous invocation is not supported",
+            );
+        }
+    };
+    let requests_log_tail = match headers.get(LOG_TYPE).map(HeaderValue::as_bytes) {
+        None | Some(b"None") => false,
+        Some(b"Tail") => true,
+        _ => return refuse("X-Amz-Log-Type must be None or Tail"),
+    };
+    let request_id = request_id.map_err(ApiError::InvalidRequest)?;
+    if !is_dry_run {
+        request_id.check_retry_safety()?;
+    }
+    Ok(Options {
+        requests_log_tail,
+        request_id,
+        is_dry_run,
+    })
+}
