@@ -136,6 +136,25 @@ async fn response_is_replayed_only_to_its_caller_also_after_a_rotation() {
     }
 }
 
+#[tokio::test]
+async fn rust_handler_gets_the_caller_of_the_credential_and_not_of_a_header() {
+    let cluster = Cluster::start_default().await;
+    let (shop, _) = tokio::join!(
+        create_client(&cluster, "shop"),
+        cluster.deploy_directory("tests/functions/rust-sdk", &[]),
+    );
+    for (client, expected_caller) in [(&shop, Some("shop")), (cluster.get_client(), None)] {
+        let request =
+            client.build_request(Method::POST, "/2015-03-31/functions/rust-sdk/invocations");
+        let request = request
+            .header("clonesafe-caller", "other")
+            .json("UseStoredHandles");
+        let response = Response::send_request(request).await.unwrap();
+        assert!(response.is_acknowledged(), "{response:?}");
+        assert_eq!(response.parse_json()["caller"].as_str(), expected_caller);
+    }
+}
+
 /// `delayed` passes its lookup first, and is still running when `shop` sends the same request to
 /// the same gateway.
 async fn check_lost_commits(fault_names: &[&str]) {

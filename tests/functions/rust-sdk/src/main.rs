@@ -96,6 +96,7 @@ async fn run_operation(
                 "has_new_credential": get_credential()?.expose_secret() != state.image_credential,
                 "hook_generation": state.hook_generation,
                 "request_id": context.request_id,
+                "caller": context.caller,
             }))
         }
         Operation::CountTicks => {
