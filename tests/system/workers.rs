@@ -65,6 +65,7 @@ impl Function {
                 function_name: self.name.clone(),
                 request_id: format!("request-{index}"),
                 payload_digest: vec![0; 32].into(),
+                attempt_id: 1,
                 ..RequestKey::default()
             }),
             version_id: self.version_id,

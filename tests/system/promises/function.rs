@@ -114,6 +114,7 @@ pub fn build_request_key(function_name: &str, request_id: &str) -> RequestKey {
         function_name: function_name.to_owned(),
         request_id: request_id.to_owned(),
         payload_digest: vec![0; 32].into(),
+        attempt_id: 1,
         ..RequestKey::default()
     }
 }
