@@ -4,14 +4,15 @@
 
 #[path = "../../crates/sql-endpoint/src/command.rs"]
 mod command;
-#[path = "../../crates/sql-endpoint/src/effects.rs"]
-mod effects;
+#[path = "../../crates/sql-endpoint/src/held_cursor.rs"]
+mod held_cursor;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
+#[path = "../../crates/sql-endpoint/src/set_config.rs"]
+mod set_config;
 
 libfuzzer_sys::fuzz_target!(|text: &[u8]| {
     command::parse_command(text);
-    effects::parse_effects(text);
     for range in lexer::split_statements(text) {
         let statement = &text[range];
         assert_eq!(lexer::split_statements(statement).count(), 1);

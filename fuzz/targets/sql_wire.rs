@@ -10,34 +10,32 @@ mod budget;
 mod command;
 #[path = "../../crates/sql-endpoint/src/connection.rs"]
 mod connection;
-#[path = "../../crates/sql-endpoint/src/effects.rs"]
-mod effects;
 #[path = "../../crates/sql-endpoint/src/endpoint.rs"]
 mod endpoint;
 #[path = "../../crates/sql-endpoint/src/error.rs"]
 mod error;
-#[path = "../../crates/sql-endpoint/src/frames.rs"]
-mod frames;
+#[path = "../../crates/sql-endpoint/src/held_cursor.rs"]
+mod held_cursor;
 #[path = "../../crates/sql-endpoint/src/image_sessions.rs"]
 mod image_sessions;
+#[path = "../../crates/sql-endpoint/src/invocation_boundary.rs"]
+mod invocation_boundary;
 #[path = "../../crates/sql-endpoint/src/lexer.rs"]
 mod lexer;
 #[path = "../../crates/sql-endpoint/src/literals.rs"]
 mod literals;
-#[path = "../../crates/sql-endpoint/src/membership.rs"]
-mod membership;
 #[path = "../../crates/sql-endpoint/src/parser.rs"]
 mod parser;
 #[path = "../../crates/sql-endpoint/src/portal.rs"]
 mod portal;
 #[path = "../../crates/sql-endpoint/src/remote.rs"]
 mod remote;
-#[path = "../../crates/sql-endpoint/src/session.rs"]
+#[path = "../../crates/sql-endpoint/src/session/mod.rs"]
 mod session;
 #[path = "../../crates/sql-endpoint/src/session_collector.rs"]
 mod session_collector;
-#[path = "../../crates/sql-endpoint/src/setting_changes.rs"]
-mod setting_changes;
+#[path = "../../crates/sql-endpoint/src/set_config.rs"]
+mod set_config;
 #[path = "../../crates/sql-endpoint/src/settings.rs"]
 mod settings;
 #[path = "../../crates/sql-endpoint/src/startup.rs"]
@@ -52,10 +50,7 @@ mod client {
     use clonesafe_protocol::postgres::{write_message, write_report};
     use clonesafe_protocol::rpc::{SqlRequest, SqlResponse};
 
-    #[derive(Default)]
-    pub struct SqlClient {
-        pub setter_descriptions: parking_lot::Mutex<std::collections::HashMap<String, String>>,
-    }
+    pub struct SqlClient;
 
     #[derive(Clone)]
     pub struct Route;
@@ -71,7 +66,10 @@ mod client {
 
         /// A statement fails if it contains `!`.
         pub async fn send_request(&self, _: &Route, request: SqlRequest) -> Option<SqlResponse> {
-            let mut response = SqlResponse::default();
+            let mut response = SqlResponse {
+                keeps_settings_at_commit: true,
+                ..SqlResponse::default()
+            };
             for statement in request.statements {
                 let mut output = BytesMut::new();
                 response.has_error = statement.text.contains(&b'!');
@@ -99,7 +97,7 @@ use client::SqlClient;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use transaction::conclusion::UsedTransaction;
+use transaction::outcome::UsedTransaction;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_current_thread().enable_all().build();
@@ -116,7 +114,7 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
         listener,
         Vec::new(),
         Default::default(),
-        Arc::new(SqlClient::default()),
+        Arc::new(SqlClient),
         "function",
     );
     if input.len().is_multiple_of(2) {

@@ -44,10 +44,7 @@ pub enum CommitOutcome {
     /// Another request has committed the value at this pointer of `unique_fields`.
     RepeatedValue(String),
     /// The invocation's SQL transaction is rolled back.
-    SqlFailure {
-        failure: SqlFailure,
-        is_worker_outdated: bool,
-    },
+    SqlFailure(SqlFailure),
     /// No copy of the item has committed.
     Rejected(Rejection),
     /// The deadline passed while a copy of the item had no result.

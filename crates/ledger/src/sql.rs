@@ -15,7 +15,7 @@ use clonesafe_protocol::rpc::{
     CommitItem, CommitResult, CommitStatus, RequestKey, SqlBegin, SqlCall, SqlFailure, SqlReply,
     SqlRequest, SqlResponse, SqlStatement,
 };
-use clonesafe_sql::{BackendPool, CommitVerdict, Priority, SqlError, Transaction};
+use clonesafe_sql::{BackendPool, CommitVerdict, SqlError, Transaction};
 use clonesafe_transport::{Role, authorize_peer, serve_calls};
 use futures::future::ready;
 use futures::stream::{BoxStream, StreamExt};
@@ -62,7 +62,10 @@ impl Sql for SqlService {
             service.start_call(&host_id, &transactions, request)
         });
         let replies = replies.map(|(call_id, response)| {
-            let response = Some(response.unwrap_or_else(|_| report_failure(SqlError::Deadline)));
+            let response = Some(SqlResponse {
+                keeps_settings_at_commit: true,
+                ..response.unwrap_or_else(|_| report_failure(SqlError::Deadline))
+            });
             Ok(SqlReply { call_id, response })
         });
         let end = self.drain.finished.clone().cancelled_owned();
@@ -128,12 +131,8 @@ impl SqlService {
         }
         let function_name = &begin.function_name;
         let handler_timeout = Duration::from_millis(begin.handler_timeout_ms.into());
-        let priority = match begin.is_second_backend {
-            true => Priority::SecondBackend,
-            false => Priority::FirstBackend,
-        };
         let result = tokio::select! {
-            result = self.pool.begin_with_priority(function_name, deadline, handler_timeout, priority),
+            result = self.pool.begin_transaction(function_name, deadline, handler_timeout),
                 if is_valid_function_name(function_name) => result,
             () = reply.closed() => return None,
         };
@@ -141,6 +140,11 @@ impl SqlService {
             Ok(transaction) => transaction,
             Err(error) => return reply.send(report_failure(error)).ok(),
         };
+        if !begin.ignores_statistics
+            && let Err(error) = transaction.flush_statistics().await
+        {
+            return reply.send(report_failure(error)).ok();
+        }
         if !begin.request_id.is_empty() {
             transaction.set_request_id(begin.request_id);
         }

@@ -13,6 +13,9 @@ pub const MAX_STATEMENT_BYTES: usize = 16 * 1024 * 1024;
 /// A binding without parameters, whose results are text.
 pub const EMPTY_BINDING: Bytes = Bytes::from_static(&[0; 6]);
 
+/// The routines of `clonesafe_api` raise this with a message that names a rule of the SQL endpoint, and no value.
+pub const REFUSAL_SQLSTATE: &str = "CS002";
+
 /// Appends a message whose body is the concatenation of `parts`.
 pub fn write_message(output: &mut BytesMut, tag: u8, parts: &[&[u8]]) {
     let length = 4 + parts.iter().map(|part| part.len()).sum::<usize>();

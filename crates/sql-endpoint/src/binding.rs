@@ -44,3 +44,11 @@ impl<'a> Binding<'a> {
             .into()
     }
 }
+
+/// Returns the binding of one parameter, whose value and results have the text format.
+pub(crate) fn encode_text_parameter(value: &[u8]) -> Bytes {
+    let length = u32::try_from(value.len()).unwrap_or(u32::MAX);
+    [&[0, 0, 0, 1], &length.to_be_bytes(), value, &[0, 0]]
+        .concat()
+        .into()
+}

@@ -15,7 +15,7 @@ const MAX_BYTES: usize = MAX_RPC_MESSAGE_BYTES / 4 * 3;
 const OVERHEAD_BYTES: usize = 256;
 
 /// Returns its bytes to the budget when dropped.
-pub(crate) type Charge = OwnedSemaphorePermit;
+pub(crate) type MemoryPermit = OwnedSemaphorePermit;
 
 #[derive(Clone)]
 pub(crate) struct Budget(Arc<Semaphore>);
@@ -29,7 +29,7 @@ impl Budget {
         Self(Arc::new(Semaphore::new(max_bytes)))
     }
 
-    pub(crate) fn charge_bytes(&self, byte_count: usize) -> Result<Charge, GuestError> {
+    pub(crate) fn reserve_bytes(&self, byte_count: usize) -> Result<MemoryPermit, GuestError> {
         let count = u32::try_from(byte_count + OVERHEAD_BYTES).unwrap_or(u32::MAX);
         self.0.clone().try_acquire_many_owned(count).map_err(|_| {
             let message = format!(

@@ -1,6 +1,5 @@
 //! One stream to each ledger node, shared by all workers of a host and opened on first use.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -11,7 +10,6 @@ use clonesafe_protocol::rpc::{SqlCall, SqlReply, SqlRequest, SqlResponse};
 use clonesafe_transport::{CallStream, ReplicaSet};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -30,6 +28,8 @@ const STALLED_PING_DURATION: Duration = Duration::from_secs(1);
 enum Health {
     /// Its transactions are given up if another node is responsive.
     Stalled,
+    /// It lacks `keeps_settings_at_commit`, so its transactions are aborted.
+    Outdated,
     ShuttingDown,
     /// New transactions prefer other nodes.
     Slow,
@@ -55,8 +55,6 @@ pub struct SqlClient {
     service: ReplicaSet,
     started: OnceLock<(Arc<Links>, JoinSet<()>)>,
     last_transaction_id: AtomicU64,
-    /// The last result of `describe_setters` for each function's name. Each transaction verifies it.
-    pub(crate) setter_descriptions: Mutex<HashMap<String, String>>,
 }
 
 /// A transaction lives on one ledger node.
@@ -72,7 +70,6 @@ impl SqlClient {
             service: ledger_service,
             started: OnceLock::new(),
             last_transaction_id: AtomicU64::new(0),
-            setter_descriptions: Mutex::default(),
         })
     }
 
@@ -214,6 +211,7 @@ impl Links {
             if let Ok(Ok(Some(response))) = result {
                 self.server_version.get_or_init(|| response.server_version);
                 let health = match response.is_shutting_down {
+                    _ if !response.keeps_settings_at_commit => Health::Outdated,
                     true => Health::ShuttingDown,
                     false => Health::Responsive,
                 };

@@ -1,15 +1,18 @@
 //! Recognizes the statements that concern a session, which the endpoint emulates or refuses.
 
-use crate::lexer::{Lexer, Token, split_statements};
+use std::collections::HashSet;
 
-/// PostgreSQL truncates identifiers to this length.
-const MAX_NAME_BYTES: usize = 63;
+use crate::held_cursor::HeldCursor;
+use crate::lexer::{Lexer, Token, convert_token, split_statements};
+use crate::set_config::{Call, Calls, find_calls};
+
 /// No recognized statement needs more.
 const MAX_TOKEN_COUNT: usize = 16;
 
 pub(crate) const ISOLATION_MESSAGE: &str = "an invocation is one transaction at the isolation level \
     READ COMMITTED; use row locks or constraints, and BEGIN READ ONLY for a read-only block";
 
+const ROW_LOCK_KEYWORDS: [&str; 5] = ["insert", "update", "delete", "merge", "share"];
 const SESSION_LOCK_FUNCTIONS: [&str; 4] = [
     "pg_advisory_lock",
     "pg_advisory_lock_shared",
@@ -17,12 +20,37 @@ const SESSION_LOCK_FUNCTIONS: [&str; 4] = [
     "pg_try_advisory_lock_shared",
 ];
 
+pub(crate) const UNTRACEABLE_SETTING_MESSAGE: &str = "SQL rule 4: set_config needs the constant true as \
+    its last argument, unless the statement is a SELECT of only such calls, with one scope for each name; \
+    use SET for a value that lasts as long as the connection";
+
+/// What a statement's keywords show. The database is asked for its other effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum StatementKind {
+    /// Its block may still yield the session.
+    Query,
+    Write,
+    Notification,
+    /// It can create a routine.
+    Utility,
+    /// `DO`.
+    AnonymousCode,
+}
+
+/// A statement whose form is unknown or invalid.
+const UNRECOGNIZED: Command = Command::Other(StatementKind::Utility);
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Command {
     /// Runs on the backend as it is.
-    Other,
+    Other(StatementKind),
+    SetConfig(StatementKind, Vec<Call>),
+    DeclareHeld(HeldCursor),
+    /// `SELECT pg_advisory_unlock_all()`, with which pools reset a connection.
+    UnlockAll,
     Empty,
     Begin {
+        tag: &'static str,
         is_read_only: bool,
     },
     Commit {
@@ -50,21 +78,24 @@ pub(crate) enum Command {
     CloseAll,
     /// Has no effect beyond what the invocation's end has. It holds the command tag.
     Ignored(&'static str),
+    /// The statement fails with this message.
     Unsupported(&'static str),
+    /// The invocation fails with this message.
+    Refused(&'static str),
 }
 
 pub(crate) fn parse_command(text: &[u8]) -> Command {
     if clonesafe_faults::is_injected("skip_sql_parsing") {
-        return Command::Other;
+        return UNRECOGNIZED;
     }
     let mut statements = split_statements(text);
     let range = match (statements.next(), statements.next()) {
         (None, _) => return Command::Empty,
         (Some(range), None) => range,
         // The server refuses several commands in a prepared statement.
-        _ => return Command::Other,
+        _ => return UNRECOGNIZED,
     };
-    let tokens = Lexer::new(&text[range]);
+    let tokens = Lexer::new(&text[range.clone()]);
     let first_words: Vec<_> = tokens
         .clone()
         .take(MAX_TOKEN_COUNT)
@@ -78,8 +109,8 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             .any(|name| token.is_keyword(name))
     };
     match words[..] {
-        ["start", "transaction", ref modes @ ..] => parse_begin(modes),
-        ["begin", ref rest @ ..] => parse_begin(skip_noise_word(rest)),
+        ["start", "transaction", ref modes @ ..] => parse_begin("START TRANSACTION", modes),
+        ["begin", ref rest @ ..] => parse_begin("BEGIN", skip_noise_word(rest)),
         ["commit" | "rollback", "prepared", ..] | ["prepare", "transaction", _] => {
             Command::Unsupported(
                 "two-phase commit is not supported; the runner commits each invocation",
@@ -108,36 +139,55 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             Command::Unsupported("PREPARE is not supported; use the driver's prepared statements")
         }
         ["alter", "role" | "user", ..] => Command::Unsupported("a function cannot alter its role"),
-        ["declare", ..]
-            if words
-                .split(|word| *word == "for")
-                .next()
-                .is_some_and(|options| options.ends_with(&["with", "hold"])) =>
-        {
-            Command::Unsupported(
-                "WITH HOLD is not supported, because a cursor ends with its invocation",
-            )
-        }
+        ["unlisten", "*"] => Command::Ignored("UNLISTEN"),
+        ["select", "pg_advisory_unlock_all", "(", ")"] => Command::UnlockAll,
         ["copy", ..] if has_keyword("stdin") => Command::Unsupported(
             "COPY FROM STDIN is not supported; use INSERT with unnest() of arrays",
         ),
         _ if tokens.clone().any(is_session_lock) => Command::Unsupported(
             "session-level advisory locks are not supported; use pg_advisory_xact_lock, which lasts until the invocation ends",
         ),
-        _ => Command::Other,
+        _ => match parse_other_statement(text, words[0]) {
+            command @ Command::Other(_) if words[0] == "declare" => {
+                HeldCursor::parse(&text[..range.end]).map_or(command, Command::DeclareHeld)
+            }
+            command => command,
+        },
     }
 }
 
-/// Folds case as the server does.
-pub(crate) fn convert_token(token: Token) -> String {
-    let decode = |bytes: &[u8]| {
-        String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_BYTES)]).into_owned()
+fn parse_other_statement(text: &[u8], first_word: &str) -> Command {
+    let find_name = |token: Token| {
+        let mut names = ROW_LOCK_KEYWORDS
+            .into_iter()
+            .chain(["pg_notify", "pg_settings"]);
+        names.find(|name| token.is_name(name))
     };
-    match token {
-        Token::Word(word) => decode(word).to_ascii_lowercase(),
-        Token::QuotedIdentifier(name) => decode(name),
-        Token::Literal(text) => format!("'{}'", decode(text).to_ascii_lowercase()),
-        Token::Symbol(symbol) => char::from(symbol).to_string(),
+    let names = HashSet::<_>::from_iter(Lexer::new(text).filter_map(find_name));
+    let has_name = |name| names.contains(name);
+    let kind = match first_word {
+        "(" | "select" | "with" | "values" | "table" | "show" | "declare" | "fetch" | "move"
+        | "close" => StatementKind::Query,
+        "insert" | "update" | "delete" | "merge" => StatementKind::Write,
+        "notify" => StatementKind::Notification,
+        "do" => StatementKind::AnonymousCode,
+        _ => StatementKind::Utility,
+    };
+    let kind = kind.max(match has_name("pg_notify") {
+        true => StatementKind::Notification,
+        // The database does not show a row lock that the invocation has taken before.
+        false if ROW_LOCK_KEYWORDS.into_iter().any(has_name) => StatementKind::Write,
+        false => StatementKind::Query,
+    });
+    match find_calls(text) {
+        // A rule of that view calls `set_config`.
+        _ if has_name("pg_settings") && has_name("update") => {
+            Command::Refused(UNTRACEABLE_SETTING_MESSAGE)
+        }
+        Calls::None => Command::Other(kind),
+        Calls::Plain(calls) => Command::SetConfig(kind, calls),
+        Calls::Local => Command::Other(kind.max(StatementKind::Write)),
+        Calls::Untraceable => Command::Refused(UNTRACEABLE_SETTING_MESSAGE),
     }
 }
 
@@ -148,9 +198,10 @@ fn skip_noise_word<'a>(words: &'a [&'a str]) -> &'a [&'a str] {
     }
 }
 
-fn parse_begin(modes: &[&str]) -> Command {
+fn parse_begin(tag: &'static str, modes: &[&str]) -> Command {
     match parse_transaction_modes(modes) {
         Command::SetTransaction { is_read_only } => Command::Begin {
+            tag,
             is_read_only: is_read_only == Some(true),
         },
         other => other,
@@ -186,7 +237,7 @@ fn parse_block_end(is_commit: bool, words: &[&str]) -> Command {
         ["to", "savepoint", name] | ["to", name] if !is_commit => {
             return Command::RollbackTo(name.to_owned());
         }
-        _ => return Command::Other,
+        _ => return UNRECOGNIZED,
     };
     match is_commit {
         true => Command::Commit { is_chained },
@@ -208,7 +259,7 @@ fn parse_set(words: &[&str]) -> Command {
     };
     match *words {
         [_, ".", ..] => create_set(parse_setting_name(words)),
-        [] | ["constraints", ..] => Command::Other,
+        [] | ["constraints", ..] => UNRECOGNIZED,
         ["transaction", ref modes @ ..] => parse_transaction_modes(modes),
         ["characteristics", "as", "transaction", ref modes @ ..] => {
             match parse_transaction_modes(modes) {
@@ -267,7 +318,10 @@ mod tests {
             (" ; -- nothing", Command::Empty),
             (
                 "start transaction read only, isolation level read committed",
-                Command::Begin { is_read_only: true },
+                Command::Begin {
+                    tag: "START TRANSACTION",
+                    is_read_only: true,
+                },
             ),
             (
                 "/* /* */ */ eNd WORK AND CHAIN;",
@@ -296,9 +350,9 @@ mod tests {
             ("DEALLOCATE ALL", Command::Deallocate(None)),
             (
                 "SELECT 'pg_advisory_lock', pg_advisory_xact_lock(1)",
-                Command::Other,
+                Command::Other(StatementKind::Query),
             ),
-            ("SELECT 1; COMMIT", Command::Other),
+            ("SELECT 1; COMMIT", UNRECOGNIZED),
         ];
         for (text, expected) in cases {
             assert_eq!(parse_command(text.as_bytes()), expected, "{text}");

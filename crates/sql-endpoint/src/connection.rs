@@ -11,12 +11,12 @@ use clonesafe_protocol::postgres::{EMPTY_BINDING, MAX_STATEMENT_BYTES, write_mes
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::budget::Charge;
+use crate::budget::MemoryPermit;
 use crate::command::Command;
 use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
-use crate::frames::ConnectionId;
 use crate::image_sessions::SavedSession;
+use crate::invocation_boundary::ConnectionId;
 use crate::parser::{has_early_commit, parse_statement, take_statement};
 use crate::portal::{Portal, PreparedStatement, Statements, parse_types};
 use crate::session::Session;
@@ -29,7 +29,7 @@ const OUTPUT_BUFFER_BYTES: usize = 16 * 1024;
 
 struct Message {
     body: Bytes,
-    charge: Charge,
+    permit: MemoryPermit,
 }
 
 struct Connection {
@@ -41,7 +41,7 @@ struct Connection {
     /// The portals that have not run, and so have no snapshot yet.
     bound_names: HashSet<Bytes>,
     /// A Describe of this portal waits for the next message, which is usually its Execute.
-    described_portal: Option<(Bytes, Charge)>,
+    described_portal: Option<(Bytes, MemoryPermit)>,
     /// After an error, messages are ignored up to the next Sync.
     is_skipping: bool,
 }
@@ -136,9 +136,7 @@ impl Connection {
     }
 
     async fn end_session(&mut self) -> Option<()> {
-        let result = self.session.end_block(false).await;
-        self.session.discard_tables().await;
-        result.ok()
+        self.session.end_block(false).await.ok()
     }
 
     /// Returns when the connection ends: `Some` if its input has ended between two messages.
@@ -175,22 +173,22 @@ impl Connection {
     async fn read_message(&mut self) -> Option<(u8, Result<Message, GuestError>)> {
         let tag = self.stream.read_u8().await.ok()?;
         let length = self.stream.read_u32().await.ok()?.checked_sub(4)? as usize;
-        let charge = match length > MAX_STATEMENT_BYTES {
+        let permit = match length > MAX_STATEMENT_BYTES {
             true => {
                 let text = format!("a message exceeds {MAX_STATEMENT_BYTES} bytes");
                 Err(GuestError::new(LIMIT_EXCEEDED, &text))
             }
-            false => self.session.worker.budget.charge_bytes(length),
+            false => self.session.worker.budget.reserve_bytes(length),
         };
-        match charge {
-            Ok(charge) => {
+        match permit {
+            Ok(permit) => {
                 if matches!(tag, b'Q' | b'P') {
                     self.stream.get_ref().record_statement_message();
                 }
                 let mut body = vec![0; length];
                 self.stream.read_exact(&mut body).await.ok()?;
                 let body = body.into();
-                Some((tag, Ok(Message { body, charge })))
+                Some((tag, Ok(Message { body, permit })))
             }
             Err(error) => {
                 let mut body = (&mut self.stream).take(length as u64);
@@ -203,8 +201,8 @@ impl Connection {
     }
 
     async fn handle_message(&mut self, tag: u8, message: Message) -> Result<(), GuestError> {
-        let Message { mut body, charge } = message;
-        if let Some((name, _charge)) = self.described_portal.take() {
+        let Message { mut body, permit } = message;
+        if let Some((name, _permit)) = self.described_portal.take() {
             let mut rest = body.clone();
             let is_executed = tag == b'E' && take_string(&mut rest)? == name;
             let max_row_count = rest.try_get_u32().ok().filter(|_| is_executed);
@@ -228,6 +226,7 @@ impl Connection {
         }
         match tag {
             b'Q' => {
+                self.portals.remove(&Bytes::new());
                 self.take_snapshots(None).await?;
                 self.run_simple_query(take_string(&mut body)?).await?;
             }
@@ -244,7 +243,7 @@ impl Connection {
                 // The key shares the message's buffer, so it must be replaced with the value.
                 self.statements.remove(&name);
                 self.statements
-                    .insert(name, PreparedStatement::new(parsed, types, Some(charge)));
+                    .insert(name, PreparedStatement::new(parsed, types, Some(permit)));
                 write_message(&mut self.output, b'1', &[]);
             }
             b'B' => {
@@ -253,8 +252,8 @@ impl Connection {
                     return Err(GuestError::create_malformed());
                 }
                 let mut portal =
-                    Portal::new(self.find_statement(&statement_name)?, body, Some(charge));
-                portal.depth = self.session.get_depth();
+                    Portal::new(self.find_statement(&statement_name)?, body, Some(permit));
+                (portal.depth, portal.is_named) = (self.session.get_depth(), !name.is_empty());
                 self.portals.remove(&name);
                 self.portals.insert(name.clone(), portal);
                 self.bound_names.replace(name);
@@ -264,7 +263,7 @@ impl Connection {
                 let kind = body
                     .try_get_u8()
                     .map_err(|_| GuestError::create_malformed())?;
-                self.describe_or_close(tag, kind, take_string(&mut body)?, charge)
+                self.describe_or_close(tag, kind, take_string(&mut body)?, permit)
                     .await?;
             }
             b'E' => {
@@ -312,7 +311,7 @@ impl Connection {
         tag: u8,
         kind: u8,
         name: Bytes,
-        charge: Charge,
+        permit: MemoryPermit,
     ) -> Result<(), GuestError> {
         match (tag, kind) {
             (b'D', b'S') => {
@@ -320,7 +319,7 @@ impl Connection {
                 self.output
                     .put(statement.describe_result(&mut self.session).await?);
             }
-            (b'D', b'P') => self.described_portal = Some((name, charge)),
+            (b'D', b'P') => self.described_portal = Some((name, permit)),
             (_, b'S') => drop(self.statements.remove(&name)),
             (_, b'P') => drop((self.portals.remove(&name), self.bound_names.remove(&name))),
             _ => return Err(GuestError::create_malformed()),
@@ -363,7 +362,9 @@ impl Connection {
         match command {
             Command::Deallocate(Some(name)) => drop(self.statements.remove(name.as_bytes())),
             Command::Deallocate(None) | Command::DiscardAll => self.statements.clear(),
-            Command::Commit { .. } | Command::Rollback { .. } => self.portals.clear(),
+            Command::Commit { .. } | Command::Rollback { .. } | Command::CloseAll => {
+                self.portals.clear()
+            }
             Command::RollbackTo(_) => self.portals.retain(|_, portal| portal.depth < depth),
             Command::Release(_) => (self.portals.values_mut())
                 .for_each(|portal| portal.depth = portal.depth.min(depth)),
@@ -378,13 +379,13 @@ impl Connection {
 
     async fn send_ready(&mut self) -> Option<()> {
         self.is_skipping = false;
-        if let Err(error) = self.session.end_implicit_block().await {
+        if let Err(error) = self.session.handle_sync().await {
             self.output.put(error.0);
         }
         self.session.write_statuses(&mut self.output);
         self.session
             .worker
-            .membership
+            .boundary
             .take_cancel_request(self.session.id);
         let status = self.session.get_status();
         write_message(&mut self.output, b'Z', &[&[status]]);
@@ -406,10 +407,10 @@ impl Connection {
         let stream = self.stream.get_mut();
         let result = stream.send_output(&mut self.output).await;
         // The driver can have read a row of the write, and have sent its Sync, before it closed.
-        if result.is_err() && self.session.has_implicit_write() {
+        if result.is_err() && self.session.has_implicit_write().await {
             self.session
                 .worker
-                .membership
+                .boundary
                 .record_lost_message(self.session.id);
         }
         result.ok()

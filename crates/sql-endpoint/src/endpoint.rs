@@ -2,10 +2,9 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use clonesafe_protocol::outbound::SQL_ENDPOINT_PORT;
 use clonesafe_protocol::rpc::SqlStatement;
 use parking_lot::Mutex;
@@ -16,9 +15,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{serve_connection, serve_replaced_connection};
-use crate::frames::ConnectionId;
 use crate::image_sessions::ImageSessions;
-use crate::membership::Membership;
+use crate::invocation_boundary::ConnectionId;
+use crate::invocation_boundary::InvocationBoundary;
 use crate::remote::Begin;
 use crate::session_collector::{SessionCollector, SessionRequests};
 use crate::stream::GuestStream;
@@ -48,22 +47,12 @@ pub(crate) struct WorkerState {
     pub(crate) client: Arc<SqlClient>,
     pub(crate) function_name: String,
     pub(crate) budget: Budget,
-    pub(crate) membership: Membership,
+    pub(crate) boundary: InvocationBoundary,
     pub(crate) image_sessions: ImageSessions,
     pub(crate) session_requests: SessionRequests,
     invocation: Mutex<Option<Invocation>>,
     /// See [`SqlEndpoint::is_worker_inconsistent`].
     pub(crate) is_inconsistent: AtomicBool,
-    /// The image's connections that the endpoint has reset.
-    reset_connection_count: AtomicUsize,
-    /// The handler has failed, which can leave one of its tasks behind, to resume in the next request.
-    pub(crate) may_have_task: AtomicBool,
-    /// The runtime has become ready without a report on its threads and tasks.
-    lacks_report: AtomicBool,
-    /// The handler has failed on a reset connection of the image. Every new worker would fail alike.
-    pub(crate) is_error_expected: AtomicBool,
-    /// The backend closes these portals before its next statement.
-    pub(crate) closed_portal_names: Mutex<Vec<Bytes>>,
     /// Set in a clone under test.
     recording: Mutex<Option<Vec<u8>>>,
 }
@@ -76,7 +65,9 @@ struct Invocation {
 
 impl WorkerState {
     pub(crate) fn record_statement(&self, statement: &SqlStatement) {
-        if let Some(recording) = &mut *self.recording.lock() {
+        if statement.is_executed
+            && let Some(recording) = &mut *self.recording.lock()
+        {
             let bytes = statement.text.iter().chain(&statement.binding);
             recording.extend(bytes.take(MAX_RECORDED_BYTES - recording.len()));
         }
@@ -86,22 +77,22 @@ impl WorkerState {
     pub(crate) fn join_transaction(&self, id: ConnectionId) -> Option<SharedTransaction> {
         let mut invocation = self.invocation.lock();
         let invocation = invocation.as_mut();
-        let invocation = invocation.filter(|_| self.membership.is_in_invocation(id))?;
+        let invocation = invocation.filter(|_| self.boundary.is_in_invocation(id))?;
         Some(invocation.get_transaction(self).clone())
     }
 
     async fn drain_invocation(self: &Arc<Self>) -> Option<UsedTransaction> {
         let deadline = self.invocation.lock().as_ref()?.begin.deadline;
         // A connection that is not drained by then counts as having lost a message.
-        let _ = timeout_at(deadline, self.membership.wait_until_drained()).await;
-        let remainder = self.membership.end_invocation();
+        let _ = timeout_at(deadline, self.boundary.wait_until_drained()).await;
+        let pending = self.boundary.end_invocation();
         let mut invocation = self.invocation.lock().take()?;
-        if remainder.has_lost_message || remainder.has_late_statement {
+        if pending.has_lost_message || pending.has_late_statement {
             self.is_inconsistent.store(true, Ordering::Relaxed);
             invocation.get_transaction(self);
         }
         let transaction = invocation.transaction?;
-        Some(UsedTransaction::new(self.clone(), transaction, remainder))
+        Some(UsedTransaction::new(self.clone(), transaction, pending))
     }
 }
 
@@ -131,16 +122,11 @@ impl SqlEndpoint {
             client,
             function_name: function_name.to_owned(),
             budget: Budget::new(),
-            membership: Membership::default(),
+            boundary: InvocationBoundary::default(),
             image_sessions,
             session_requests: SessionRequests::default(),
             invocation: Mutex::new(None),
             is_inconsistent: AtomicBool::new(false),
-            reset_connection_count: AtomicUsize::new(0),
-            may_have_task: AtomicBool::new(false),
-            lacks_report: AtomicBool::new(false),
-            is_error_expected: AtomicBool::new(false),
-            closed_portal_names: Mutex::default(),
             recording: Mutex::new(None),
         });
         let mut acceptor = JoinSet::new();
@@ -155,11 +141,6 @@ impl SqlEndpoint {
     /// Returns the collector for the checkpoint of this endpoint's guest.
     pub fn create_session_collector(&self) -> Arc<SessionCollector> {
         Arc::new(SessionCollector::new(self.state.clone()))
-    }
-
-    /// Returns how many of the image's sessions were outdated, so that their connections are reset.
-    pub fn count_reset_connections(&self) -> usize {
-        self.state.reset_connection_count.load(Ordering::Relaxed)
     }
 
     /// Keeps the start of what each invocation executes, for the clone check.
@@ -177,38 +158,18 @@ impl SqlEndpoint {
     /// `deadline`. It begins once no other transaction of `request_id` is open.
     pub fn begin_invocation(&self, request_id: &str, deadline: Instant, handler_deadline: Instant) {
         let begin = Begin {
-            request_id: request_id.to_owned(),
+            request_id: Some(request_id.to_owned()),
             deadline,
             handler_deadline,
-            is_second_backend: false,
         };
         let transaction = None;
         *self.state.invocation.lock() = Some(Invocation { begin, transaction });
-        self.state.membership.begin_invocation();
+        self.state.boundary.begin_invocation();
     }
 
     /// Call it before the guest learns that its result has arrived. Later statements are read-only.
-    pub fn record_handler_return(&self, is_error: bool, has_read_reset: bool) {
-        let state = &self.state;
-        state
-            .is_error_expected
-            .store(is_error && has_read_reset, Ordering::Relaxed);
-        state
-            .may_have_task
-            .store(is_error && !has_read_reset, Ordering::Relaxed);
-        state.lacks_report.store(false, Ordering::Relaxed);
-        state.membership.start_draining();
-    }
-
-    /// Takes the runtime's report on the last handler's threads and tasks, or `None` if it has none.
-    pub fn record_background_work(&self, has_background_work: Option<bool>) {
-        let state = &self.state;
-        state
-            .lacks_report
-            .store(has_background_work.is_none(), Ordering::Relaxed);
-        state
-            .is_inconsistent
-            .fetch_or(has_background_work == Some(true), Ordering::Relaxed);
+    pub fn record_handler_return(&self) {
+        self.state.boundary.start_draining();
     }
 
     /// Waits until the messages that the handler has sent are processed. Returns `None` if they had
@@ -217,14 +178,11 @@ impl SqlEndpoint {
         self.state.drain_invocation().await
     }
 
-    /// Returns whether the worker must not get another request. Either a handler may have left a task or
-    /// has not waited for its statements, and the guest may send more of them at any time. Or
-    /// writes that the driver saw committed were rolled back, and the guest may remember them.
+    /// Returns whether the worker must not get another request, even after a commit. Either a handler has
+    /// not waited for its statements, and the guest may send more of them at any time. Or it has left a
+    /// block open whose cursors, locks or settings are lost.
     pub fn is_worker_inconsistent(&self) -> bool {
-        let state = &self.state;
-        state.is_inconsistent.load(Ordering::Relaxed)
-            || state.may_have_task.load(Ordering::Relaxed)
-                && state.lacks_report.load(Ordering::Relaxed)
+        self.state.is_inconsistent.load(Ordering::Relaxed)
     }
 }
 
@@ -240,7 +198,6 @@ fn start_replaced_connections(
         .zip(state.image_sessions.0.iter())
     {
         if saved.is_outdated.load(Ordering::Relaxed) {
-            state.reset_connection_count.fetch_add(1, Ordering::Relaxed);
             let _ = set_socket_linger(&stream, Some(Duration::ZERO));
         } else if let Ok(stream) = stream
             .set_nodelay(true)

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 
 use crate::budget::Budget;
 use crate::error::GuestError;
-use crate::frames::ConnectionId;
+use crate::invocation_boundary::ConnectionId;
 use crate::parser::ParsedStatement;
 use crate::portal::{PreparedStatement, Statements};
 use crate::settings::{Scope, Settings};

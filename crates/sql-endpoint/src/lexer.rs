@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+/// PostgreSQL truncates identifiers to this length.
+const MAX_NAME_BYTES: usize = 63;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Token<'a> {
     /// A keyword, an unquoted identifier or a number.
@@ -16,6 +19,24 @@ pub(crate) enum Token<'a> {
 impl Token<'_> {
     pub(crate) fn is_keyword(self, keyword: &str) -> bool {
         matches!(self, Self::Word(word) if word.eq_ignore_ascii_case(keyword.as_bytes()))
+    }
+
+    /// `name` is in lower case.
+    pub(crate) fn is_name(self, name: &str) -> bool {
+        self.is_keyword(name) || self == Token::QuotedIdentifier(name.as_bytes())
+    }
+}
+
+/// Folds case as the server does.
+pub(crate) fn convert_token(token: Token) -> String {
+    let decode = |bytes: &[u8]| {
+        String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_BYTES)]).into_owned()
+    };
+    match token {
+        Token::Word(word) => decode(word).to_ascii_lowercase(),
+        Token::QuotedIdentifier(name) => decode(name),
+        Token::Literal(text) => format!("'{}'", decode(text).to_ascii_lowercase()),
+        Token::Symbol(symbol) => char::from(symbol).to_string(),
     }
 }
 
@@ -34,14 +55,6 @@ impl<'a> Lexer<'a> {
     /// Returns the end of the last token.
     pub(crate) fn get_offset(&self) -> usize {
         self.offset
-    }
-
-    /// Returns a lexer that ends after the next `count` tokens.
-    pub(crate) fn limit_token_count(mut self, count: usize) -> Self {
-        let mut end = self.clone();
-        end.by_ref().take(count).for_each(drop);
-        self.text = &self.text[..end.offset];
-        self
     }
 
     fn get_rest(&self) -> &'a [u8] {
@@ -214,27 +227,26 @@ mod tests {
     ];
 
     proptest! {
-            #![proptest_config(create_proptest_config(256))]
+        #![proptest_config(create_proptest_config(256))]
 
-            #[test]
-            fn joined_statements_are_split_again(
-                expected in vec(select(&STATEMENTS[..]), 0..8),
-                separator in select(&[";", ";;", "; /* ; */ ;"][..]),
-            ) {
-                let text = expected.join(separator);
-                let actual: Vec<_> = split_statements(text.as_bytes()).map(|range| &text[range]).collect();
-                prop_assert_eq!(actual, expected);
-            }
+        #[test]
+        fn joined_statements_are_split_again(
+            expected in vec(select(&STATEMENTS[..]), 0..8),
+            separator in select(&[";", ";;", "; /* ; */ ;"][..]),
+        ) {
+            let text = expected.join(separator);
+            let actual: Vec<_> = split_statements(text.as_bytes()).map(|range| &text[range]).collect();
+            prop_assert_eq!(actual, expected);
+        }
 
-            #[test]
-            fn any_text_gives_ordered_ranges(text in "[;'\"$/*\\\\ eE1(\n-]{0,40}") {
-                let mut end = 0;
-                for range in split_statements(text.as_bytes()) {
-                    prop_assert!(end <= range.start && range.start < range.end && range.end <= text.len());
-                    end = range.end;
-                    crate::effects::parse_effects(text[range.clone()].as_bytes());
-    crate::command::parse_command(text[range].as_bytes());
-                }
+        #[test]
+        fn any_text_gives_ordered_ranges(text in "[;'\"$/*\\\\ eE1(\n-]{0,40}") {
+            let mut end = 0;
+            for range in split_statements(text.as_bytes()) {
+                prop_assert!(end <= range.start && range.start < range.end && range.end <= text.len());
+                end = range.end;
+                crate::command::parse_command(text[range].as_bytes());
             }
         }
+    }
 }

@@ -2,28 +2,27 @@
 //!
 //! The host keeps each connection's session: its prepared statements, portals, settings and
 //! transaction block. Only statements travel, to a ledger node, where all of one invocation's run in
-//! one transaction. This crate recognizes commands in order to emulate them. Safety does not depend
-//! on that: whatever it lets through, the database refuses to commit.
+//! one transaction, a block at a time. This crate recognizes the commands that concern a session. The
+//! fence does not depend on that: whatever it lets through, the database refuses to commit.
 
 mod binding;
 mod budget;
 mod client;
 mod command;
 mod connection;
-mod effects;
 mod endpoint;
 mod error;
-mod frames;
+mod held_cursor;
 mod image_sessions;
+mod invocation_boundary;
 mod lexer;
 mod literals;
-mod membership;
 mod parser;
 mod portal;
 mod remote;
 mod session;
 mod session_collector;
-mod setting_changes;
+mod set_config;
 mod settings;
 mod startup;
 mod stream;
@@ -33,4 +32,4 @@ pub use client::SqlClient;
 pub use endpoint::{ENDPOINT_ADDRESS, ENVIRONMENT, SqlEndpoint};
 pub use image_sessions::ImageSessions;
 pub use session_collector::SessionCollector;
-pub use transaction::conclusion::{Conclusion, UsedTransaction};
+pub use transaction::outcome::{TransactionOutcome, UsedTransaction};

@@ -1,6 +1,6 @@
 //! Parses a guest's SQL without stalling the runtime, whose threads serve every worker of the host.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::{Buf, Bytes};
 use tokio::sync::Semaphore;
@@ -8,7 +8,6 @@ use tokio::task::coop::consume_budget;
 use tokio::task::spawn_blocking;
 
 use crate::command::{Command, parse_command};
-use crate::effects::{Effects, parse_effects};
 use crate::lexer::{Lexer, split_statements};
 
 /// Longer text is parsed on a blocking thread.
@@ -27,18 +26,12 @@ static THREAD_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
 pub(crate) struct ParsedStatement {
     pub(crate) text: Bytes,
     pub(crate) command: Command,
-    pub(crate) effects: Arc<Effects>,
 }
 
 impl ParsedStatement {
     pub(crate) fn new(text: Bytes) -> Self {
         let command = parse_command(&text);
-        let effects = Arc::new(parse_effects(&text));
-        Self {
-            text,
-            command,
-            effects,
-        }
+        Self { text, command }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Prepared statements and portals. They exist in the host: a backend parses each execution anew, so
-//! any backend can serve any connection and none keeps a plan that a migration outdates. Only a query
-//! that has effects and is fetched in parts gets a portal on the backend.
+//! any backend can serve any connection and none keeps a plan that a migration outdates. Only a portal
+//! that does not run at once and as a whole has a counterpart on the backend.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,14 +15,13 @@ use parking_lot::Mutex;
 use postgres_protocol::escape::escape_identifier;
 
 use crate::binding::{Binding, TEXT_FORMAT};
-use crate::budget::{Budget, Charge};
+use crate::budget::{Budget, MemoryPermit};
 use crate::command::Command;
-use crate::effects::{Effects, Kind};
-use crate::endpoint::WorkerState;
 use crate::error::{GuestError, find_error_code};
 use crate::image_sessions::{SavedBytes, SavedStatement};
 use crate::parser::{ParsedStatement, parse_statement};
 use crate::session::Session;
+use crate::transaction::BackendPortal;
 
 /// The bytes of a column's description after its name: table, column number, type and so on.
 const COLUMN_SUFFIX_BYTES: usize = 18;
@@ -36,27 +35,26 @@ pub(crate) type Statements = HashMap<Bytes, Arc<PreparedStatement>>;
 pub(crate) struct PreparedStatement {
     text: Bytes,
     pub(crate) command: Command,
-    effects: Arc<Effects>,
     declared_types: Vec<u32>,
     /// What the driver was told, and therefore relies on.
     description: OnceLock<Description>,
     /// The columns of the last portal that was described. Some drivers rely on these instead.
     portal_description: Mutex<Option<Description>>,
-    charge: Option<Charge>,
+    permit: Option<MemoryPermit>,
 }
 
 struct Description {
     parameter_types: Vec<u32>,
     /// The server's ParameterDescription, and its RowDescription or NoData.
     messages: Bytes,
-    _charge: Charge,
+    _permit: MemoryPermit,
 }
 
 impl Description {
     fn new(messages: Bytes, budget: &Budget) -> Result<Self, GuestError> {
         Ok(Self {
             parameter_types: parse_parameter_types(&messages),
-            _charge: budget.charge_bytes(messages.len())?,
+            _permit: budget.reserve_bytes(messages.len())?,
             messages,
         })
     }
@@ -73,9 +71,9 @@ impl PreparedStatement {
         budget: &Budget,
     ) -> Result<Arc<Self>, GuestError> {
         let (text, types) = (&saved.text.0, &saved.declared_types);
-        let charge = budget.charge_bytes(text.len() + size_of_val(&types[..]))?;
+        let permit = budget.reserve_bytes(text.len() + size_of_val(&types[..]))?;
         let parsed = saved.parsed.get_or_init(|| parse_statement(text.clone()));
-        let statement = Self::new(parsed.await.clone(), types.clone(), Some(charge));
+        let statement = Self::new(parsed.await.clone(), types.clone(), Some(permit));
         let restore = |saved: &SavedBytes| Description::new(saved.0.clone(), budget);
         if let Some(description) = saved.description.as_ref().map(restore).transpose()? {
             statement.description.get_or_init(|| description);
@@ -106,16 +104,15 @@ impl PreparedStatement {
     pub(crate) fn new(
         parsed: ParsedStatement,
         declared_types: Vec<u32>,
-        charge: Option<Charge>,
+        permit: Option<MemoryPermit>,
     ) -> Arc<Self> {
         Arc::new(Self {
             command: parsed.command,
             text: parsed.text,
-            effects: parsed.effects,
             portal_description: Mutex::default(),
             declared_types,
             description: OnceLock::new(),
-            charge,
+            permit,
         })
     }
 
@@ -146,9 +143,7 @@ impl PreparedStatement {
         session: &mut Session,
         statement: SqlStatement,
     ) -> Result<Bytes, GuestError> {
-        session
-            .run_command(&self.command, &self.effects, statement)
-            .await
+        session.run_command(&self.command, statement).await
     }
 
     /// Returns the RowDescription or NoData that the driver has last received.
@@ -184,22 +179,9 @@ pub(crate) struct Portal {
     backend_portal: Option<BackendPortal>,
     /// The depth of the savepoint whose rollback closes it.
     pub(crate) depth: usize,
-    _charge: Option<Charge>,
-}
-
-/// Dropping it closes the portal on the backend.
-struct BackendPortal {
-    name: Bytes,
-    worker: Arc<WorkerState>,
-}
-
-impl Drop for BackendPortal {
-    fn drop(&mut self) {
-        self.worker
-            .closed_portal_names
-            .lock()
-            .push(self.name.clone());
-    }
+    /// A suspended portal with a name keeps its block from yielding the session.
+    pub(crate) is_named: bool,
+    _permit: Option<MemoryPermit>,
 }
 
 struct PortalResult {
@@ -207,14 +189,14 @@ struct PortalResult {
     unsent: Bytes,
     /// Set if a migration has appended columns that the driver does not know.
     known_column_count: Option<u16>,
-    _charge: Charge,
+    _permit: MemoryPermit,
 }
 
 impl Portal {
     pub(crate) fn new(
         statement: Arc<PreparedStatement>,
         binding: Bytes,
-        charge: Option<Charge>,
+        permit: Option<MemoryPermit>,
     ) -> Self {
         // One format for all columns also fits those that a migration appends.
         let uniform_binding =
@@ -231,9 +213,10 @@ impl Portal {
             binding: uniform_binding.unwrap_or(binding),
             backend_portal: None,
             depth: 0,
+            is_named: false,
             is_described: false,
             result: None,
-            _charge: charge,
+            _permit: permit,
         }
     }
 
@@ -263,8 +246,8 @@ impl Portal {
             let statement = self.statement.create_statement(self.binding.clone(), false);
             self.run_statement(session, statement).await?
         };
-        // Only a statement that has a charge outlives its portal.
-        if self.statement.charge.is_some() {
+        // Only a statement that has a permit outlives its portal.
+        if self.statement.permit.is_some() {
             *self.statement.portal_description.lock() =
                 Some(Description::copy_messages(&description, session)?);
         }
@@ -273,25 +256,26 @@ impl Portal {
 
     /// A server takes a query's snapshot at Bind. Call this before any other statement can run.
     pub(crate) async fn take_snapshot(&mut self, session: &mut Session) -> Result<(), GuestError> {
-        let PreparedStatement {
-            command, effects, ..
-        } = &*self.statement;
-        let is_query = *command == Command::Other && effects.kind <= Kind::Lock;
-        if !is_query || self.result.is_some() || self.backend_portal.is_some() {
-            return Ok(());
+        if self.can_open_on_backend() && self.result.is_none() {
+            let mut statement = self.statement.create_statement(self.binding.clone(), false);
+            statement.portal_name = self.create_backend_name();
+            let name = statement.portal_name.clone();
+            self.run_statement(session, statement).await?;
+            self.backend_portal = session.track_portal(name).await;
         }
-        if !effects.may_take_locks() && effects.setting_calls.is_empty() {
-            return self.run_once(session, 0).await.map(drop);
-        }
-        let mut statement = self.statement.create_statement(self.binding.clone(), false);
-        statement.portal_name = create_portal_name();
-        let name = statement.portal_name.clone();
-        self.run_statement(session, statement).await?;
-        let worker = session.worker.clone();
-        self.backend_portal = session
-            .has_transaction()
-            .then(|| BackendPortal { name, worker });
         Ok(())
+    }
+
+    fn can_open_on_backend(&self) -> bool {
+        self.backend_portal.is_none() && matches!(self.statement.command, Command::Other(_))
+    }
+
+    /// `clonesafe_api.inspect_block` depends on the prefix.
+    fn create_backend_name(&self) -> Bytes {
+        static PORTAL_COUNT: AtomicU64 = AtomicU64::new(0);
+        let kind = if self.is_named { "named" } else { "unnamed" };
+        let number = PORTAL_COUNT.fetch_add(1, Ordering::Relaxed);
+        format!("clonesafe_{kind}_portal_{number}").into()
     }
 
     /// Writes the next `max_row_count` rows, or all for 0, and the message that follows them.
@@ -312,7 +296,8 @@ impl Portal {
                 .get(..size)
                 .ok_or_else(GuestError::create_malformed)?;
             match (message[0], result.known_column_count) {
-                (b'D', _) if row_count == max_row_count && max_row_count > 0 => {
+                (tag @ (b'D' | b'C'), _) if row_count == max_row_count && max_row_count > 0 => {
+                    result.unsent.advance(if tag == b'C' { size } else { 0 });
                     write_message(output, b's', &[]);
                     break;
                 }
@@ -370,7 +355,7 @@ impl Portal {
             .await
     }
 
-    /// Fetches `max_row_count` rows of a query with effects, and all rows of any other statement.
+    /// Fetches `max_row_count` rows, or all for 0, unless the portal has a result.
     async fn run_once(
         &mut self,
         session: &mut Session,
@@ -380,20 +365,22 @@ impl Portal {
             return Ok(self.result.insert(result));
         }
         let mut statement = self.statement.create_statement(self.binding.clone(), true);
-        let effects = &self.statement.effects;
         if let Some(portal) = &self.backend_portal {
             (statement.portal_name, statement.is_continued) = (portal.name.clone(), true);
             statement.max_row_count = max_row_count;
-        } else if max_row_count > 0 && effects.kind <= Kind::Lock && effects.may_take_locks() {
+        } else if max_row_count > 0 && self.can_open_on_backend() {
             (statement.portal_name, statement.max_row_count) =
-                (create_portal_name(), max_row_count);
+                (self.create_backend_name(), max_row_count);
         }
         let name = statement.portal_name.clone();
         let messages = self.run_statement(session, statement).await?;
-        if !name.is_empty() && self.backend_portal.is_none() && session.has_transaction() {
-            let worker = session.worker.clone();
-            self.backend_portal = Some(BackendPortal { name, worker });
+        if !name.is_empty() && self.backend_portal.is_none() {
+            self.backend_portal = session.track_portal(name).await;
         }
+        let is_suspended = split_messages(&messages)
+            .last()
+            .is_some_and(|message| message[0] == b's');
+        self.backend_portal.take_if(|_| !is_suspended);
         let description = find_description(&messages);
         let mut known_column_count = None;
         if let Some(known) = self.statement.get_known_description()
@@ -413,19 +400,10 @@ impl Portal {
         Ok(self.result.insert(PortalResult {
             description: messages.slice_ref(description),
             known_column_count,
-            _charge: session.worker.budget.charge_bytes(messages.len())?,
+            _permit: session.worker.budget.reserve_bytes(messages.len())?,
             unsent: messages,
         }))
     }
-}
-
-fn create_portal_name() -> Bytes {
-    static PORTAL_COUNT: AtomicU64 = AtomicU64::new(0);
-    format!(
-        "clonesafe_portal_{}",
-        PORTAL_COUNT.fetch_add(1, Ordering::Relaxed)
-    )
-    .into()
 }
 
 fn find_description(messages: &[u8]) -> &[u8] {

@@ -12,11 +12,10 @@ use crate::endpoint::WorkerState;
 /// The parameters of a transaction.
 #[derive(Clone)]
 pub(crate) struct Begin {
-    /// Empty outside an invocation.
-    pub(crate) request_id: String,
+    /// `None` outside an invocation.
+    pub(crate) request_id: Option<String>,
     pub(crate) deadline: Instant,
     pub(crate) handler_deadline: Instant,
-    pub(crate) is_second_backend: bool,
 }
 
 /// Its first request begins it. Dropping it rolls it back.
@@ -78,8 +77,8 @@ impl RemoteTransaction {
             function_name: self.function_name.clone(),
             timeout_ms: get_remaining_ms(self.begin.deadline),
             handler_timeout_ms: get_remaining_ms(self.begin.handler_deadline),
-            request_id: self.begin.request_id.clone(),
-            is_second_backend: self.begin.is_second_backend,
+            request_id: self.begin.request_id.clone().unwrap_or_default(),
+            ignores_statistics: true,
         }
     }
 

@@ -1,25 +1,19 @@
-//! A connection's settings. They are applied again before each of its statements that needs them.
+//! A connection's settings. The backend gets them at the start of each of its transaction blocks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use clonesafe_protocol::postgres::{create_command, write_message};
+use clonesafe_protocol::postgres::{HEADER_BYTES, create_command, split_messages, write_message};
 use clonesafe_protocol::rpc::SqlStatement;
 use serde::{Deserialize, Serialize};
 
-use crate::budget::{Budget, Charge};
+use crate::budget::{Budget, MemoryPermit};
 use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::image_sessions::SavedSetting;
 use crate::literals::quote_text;
 
 const MAX_SETTING_COUNT: usize = 512;
-/// Stands for the settings whose names are unknown, which exist only on the backend. Its value tells
-/// whose they are.
-pub(crate) const UNLISTED_NAME: &str = "";
-/// The session value of a setting that was changed in an unknown scope.
-const LOST_VALUE: &str = "\0";
 
 /// The settings whose changes a server reports, with the values with which every backend starts.
 pub(crate) const REPORTED_SETTINGS: [(&str, &str); 5] = [
@@ -37,18 +31,18 @@ pub(crate) enum Scope {
     Block,
 }
 
+impl Scope {
+    pub(crate) fn from_is_local(is_local: bool) -> Self {
+        if is_local { Self::Block } else { Self::Session }
+    }
+}
+
 struct Setting {
     scope: Scope,
     /// In lower case.
     name: String,
     value: String,
-    _charge: Option<Charge>,
-}
-
-impl Setting {
-    fn is_unknown(&self) -> bool {
-        self.name == UNLISTED_NAME || self.value == LOST_VALUE
-    }
+    _permit: Option<MemoryPermit>,
 }
 
 /// The last setting with a name is in effect.
@@ -94,7 +88,7 @@ impl Settings {
             return Err(GuestError::new(LIMIT_EXCEEDED, &message));
         }
         self.0.push(Arc::new(Setting {
-            _charge: Some(budget.charge_bytes(name.len() + value.len())?),
+            _permit: Some(budget.reserve_bytes(name.len() + value.len())?),
             scope,
             name,
             value,
@@ -102,67 +96,23 @@ impl Settings {
         Ok(())
     }
 
-    /// Adds a value that is certain only until the block ends.
-    pub(crate) fn add_unscoped_setting(
+    /// Adds the values in the ParameterStatus messages `statuses` that a routine has set.
+    pub(crate) fn add_reported_settings(
         &mut self,
-        name: &str,
-        value: &str,
+        statuses: &[u8],
         budget: &Budget,
     ) -> Result<(), GuestError> {
-        self.add_setting(Scope::Session, name, LOST_VALUE, budget)?;
-        self.add_setting(Scope::Block, name, value, budget)
-    }
-
-    /// Records that the backend may have further values, which the next change discards.
-    pub(crate) fn record_unlisted_change(&mut self) {
-        if self.get_value(UNLISTED_NAME).is_none() {
-            self.0.push(Arc::new(Setting {
-                scope: Scope::Block,
-                name: UNLISTED_NAME.to_owned(),
-                value: "trigger".to_owned(),
-                _charge: None,
-            }));
+        for message in split_messages(statuses) {
+            let body = String::from_utf8_lossy(&message[HEADER_BYTES..]);
+            let mut fields = body.split('\0');
+            if let (Some(name), Some(value)) = (fields.next(), fields.next())
+                && let Some((_, default)) = REPORTED_SETTINGS.iter().find(|known| known.0 == name)
+                && value != self.get_value(name).unwrap_or(default)
+            {
+                self.add_setting(Scope::Block, name, value, budget)?;
+            }
         }
-    }
-
-    pub(crate) fn has_unknown_values(&self, scope: Scope) -> bool {
-        (self.0.iter()).any(|setting| setting.scope == scope && setting.is_unknown())
-    }
-
-    pub(crate) fn has_any_unknown_value(&self) -> bool {
-        self.0.iter().any(|setting| setting.is_unknown())
-    }
-
-    pub(crate) fn remove_unknown_values(&mut self) {
-        self.0.retain(|setting| !setting.is_unknown());
-    }
-
-    /// Returns the names of the settings whose value in effect is unknown.
-    pub(crate) fn list_lost_names(&self) -> impl Iterator<Item = &str> {
-        let settings = self.0.iter().filter(|setting| setting.value == LOST_VALUE);
-        let names = settings.map(|setting| setting.name.as_str());
-        names.filter(|name| self.get_value(name).is_none())
-    }
-
-    /// Returns whether `create_change` can lead from `applied` to these settings.
-    pub(crate) fn can_follow(&self, applied: &Self) -> bool {
-        let owner = self.get_value(UNLISTED_NAME);
-        owner.is_none() || owner == applied.get_value(UNLISTED_NAME)
-    }
-
-    pub(crate) fn list_local_names(&self) -> impl Iterator<Item = &str> {
-        let settings = self
-            .0
-            .iter()
-            .filter(|setting| setting.scope == Scope::Block);
-        settings.map(|setting| setting.name.as_str())
-    }
-
-    /// Returns the value that the end of the block restores.
-    pub(crate) fn get_session_value(&self, name: &str) -> Option<&str> {
-        let is_match =
-            |setting: &&Arc<Setting>| setting.scope != Scope::Block && setting.name == name;
-        Some(&self.0.iter().rfind(is_match)?.value)
+        Ok(())
     }
 
     /// Removes all settings of `scope` if `name` is `None`.
@@ -176,34 +126,33 @@ impl Settings {
     pub(crate) fn get_value(&self, name: &str) -> Option<&str> {
         let mut settings = self.0.iter().rev();
         let setting = settings.find(|setting| setting.name.eq_ignore_ascii_case(name))?;
-        Some(setting.value.as_str()).filter(|value| *value != LOST_VALUE)
+        Some(&setting.value)
     }
 
-    pub(crate) fn get_startup_value(&self, name: &str) -> Option<&str> {
-        let is_match =
-            |setting: &&Arc<Setting>| setting.scope == Scope::Startup && setting.name == name;
-        Some(&self.0.iter().find(is_match)?.value)
+    pub(crate) fn get_startup_settings(&self) -> Self {
+        let settings = self
+            .0
+            .iter()
+            .filter(|setting| setting.scope == Scope::Startup);
+        Self(settings.cloned().collect())
     }
 
-    /// Returns the statement that leads from `applied` to these settings, if they differ.
-    pub(crate) fn create_change(&self, applied: &Self) -> Option<SqlStatement> {
-        let settings = self.0.iter().chain(&applied.0);
-        let names = BTreeSet::from_iter(settings.map(|setting| &setting.name));
-        let is_reset = !applied.can_follow(self);
-        let calls = names
-            .into_iter()
-            .filter(|name| *name != UNLISTED_NAME)
-            .filter_map(|name| {
-                let (value, old_value) = (
-                    self.get_value(name),
-                    applied.get_value(name).filter(|_| !is_reset),
-                );
-                (value != old_value).then(|| format_set_config(name, value))
-            });
-        let reset = is_reset.then(|| "clonesafe_api.reset_settings()".to_owned());
-        let calls = reset.into_iter().chain(calls);
-        let calls = Vec::from_iter(calls).join(", ");
-        (!calls.is_empty()).then(|| create_command(format!("SELECT {calls}")))
+    pub(crate) fn has_same_values(&self, other: &Self) -> bool {
+        let mut settings = self.0.iter().chain(&other.0);
+        settings.all(|setting| self.get_value(&setting.name) == other.get_value(&setting.name))
+    }
+
+    /// Returns the statement that gives a backend the setting `name`, or all of them.
+    pub(crate) fn create_assignment(&self, name: Option<&str>) -> Option<SqlStatement> {
+        let settings = self
+            .0
+            .iter()
+            .filter(|setting| name.is_none_or(|name| name == setting.name));
+        let calls = Vec::from_iter(settings.map(|setting| {
+            let (name, value) = (quote_text(&setting.name), quote_text(&setting.value));
+            format!("pg_catalog.set_config({name}, {value}, false) IS NULL")
+        }));
+        (!calls.is_empty()).then(|| create_command(format!("SELECT {}", calls.join(", "))))
     }
 
     /// Writes a ParameterStatus message for each value that differs from the one in `reported`.
@@ -215,15 +164,6 @@ impl Settings {
             }
         }
     }
-}
-
-/// Without a `value`, the call resets the setting.
-fn format_set_config(name: &str, value: Option<&str>) -> String {
-    let value = value.map_or("NULL".to_owned(), quote_text);
-    format!(
-        "pg_catalog.set_config({}, {value}, false)",
-        quote_text(name)
-    )
 }
 
 pub(crate) fn write_status(output: &mut BytesMut, name: &str, value: &str) {

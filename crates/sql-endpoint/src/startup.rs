@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
 use crate::endpoint::{MAX_CONNECTION_COUNT, WorkerState};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
-use crate::frames::ConnectionId;
+use crate::invocation_boundary::ConnectionId;
 use crate::settings::{REPORTED_SETTINGS, Scope, Settings, write_status};
 
 const MAX_STARTUP_BYTES: u32 = 10_000;
@@ -42,7 +42,7 @@ pub(crate) async fn read_startup_message(
             code if ENCRYPTION_REQUESTS.contains(&code) => stream.write_all(b"N").await.ok()?,
             CANCEL_REQUEST => {
                 let id = ConnectionId::from_be_bytes(*message.last_chunk()?);
-                worker.membership.request_cancel(id);
+                worker.boundary.request_cancel(id);
                 return None;
             }
             code => return (code >> 16 == PROTOCOL_VERSION >> 16).then_some(message),

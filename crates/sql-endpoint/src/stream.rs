@@ -1,4 +1,4 @@
-//! A guest connection's socket, which reports its progress to the worker's `Membership`.
+//! A guest connection's socket, which reports its progress to the worker's `InvocationBoundary`.
 
 use std::future::poll_fn;
 use std::io;
@@ -10,10 +10,10 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::budget::Charge;
+use crate::budget::MemoryPermit;
 use crate::endpoint::WorkerState;
-use crate::frames::ConnectionId;
-use crate::membership::Activity;
+use crate::invocation_boundary::Activity;
+use crate::invocation_boundary::ConnectionId;
 
 /// A larger output buffer is freed once it is empty.
 const MAX_RETAINED_BYTES: usize = 32 * 1024;
@@ -24,32 +24,32 @@ pub(crate) struct GuestStream {
     id: ConnectionId,
     unsent: BytesMut,
     /// For output that is kept while further messages are processed.
-    unsent_charge: Option<Charge>,
+    unsent_permit: Option<MemoryPermit>,
 }
 
 impl GuestStream {
     pub(crate) fn new(socket: TcpStream, id: ConnectionId, worker: Arc<WorkerState>) -> Self {
         let socket = Arc::new(socket);
-        worker.membership.add_member(id, socket.clone());
+        worker.boundary.add_member(id, socket.clone());
         Self {
             socket,
             worker,
             id,
             unsent: BytesMut::new(),
-            unsent_charge: None,
+            unsent_permit: None,
         }
     }
 
     /// Records that a message starts `buffered_byte_count` before the end of what was read.
     pub(crate) fn begin_message(&self, buffered_byte_count: usize) {
-        self.worker.membership.update_member(self.id, |member, _| {
+        self.worker.boundary.update_member(self.id, |member, _| {
             member.message_offset = member.read_byte_count - buffered_byte_count as u64;
         });
     }
 
     pub(crate) fn record_statement_message(&self) {
-        let membership = &self.worker.membership;
-        membership.update_member(self.id, |member, _| member.has_sent_statement = true);
+        let boundary = &self.worker.boundary;
+        boundary.update_member(self.id, |member, _| member.has_sent_statement = true);
     }
 
     /// Empties `output`.
@@ -67,7 +67,7 @@ impl GuestStream {
         if self.unsent.is_empty() {
             return Poll::Ready(Ok(()));
         }
-        let membership = &self.worker.membership;
+        let boundary = &self.worker.boundary;
         let is_large = self.unsent.capacity() > MAX_RETAINED_BYTES;
         while !self.unsent.is_empty() && self.socket.poll_write_ready(context)?.is_ready() {
             match self.socket.try_write(&self.unsent) {
@@ -76,7 +76,7 @@ impl GuestStream {
                 Err(error) => return Poll::Ready(Err(error)),
             }
         }
-        let is_blocked = membership.update_member(self.id, |member, is_awaited| {
+        let is_blocked = boundary.update_member(self.id, |member, is_awaited| {
             let is_blocked = !self.unsent.is_empty() && !is_awaited;
             (member.activity, member.waker) = match is_blocked {
                 true => (Activity::AwaitingOutput, Some(context.waker().clone())),
@@ -87,11 +87,11 @@ impl GuestStream {
         if is_blocked {
             return Poll::Pending;
         }
-        self.unsent_charge = None;
+        self.unsent_permit = None;
         if !self.unsent.is_empty() {
-            self.unsent_charge = self.worker.budget.charge_bytes(self.unsent.len()).ok();
-            if self.unsent_charge.is_none() {
-                membership.record_lost_message(self.id);
+            self.unsent_permit = self.worker.budget.reserve_bytes(self.unsent.len()).ok();
+            if self.unsent_permit.is_none() {
+                boundary.record_lost_message(self.id);
                 return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
             }
         } else if is_large {
@@ -111,7 +111,7 @@ impl AsyncRead for GuestStream {
         loop {
             let is_readable = self.socket.poll_read_ready(context)?.is_ready();
             // One lock covers the read and its count, so each byte is either unread or counted.
-            let result = self.worker.membership.update_member(self.id, |member, _| {
+            let result = self.worker.boundary.update_member(self.id, |member, _| {
                 let result = match is_readable {
                     true => self.socket.try_read_buf(buffer),
                     false => Err(io::ErrorKind::WouldBlock.into()),
@@ -136,6 +136,6 @@ impl AsyncRead for GuestStream {
 
 impl Drop for GuestStream {
     fn drop(&mut self) {
-        self.worker.membership.remove_member(self.id);
+        self.worker.boundary.remove_member(self.id);
     }
 }

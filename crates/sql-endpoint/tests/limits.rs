@@ -50,6 +50,7 @@ impl Sql for TestLedger {
             call_id: call.call_id,
             response: call.request.map(|request| SqlResponse {
                 outputs: request.statements.iter().map(create_output).collect(),
+                keeps_settings_at_commit: true,
                 ..SqlResponse::default()
             }),
         });

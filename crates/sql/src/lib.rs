@@ -17,7 +17,6 @@ mod wire;
 
 pub use error::SqlError;
 pub use migrate::{MigrationError, apply_migrations};
-pub use permits::Priority;
 pub use pool::BackendPool;
 pub use server_error::ServerError;
 pub use transaction::{CommitVerdict, Transaction};

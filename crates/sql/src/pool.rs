@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backend::Backend;
 use crate::queue::{Permit, PermitQueue};
-use crate::{Priority, SqlError, Transaction};
+use crate::{SqlError, Transaction};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RESET_TIMEOUT: Duration = Duration::from_secs(8);
@@ -25,10 +25,9 @@ const BACKEND_OPTIONS: &str = "-c default_transaction_isolation=read\\ committed
     -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s";
 
 /// `DISCARD ALL`, but without `DISCARD PLANS`, after which the next commit would plan every
-/// statement of the fence again. The flush keeps this transaction's row counts out of those of the next.
+/// statement of the fence again.
 const RESET_SQL: &str = "RESET ALL; SET SESSION AUTHORIZATION DEFAULT; CLOSE ALL; DEALLOCATE ALL; \
-    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; \
-    SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.pg_stat_force_next_flush()";
+    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; SELECT pg_catalog.pg_advisory_unlock_all()";
 
 pub struct BackendPool {
     pub(crate) database: Database,
@@ -57,26 +56,9 @@ impl BackendPool {
         deadline: Instant,
         handler_timeout: Duration,
     ) -> Result<Transaction, SqlError> {
-        self.begin_with_priority(
-            function_name,
-            deadline,
-            handler_timeout,
-            Priority::FirstBackend,
-        )
-        .await
-    }
-
-    /// Like [`Self::begin_transaction`], which has the `priority` of a first backend.
-    pub async fn begin_with_priority(
-        self: &Arc<Self>,
-        function_name: &str,
-        deadline: Instant,
-        handler_timeout: Duration,
-        priority: Priority,
-    ) -> Result<Transaction, SqlError> {
         let permit = self
             .queue
-            .acquire_permit(function_name, deadline, handler_timeout, priority)
+            .acquire_permit(function_name, deadline, handler_timeout)
             .await?;
         let mut backend = self.take_idle_backend(function_name);
         if let Some(backend) = backend.take_if(Backend::is_usable) {

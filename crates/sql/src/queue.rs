@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::SqlError;
-use crate::permits::{Permits, Priority};
+use crate::permits::Permits;
 
 const MAX_WAITERS_PER_FUNCTION: usize = 65_536;
 /// A transaction waits for a backend for this fraction of its time, or at least `MIN_PERMIT_TIMEOUT`.
@@ -43,9 +43,8 @@ impl PermitQueue {
         function_name: &str,
         deadline: Instant,
         handler_timeout: Duration,
-        priority: Priority,
     ) -> Result<Permit, SqlError> {
-        let receiver = self.add_waiter(function_name, priority)?;
+        let receiver = self.add_waiter(function_name)?;
         let remaining = deadline.saturating_duration_since(Instant::now());
         let permit_timeout = (remaining / PERMIT_TIMEOUT_DIVISOR).max(MIN_PERMIT_TIMEOUT);
         let permit_timeout = permit_timeout.min(remaining).min(handler_timeout / 2);
@@ -58,16 +57,13 @@ impl PermitQueue {
     fn add_waiter(
         self: &Arc<Self>,
         function_name: &str,
-        priority: Priority,
     ) -> Result<oneshot::Receiver<Permit>, SqlError> {
         let mut permits = self.0.lock();
-        if permits.count_waiters(function_name, priority, Waiter::is_closed)
-            >= MAX_WAITERS_PER_FUNCTION
-        {
+        if permits.count_waiters(function_name, Waiter::is_closed) >= MAX_WAITERS_PER_FUNCTION {
             return Err(SqlError::QueueFull);
         }
         let (waiter, receiver) = oneshot::channel();
-        permits.add_waiter(function_name, priority, waiter);
+        permits.add_waiter(function_name, waiter);
         self.grant_permits(permits);
         Ok(receiver)
     }
@@ -122,7 +118,7 @@ mod tests {
             let (queue, deadline) = (queue.clone(), Instant::now() + known_timeouts[0]);
             tasks.spawn(timeout(handler_timeout, async move {
                 let _permit = queue
-                    .acquire_permit("f", deadline, known_timeouts[1], Priority::FirstBackend)
+                    .acquire_permit("f", deadline, known_timeouts[1])
                     .await?;
                 sleep(TRANSACTION_DURATION).await;
                 Ok::<(), SqlError>(())

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::io;
 
-use clonesafe_protocol::postgres::is_transient_sqlstate;
+use clonesafe_protocol::postgres::{REFUSAL_SQLSTATE, is_transient_sqlstate};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::Message;
 
@@ -56,6 +56,7 @@ impl fmt::Display for ServerError {
         write!(formatter, "SQLSTATE {}", self.code)?;
         match &self.constraint_name {
             Some(name) => write!(formatter, " in the constraint {name}"),
+            None if self.code == REFUSAL_SQLSTATE => write!(formatter, ": {}", self.message),
             None => Ok(()),
         }
     }

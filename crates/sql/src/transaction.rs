@@ -31,6 +31,13 @@ const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
 const SERVER_TIMEOUT_MARGIN_MS: u128 = 100;
 
+/// These settings could misread the authorization's arguments, log its secret or interrupt it. The
+/// function's deferred triggers must see all others.
+const COMMIT_RESET_SQL: &str = "SELECT pg_catalog.set_config('client_encoding', NULL, true), \
+    pg_catalog.set_config('debug_print_plan', NULL, true), \
+    pg_catalog.set_config('log_parameter_max_length_on_error', NULL, true), \
+    pg_catalog.set_config('statement_timeout', NULL, true)";
+
 /// The types of the parameters of `clonesafe_api.authorize_request_v2`.
 const AUTHORIZATION_TYPES: [Type; 21] = [
     Type::BYTEA,
@@ -103,6 +110,14 @@ impl Transaction {
     /// statement's result depends on a lock of the same request.
     pub fn set_request_id(&mut self, request_id: String) {
         self.request_id = Some(request_id).filter(|_| !is_injected("skip_request_lock"));
+    }
+
+    /// Makes the row counts of `pg_stat_xact_all_tables` start at zero. Call it before any statement.
+    pub async fn flush_statistics(&mut self) -> Result<(), SqlError> {
+        let deadline = self.deadline;
+        let flush = (self.get_backend()).run_query("SELECT pg_catalog.pg_stat_force_next_flush()");
+        let result = timeout_at(deadline, flush).await;
+        result.unwrap_or(Err(SqlError::Deadline)).map(drop)
     }
 
     /// Tells whether the selected primary is still the server on which the statements have run.
@@ -211,8 +226,12 @@ impl Transaction {
         let mut request = BytesMut::new();
         let mut checked = self.write_prologue(&mut request);
         checked.extend_from_slice(statements);
-        // The function's client_encoding would otherwise apply to the arguments.
-        checked.push(create_command("RESET ALL"));
+        checked.push(create_command(
+            match is_injected("reset_sql_before_commit") {
+                true => "RESET ALL",
+                false => COMMIT_RESET_SQL,
+            },
+        ));
         match create_authorization(&self.get_backend().login.commit_secret, &arguments) {
             Ok(authorization) => checked.push(authorization),
             Err(error) => return CommitVerdict::Failed(error.into()),

@@ -1,5 +1,5 @@
--- Refuses a statement that has left a session lock, which the backend's reset would release unnoticed. Only an unlock
--- tells such a lock from one of the transaction, which it leaves alone.
+-- Fails if the backend holds a session lock. Only an unlock tells such a lock from one of the
+-- transaction, which it leaves alone.
 CREATE OR REPLACE FUNCTION clonesafe_api.refuse_session_locks() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN

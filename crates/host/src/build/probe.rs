@@ -8,7 +8,7 @@ use clonesafe_clone_check::{
     ROUND_COUNT, compare_outputs,
 };
 use clonesafe_faults::is_injected;
-use clonesafe_sql_endpoint::{Conclusion, SqlEndpoint};
+use clonesafe_sql_endpoint::{SqlEndpoint, TransactionOutcome};
 use tokio::time::Instant;
 
 use super::probed_clone::{ProbedClone, probe_concurrently};
@@ -216,7 +216,7 @@ pub(super) async fn run_probe(
     let mut output = worker.wait_for_output().await?;
     // The next probe must not wait for this one's row locks.
     if let Some(transaction) = output.transaction.take()
-        && let Conclusion::Failed { failure, .. } = transaction.roll_back(None).await
+        && let TransactionOutcome::Failed(failure) = transaction.roll_back(None).await
     {
         output.result =
             HandlerResult::Error(encode_error_document(SQL_ERROR_TYPE, failure.message));

@@ -5,7 +5,7 @@ mod scheduler;
 #[cfg(test)]
 mod scheduler_tests;
 mod slots;
-mod sql_conclusion;
+mod sql_outcome;
 mod worker_task;
 
 use std::sync::Arc;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::invocation::{Invocation, Request};
 use super::scheduler::Ticket;
-use super::sql_conclusion::{commit_transaction, roll_back_transaction};
+use super::sql_outcome::{commit_transaction, roll_back_transaction};
 use super::{Pool, Slot};
 use crate::commit::{CommitOutcome, Rejection};
 use crate::guest::{HandlerResult, encode_error_document};
@@ -315,19 +315,15 @@ impl WorkerTask {
                 self.worker = None;
                 return Outcome::RepeatedField(pointer);
             }
-            CommitOutcome::SqlFailure { failure, .. } if failure.is_function_fault => {
+            CommitOutcome::SqlFailure(failure) if failure.is_function_fault => {
                 return Outcome::FunctionError(encode_error_document(
                     SQL_ERROR_TYPE,
                     failure.message,
                 ));
             }
-            CommitOutcome::SqlFailure {
-                failure,
-                is_worker_outdated,
-            } => {
+            CommitOutcome::SqlFailure(failure) => {
                 let (function, cause) = (&self.version.function_name, failure.message);
                 tracing::warn!(%function, cause, "an invocation's SQL was rolled back");
-                self.worker.take_if(|_| is_worker_outdated);
                 return Outcome::Aborted(cause);
             }
             CommitOutcome::Rejected(cause) if cause.is_final() => {

@@ -367,7 +367,7 @@ impl Worker {
                         self.process.release_cpus();
                     }
                     if let Some(sql) = &self.sql {
-                        sql.record_handler_return(false, false);
+                        sql.record_handler_return();
                     }
                     output = Some(HandlerOutput {
                         result,

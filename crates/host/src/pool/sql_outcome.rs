@@ -1,7 +1,7 @@
 //! Ends the transaction of an invocation that has used the SQL endpoint.
 
 use clonesafe_protocol::rpc::{CommitItem, RequestKey};
-use clonesafe_sql_endpoint::{Conclusion, UsedTransaction};
+use clonesafe_sql_endpoint::{TransactionOutcome, UsedTransaction};
 
 use crate::commit::CommitOutcome;
 
@@ -9,7 +9,7 @@ pub(super) async fn commit_transaction(
     transaction: UsedTransaction,
     item: CommitItem,
 ) -> CommitOutcome {
-    convert_conclusion(transaction.commit_item(item).await).unwrap_or(CommitOutcome::Unknown)
+    convert_outcome(transaction.commit_item(item).await).unwrap_or(CommitOutcome::Unknown)
 }
 
 /// Returns the outcome that replaces the handler's error: the response of another execution, or a
@@ -18,19 +18,13 @@ pub(super) async fn roll_back_transaction(
     transaction: UsedTransaction,
     key: RequestKey,
 ) -> Option<CommitOutcome> {
-    convert_conclusion(transaction.roll_back(Some(key)).await)
+    convert_outcome(transaction.roll_back(Some(key)).await)
 }
 
-fn convert_conclusion(conclusion: Conclusion) -> Option<CommitOutcome> {
-    match conclusion {
-        Conclusion::Decided(result) => Some(result.into()),
-        Conclusion::RolledBack => None,
-        Conclusion::Failed {
-            failure,
-            is_worker_outdated,
-        } => Some(CommitOutcome::SqlFailure {
-            failure,
-            is_worker_outdated,
-        }),
+fn convert_outcome(outcome: TransactionOutcome) -> Option<CommitOutcome> {
+    match outcome {
+        TransactionOutcome::Decided(result) => Some(result.into()),
+        TransactionOutcome::RolledBack => None,
+        TransactionOutcome::Failed(failure) => Some(CommitOutcome::SqlFailure(failure)),
     }
 }

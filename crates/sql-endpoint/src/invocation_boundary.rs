@@ -14,7 +14,7 @@ use rustix::net::{RecvFlags, recv};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
-use crate::frames::ConnectionId;
+pub(crate) type ConnectionId = u64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Activity {
@@ -36,7 +36,7 @@ pub(crate) struct Member {
     /// It has begun to send a message that can run a statement.
     pub(crate) has_sent_statement: bool,
     /// It runs a statement, or waits to run one.
-    pub(crate) is_in_statement: bool,
+    is_in_statement: bool,
     /// The driver has asked to cancel the messages that start before this offset.
     cancel_offset: u64,
 }
@@ -71,7 +71,7 @@ enum Phase {
 
 /// What the handler has left unfinished.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Remainder {
+pub(crate) struct PendingStatements {
     /// A statement ended after the handler had returned. Its driver may hold further ones.
     pub(crate) has_late_statement: bool,
     /// A message was sent only in part, or could not be processed.
@@ -82,7 +82,7 @@ pub(crate) struct Remainder {
 struct State {
     members: HashMap<ConnectionId, Member>,
     phase: Phase,
-    remainder: Remainder,
+    pending: PendingStatements,
 }
 
 impl State {
@@ -93,7 +93,7 @@ impl State {
             && member.invocation_offset.is_some()
             && member.has_processed_input()
         {
-            self.remainder.has_lost_message |= member.has_sent_statement
+            self.pending.has_lost_message |= member.has_sent_statement
                 && member.is_in_invocation()
                 && member.read_byte_count > member.message_offset;
             member.invocation_offset = None;
@@ -102,12 +102,29 @@ impl State {
 }
 
 #[derive(Default)]
-pub(crate) struct Membership {
+pub(crate) struct InvocationBoundary {
     state: Mutex<State>,
     changed: Notify,
 }
 
-impl Membership {
+/// Dropping it records the statement's end.
+pub(crate) struct RunningStatement<'a> {
+    boundary: &'a InvocationBoundary,
+    id: ConnectionId,
+}
+
+impl Drop for RunningStatement<'_> {
+    fn drop(&mut self) {
+        let state = &mut *self.boundary.state.lock();
+        if let Some(member) = state.members.get_mut(&self.id) {
+            member.is_in_statement = false;
+            state.pending.has_late_statement |=
+                member.is_in_invocation() && state.phase == Phase::Draining;
+        }
+    }
+}
+
+impl InvocationBoundary {
     pub(crate) fn add_member(&self, id: ConnectionId, socket: Arc<TcpStream>) {
         let mut state = self.state.lock();
         let member = Member {
@@ -176,11 +193,11 @@ impl Membership {
         .await;
     }
 
-    /// Waits until the connections have processed what they have received, up to their next
-    /// statement. The driver does not wait for an answer when it closes one.
-    pub(crate) async fn wait_for_input(&self, ids: &[ConnectionId]) {
-        self.wait_for_members(|id, member| {
-            !ids.contains(&id)
+    /// Waits until the connection has processed what it has received, up to its next statement. The
+    /// driver does not wait for an answer when it closes a connection.
+    pub(crate) async fn wait_for_input(&self, id: ConnectionId) {
+        self.wait_for_members(|other, member| {
+            other != id
                 || member.is_in_statement
                 || member.activity == Activity::AwaitingOutput
                 || member.has_processed_input()
@@ -188,21 +205,20 @@ impl Membership {
         .await;
     }
 
-    pub(crate) fn record_statement_end(&self, id: ConnectionId) {
-        let mut state = self.state.lock();
-        let is_included = state.members.get(&id).is_some_and(Member::is_in_invocation);
-        state.remainder.has_late_statement |= is_included && state.phase == Phase::Draining;
+    pub(crate) fn begin_statement(&self, id: ConnectionId) -> RunningStatement<'_> {
+        self.update_member(id, |member, _| member.is_in_statement = true);
+        RunningStatement { boundary: self, id }
     }
 
     pub(crate) fn record_lost_message(&self, id: ConnectionId) {
         let has_sent_statement = self.update_member(id, |member, _| member.has_sent_statement);
         let is_lost = has_sent_statement && self.is_in_invocation(id);
-        self.state.lock().remainder.has_lost_message |= is_lost;
+        self.state.lock().pending.has_lost_message |= is_lost;
     }
 
     pub(crate) fn begin_invocation(&self) {
         let mut state = self.state.lock();
-        (state.phase, state.remainder) = (Phase::Running, Remainder::default());
+        (state.phase, state.pending) = (Phase::Running, PendingStatements::default());
         for member in state.members.values_mut() {
             member.invocation_offset = Some(member.count_received_bytes());
         }
@@ -226,15 +242,15 @@ impl Membership {
             .await;
     }
 
-    pub(crate) fn end_invocation(&self) -> Remainder {
+    pub(crate) fn end_invocation(&self) -> PendingStatements {
         let mut state = self.state.lock();
-        let mut remainder = state.remainder;
+        let mut pending = state.pending;
         state.phase = Phase::Idle;
         for member in state.members.values_mut() {
-            remainder.has_lost_message |=
+            pending.has_lost_message |=
                 member.invocation_offset.take().is_some() && member.has_sent_statement;
         }
-        remainder
+        pending
     }
 
     async fn wait_for_members(&self, is_ready: impl Fn(ConnectionId, &Member) -> bool) {
@@ -258,14 +274,14 @@ mod tests {
     async fn cancel_request_applies_only_to_the_input_before_it() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
-        let membership = Membership::default();
-        membership.add_member(0, Arc::new(socket.unwrap()));
-        membership.update_member(0, |member, _| member.read_byte_count = 10);
+        let boundary = InvocationBoundary::default();
+        boundary.add_member(0, Arc::new(socket.unwrap()));
+        boundary.update_member(0, |member, _| member.read_byte_count = 10);
         for (message_offset, is_cancelled) in [(0, true), (10, false)] {
-            membership.request_cancel(0);
-            membership.update_member(0, |member, _| member.message_offset = message_offset);
+            boundary.request_cancel(0);
+            boundary.update_member(0, |member, _| member.message_offset = message_offset);
             assert_eq!(
-                membership.take_cancel_request(0),
+                boundary.take_cancel_request(0),
                 is_cancelled,
                 "wrong result for the message at {message_offset}"
             );

@@ -1,0 +1,19 @@
+-- Returns 'session' if the source shows a change of a session setting. Returns 'block' if it shows an
+-- effect that no catalog reveals and that ends with a transaction block: a local setting or a notification.
+CREATE OR REPLACE FUNCTION clonesafe_api.classify_source(source text) RETURNS text
+LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+    code text := lower(regexp_replace(source COLLATE "C",
+        '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', '\1 ', 'g'));
+    -- A quote that starts a literal, unless that continues a dynamic UPDATE.
+    command_start text := '(^|[;$]|\m(begin|then|else|loop)\M|(\mexecute|\mdo|[(=,])\s*e?'')\s*';
+    local_arguments text := '([^()]|\(([^()]|\(([^()]|\([^()]*\))*\))*\))*,\s*true\s*\)';
+BEGIN
+    RETURN CASE
+        WHEN code ~ (command_start || 'set\s+(session\s+)?([\w."%]+\s*(=|to\M|from\M)|(time\s+zone|role|schema|names|xml)\M|'')')
+            OR code ~ (command_start || 'reset\s+(([\w."%]+|time\s+zone)\s*([;''$]|$)|'')')
+            OR code ~ ('\mset_config"?\s*\((?!' || local_arguments || ')')
+            OR code ~ '\mupdate\s[\w\s."]*\mpg_settings\M' THEN 'session'
+        WHEN code ~ '\m(set_config|set\s+(local|constraints|transaction)|(pg_)?notify)\M' THEN 'block' END;
+END $$;
+GRANT EXECUTE ON FUNCTION clonesafe_api.classify_source TO PUBLIC;

@@ -1,0 +1,138 @@
+//! Commits or rolls back the transaction of an invocation whose handler has returned.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use clonesafe_protocol::rpc::sql_request::End;
+use clonesafe_protocol::rpc::{CommitItem, CommitResult, RequestKey, SqlFailure, SqlRollback};
+use tokio::time::Instant;
+
+use super::block::BlockContents;
+use super::{SharedTransaction, Transaction};
+use crate::endpoint::WorkerState;
+use crate::invocation_boundary::PendingStatements;
+
+pub enum TransactionOutcome {
+    /// The ledger's result for the request. Its status is unspecified if the outcome is unknown.
+    Decided(CommitResult),
+    /// The transaction is rolled back, as it was asked to.
+    RolledBack,
+    /// The transaction is rolled back, whatever the handler has returned.
+    Failed(SqlFailure),
+}
+
+/// The transaction of an invocation whose handler has returned.
+pub struct UsedTransaction {
+    worker: Arc<WorkerState>,
+    transaction: SharedTransaction,
+    pending: PendingStatements,
+}
+
+impl UsedTransaction {
+    pub(crate) fn new(
+        worker: Arc<WorkerState>,
+        transaction: SharedTransaction,
+        pending: PendingStatements,
+    ) -> Self {
+        Self {
+            worker,
+            transaction,
+            pending,
+        }
+    }
+
+    pub async fn commit_item(self, item: CommitItem) -> TransactionOutcome {
+        self.finish_transaction(End::Commit(item)).await
+    }
+
+    /// With a `key`, the outcome is `Decided` if another execution has committed that request.
+    pub async fn roll_back(self, key: Option<RequestKey>) -> TransactionOutcome {
+        self.finish_transaction(End::Rollback(SqlRollback { key }))
+            .await
+    }
+
+    async fn finish_transaction(self, end: End) -> TransactionOutcome {
+        let mut transaction = self.transaction.lock().await;
+        let has_lost_statement = transaction.discard_open_block(&self.worker).await;
+        if (has_lost_statement || self.pending.has_lost_message) && matches!(end, End::Commit(_)) {
+            let message = "the handler returned before its driver had sent a whole statement and \
+                its Sync message; wait for the result of each statement";
+            let has_time_left = Instant::now() < transaction.remote.begin.deadline;
+            transaction.fail_invocation(message, has_time_left);
+        }
+        transaction.send_end(end).await
+    }
+}
+
+impl Transaction {
+    async fn send_end(&mut self, end: End) -> TransactionOutcome {
+        if self.has_several_blocks {
+            self.queue_command("SELECT clonesafe_api.check_constraint_names(false)");
+        }
+        let mut failure = self.failure.clone();
+        // A function error is final, so the ledger must confirm that the request is not committed.
+        let end = match (&failure, end) {
+            (Some(failure), _) if !failure.is_function_fault => None,
+            (Some(_), End::Commit(item)) => Some(End::Rollback(SqlRollback { key: item.key })),
+            (_, end) => Some(end),
+        };
+        if let Some(end) = end {
+            // The other party of a deadlock can commit only after this rollback. So the request is
+            // retried, instead of answered with the handler's error.
+            let (commands, retry_cause) = match end {
+                End::Commit(_) => (std::mem::take(&mut self.pending_commands), None),
+                End::Rollback(_) => (Vec::new(), self.transient_error),
+            };
+            let Some(response) = self.remote.send_request(commands, Some(end)).await else {
+                return TransactionOutcome::Decided(CommitResult::default());
+            };
+            if let Some(result) = response.commit_result {
+                return TransactionOutcome::Decided(result);
+            }
+            failure = response
+                .failure
+                .or(failure)
+                .or(retry_cause.map(|cause| SqlFailure {
+                    message: cause.to_owned(),
+                    is_function_fault: false,
+                }));
+        }
+        self.remote.roll_back_in_background();
+        failure.map_or(TransactionOutcome::RolledBack, TransactionOutcome::Failed)
+    }
+
+    /// Returns whether the open block has an effect that its driver takes as committed, because only
+    /// the Sync message is missing.
+    pub(crate) async fn has_implicit_write(&mut self) -> bool {
+        match &self.block {
+            Some(block) if block.is_implicit => {
+                block.has_command || self.find_final_contents().await == BlockContents::Writes
+            }
+            _ => false,
+        }
+    }
+
+    async fn find_final_contents(&mut self) -> BlockContents {
+        self.inspect_block().await.unwrap_or(BlockContents::Writes)
+    }
+
+    /// Rolls back the block that is still open, as a server does when its connection closes. Returns
+    /// the earlier result of [`Self::has_implicit_write`].
+    async fn discard_open_block(&mut self, worker: &WorkerState) -> bool {
+        // These stay if the future is dropped.
+        (self.is_finished, self.discarded_id) = (true, self.get_owner_id());
+        self.queue_signal.send_replace(());
+        if self.block.is_none() {
+            return false;
+        }
+        let has_implicit_write = self.has_implicit_write().await;
+        let contents = self.find_final_contents().await;
+        self.discarded_id
+            .take_if(|_| contents != BlockContents::Writes);
+        if contents == BlockContents::State {
+            worker.is_inconsistent.store(true, Ordering::Relaxed);
+        }
+        self.roll_back_block();
+        has_implicit_write
+    }
+}
