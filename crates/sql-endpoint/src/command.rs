@@ -44,6 +44,8 @@ const UNRECOGNIZED: Command = Command::Other(StatementKind::Utility);
 pub(crate) enum Command {
     /// Runs on the backend as it is.
     Other(StatementKind),
+    /// Likewise, but a server refuses it outside a transaction block.
+    BlockOnly(StatementKind),
     SetConfig(StatementKind, Vec<Call>),
     DeclareHeld(HeldCursor),
     /// `SELECT pg_advisory_unlock_all()`, with which pools reset a connection.
@@ -148,9 +150,9 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             "session-level advisory locks are not supported; use pg_advisory_xact_lock, which lasts until the invocation ends",
         ),
         _ => match parse_other_statement(text, words[0]) {
-            command @ Command::Other(_) if words[0] == "declare" => {
-                HeldCursor::parse(&text[..range.end]).map_or(command, Command::DeclareHeld)
-            }
+            Command::Other(kind) if words[0] == "lock" => Command::BlockOnly(kind),
+            Command::Other(kind) if words[0] == "declare" => HeldCursor::parse(&text[..range.end])
+                .map_or(Command::BlockOnly(kind), Command::DeclareHeld),
             command => command,
         },
     }

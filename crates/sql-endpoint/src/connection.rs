@@ -17,7 +17,7 @@ use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, LIMIT_EXCEEDED};
 use crate::image_sessions::SavedSession;
 use crate::invocation_boundary::ConnectionId;
-use crate::parser::{has_early_commit, parse_statement, take_statement};
+use crate::parser::{inspect_script, parse_statement, take_statement};
 use crate::portal::{Portal, PreparedStatement, Statements, parse_types};
 use crate::session::Session;
 use crate::startup::{accept_startup, read_startup_message};
@@ -331,7 +331,9 @@ impl Connection {
     }
 
     async fn run_simple_query(&mut self, mut script: Bytes) -> Result<(), GuestError> {
-        if has_early_commit(script.clone()).await {
+        let shape = inspect_script(script.clone()).await;
+        self.session.is_in_script = shape.has_several_statements;
+        if shape.has_early_commit {
             self.session.check_syntax(script.clone()).await?;
         }
         let mut is_empty = true;

@@ -50,21 +50,30 @@ pub(crate) async fn take_statement(script: &mut Bytes) -> Option<ParsedStatement
     Some(statement)
 }
 
-/// Returns whether a statement of `script` may commit or create a savepoint before a later one.
-pub(crate) async fn has_early_commit(script: Bytes) -> bool {
-    let find_commit = |script: Bytes| {
-        let mut statements = split_statements(&script);
-        let has_commit = statements.any(|range| {
-            let first_token = Lexer::new(&script[range]).next();
-            first_token.is_some_and(|token| {
+#[derive(Default)]
+pub(crate) struct ScriptShape {
+    pub(crate) has_several_statements: bool,
+    /// A statement may commit or create a savepoint before a later one.
+    pub(crate) has_early_commit: bool,
+}
+
+pub(crate) async fn inspect_script(script: Bytes) -> ScriptShape {
+    let inspect = |script: Bytes| {
+        let (mut statements, mut shape) =
+            (split_statements(&script).peekable(), ScriptShape::default());
+        while let Some(range) = statements.next()
+            && statements.peek().is_some()
+        {
+            shape.has_several_statements = true;
+            shape.has_early_commit |= Lexer::new(&script[range]).next().is_some_and(|token| {
                 ["commit", "end", "savepoint"]
                     .iter()
                     .any(|keyword| token.is_keyword(keyword))
-            })
-        });
-        has_commit && statements.next().is_some()
+            });
+        }
+        shape
     };
-    run_parser(script, find_commit).await
+    run_parser(script, inspect).await
 }
 
 async fn run_parser<T: Send + 'static>(text: Bytes, parse: fn(Bytes) -> T) -> T {

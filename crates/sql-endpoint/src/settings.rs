@@ -148,11 +148,27 @@ impl Settings {
             .0
             .iter()
             .filter(|setting| name.is_none_or(|name| name == setting.name));
-        let calls = Vec::from_iter(settings.map(|setting| {
+        create_select(settings.map(|setting| {
             let (name, value) = (quote_text(&setting.name), quote_text(&setting.value));
             format!("pg_catalog.set_config({name}, {value}, false) IS NULL")
-        }));
-        (!calls.is_empty()).then(|| create_command(format!("SELECT {}", calls.join(", "))))
+        }))
+    }
+
+    /// Returns the statement that fails if code has reset a setting of the handshake.
+    pub(crate) fn create_startup_check(&self) -> Option<SqlStatement> {
+        // Many drivers send an application's name, which only labels a backend.
+        let settings = (self.0.iter()).filter(|setting| {
+            setting.scope == Scope::Startup && setting.name != "application_name"
+        });
+        create_select(settings.filter_map(|setting| {
+            let (name, value) = (
+                quote_text(&setting.name),
+                quote_text(self.get_value(&setting.name)?),
+            );
+            Some(format!(
+                "clonesafe_api.check_startup_setting({name}, {value})"
+            ))
+        }))
     }
 
     /// Writes a ParameterStatus message for each value that differs from the one in `reported`.
@@ -164,6 +180,11 @@ impl Settings {
             }
         }
     }
+}
+
+fn create_select(expressions: impl Iterator<Item = String>) -> Option<SqlStatement> {
+    let list = Vec::from_iter(expressions).join(", ");
+    (!list.is_empty()).then(|| create_command(format!("SELECT {list}")))
 }
 
 pub(crate) fn write_status(output: &mut BytesMut, name: &str, value: &str) {

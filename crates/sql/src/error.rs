@@ -18,6 +18,10 @@ pub enum SqlError {
     Suspended,
     #[error("a statement ended the invocation's transaction, which only the runner may do")]
     EndedByStatement,
+    #[error(
+        "SQL rule 3: deferred triggers are nested over 1,000 deep, or one has run SET CONSTRAINTS ALL IMMEDIATE"
+    )]
+    NestedTriggers,
     #[error("the transaction failed with {0}")]
     Server(ServerError),
     #[error("the transaction could not begin: {0}")]
@@ -48,6 +52,7 @@ impl From<SqlError> for SqlFailure {
             SqlError::NoRole
             | SqlError::Suspended
             | SqlError::PrivilegedRole(_)
+            | SqlError::NestedTriggers
             | SqlError::EndedByStatement => true,
             SqlError::Server(error) => !error.is_transient(),
             _ => false,

@@ -26,6 +26,8 @@ use crate::{BackendPool, SqlError};
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
 /// `clonesafe.guard_commit` raises this with the outcome as its message.
 const REJECTION_CODE: &str = "CS001";
+/// It raises this if it cannot run as the last deferred trigger.
+const GUARD_REFUSAL_CODE: &str = "2D000";
 const LOCK_TIMEOUT_CODE: &str = "55P03";
 const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
@@ -248,6 +250,9 @@ impl Transaction {
                 outcome: error.message,
                 error: error.detail,
             },
+            (_, Some(error)) if error.code == GUARD_REFUSAL_CODE => {
+                CommitVerdict::Failed(SqlError::NestedTriggers)
+            }
             // An error of this severity is never raised after the commit record.
             (_, Some(error)) => CommitVerdict::Failed(SqlError::Server(error)),
             (_, None) => CommitVerdict::Unconfirmed,

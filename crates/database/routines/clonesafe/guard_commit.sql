@@ -18,7 +18,7 @@ DECLARE
 BEGIN
     SELECT cmin::text::bigint INTO queued_command_id FROM clonesafe.commit_guards
     WHERE transaction_id = NEW.transaction_id AND round = greatest(NEW.round, 1);
-    IF NEW.round = 0 AND NOT FOUND OR NEW.round > 16 OR pg_trigger_depth() > 1 THEN
+    IF NEW.round = 0 AND NOT FOUND OR NEW.round > 1002 OR pg_trigger_depth() > 1 THEN
         RAISE invalid_transaction_termination USING
             MESSAGE = 'only the runner can commit an invocation or run all of its deferred triggers',
             HINT = 'SET CONSTRAINTS works with a list of names.';

@@ -3,10 +3,11 @@
 -- PostgreSQL lets only a volatile routine lock rows.
 CREATE OR REPLACE FUNCTION clonesafe_api.classify_code()
 RETURNS TABLE (class text, catalog_id oid, object_id oid, is_trigger_function boolean, can_lock_rows boolean)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-    -- Matches a parse tree that calls set_config or pg_notify, or has a locking clause.
-    tree_pattern CONSTANT text := ':funcid (2078|3036) |:hasForUpdate true';
+    -- One matches a parse tree that calls set_config or pg_notify, or has a locking clause.
+    tree_patterns CONSTANT text[] := ARRAY['%:funcid 2078 %', '%:funcid 3036 %', '%:hasForUpdate true%'];
 BEGIN
     RETURN QUERY
     SELECT clonesafe_api.classify_source(source), code.tableoid, code.oid, is_trigger, can_lock FROM (
@@ -14,8 +15,7 @@ BEGIN
             prorettype = 'trigger'::regtype, provolatile = 'v'
         FROM pg_proc WHERE oid >= 16384 AND CASE
             WHEN pronamespace IN ('clonesafe'::regnamespace::oid, 'clonesafe_api'::regnamespace::oid)
-                OR NOT has_schema_privilege(pronamespace, 'USAGE')
-                OR provolatile <> 'v' AND concat(prosrc, prosqlbody) !~* ('set|notify|' || tree_pattern) THEN false
+                OR NOT has_schema_privilege(pronamespace, 'USAGE') THEN false
             ELSE NOT EXISTS (
                 SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e' OFFSET 0) END
         UNION ALL
@@ -32,7 +32,8 @@ BEGIN
             UNION ALL SELECT tableoid, oid, conbin, conrelid, connamespace FROM pg_constraint
             UNION ALL SELECT tableoid, oid, typdefaultbin, 0::oid, typnamespace FROM pg_type
         ) AS expression (tableoid, oid, tree, relation_id, schema_id)
-        WHERE expression.oid >= 16384 AND CASE WHEN tree::text ~ tree_pattern THEN has_schema_privilege(
+        -- The concatenation decompresses the tree once for all patterns.
+        WHERE expression.oid >= 16384 AND CASE WHEN tree::text || '' LIKE ANY (tree_patterns) THEN has_schema_privilege(
             coalesce(schema_id, (SELECT relnamespace FROM pg_class WHERE pg_class.oid = relation_id)), 'USAGE') END
         OFFSET 0
     ) AS code (tableoid, oid, source, is_trigger, can_lock);

@@ -10,7 +10,7 @@ DECLARE
     local_arguments text := '([^()]|\(([^()]|\(([^()]|\([^()]*\))*\))*\))*,\s*true\s*\)';
 BEGIN
     RETURN CASE
-        WHEN code ~ (command_start || 'set\s+(session\s+)?([\w."%]+\s*(=|to\M|from\M)|(time\s+zone|role|schema|names|xml)\M|'')')
+        WHEN code ~ (command_start || 'set\s+(session\s+)?([\w."%]+\s*(=|to\M|from\M)|(time\s+zone|role|schema|names|xml)\M|[\w."]*'')')
             OR code ~ (command_start || 'reset\s+(([\w."%]+|time\s+zone)\s*([;''$]|$)|'')')
             OR code ~ ('\mset_config"?\s*\((?!' || local_arguments || ')')
             OR code ~ '\mupdate\s[\w\s."]*\mpg_settings\M' THEN 'session'

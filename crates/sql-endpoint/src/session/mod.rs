@@ -41,6 +41,8 @@ pub(crate) struct Session {
     pub(crate) worker: Arc<WorkerState>,
     pub(crate) id: ConnectionId,
     state: BlockState,
+    /// The current simple query has several statements.
+    pub(crate) is_in_script: bool,
     is_read_only: bool,
     settings: Settings,
     levels: Vec<Level>,
@@ -67,6 +69,7 @@ impl Session {
             settings,
             transaction: None,
             is_standalone: false,
+            is_in_script: false,
             reported_settings: Settings::default(),
             held_cursors: Vec::new(),
         }
@@ -125,6 +128,7 @@ impl Session {
         let response = match command {
             Command::Unsupported(message) => Err(GuestError::new(FEATURE_NOT_SUPPORTED, message)),
             Command::Other(_)
+            | Command::BlockOnly(_)
             | Command::SetConfig(..)
             | Command::DeclareHeld(_)
             | Command::UnlockAll
@@ -134,9 +138,17 @@ impl Session {
                 self.run_without_block(vec![statement]).await
             }
             Command::Refused(message) => Err(self.refuse_statement(message).await),
-            Command::Other(kind) => {
+            Command::BlockOnly(_) if self.state == BlockState::Implicit && !self.is_in_script => {
+                let message =
+                    "LOCK TABLE and DECLARE CURSOR can only be used in transaction blocks";
+                Err(GuestError::new("25P01", message))
+            }
+            Command::Other(kind) | Command::BlockOnly(kind) => {
                 self.worker.record_statement(&statement);
-                self.run_in_block(*kind, vec![statement]).await
+                let statements = [statement]
+                    .into_iter()
+                    .chain(self.settings.create_startup_check());
+                self.run_in_block(*kind, statements.collect()).await
             }
             Command::SetConfig(kind, calls) => {
                 self.worker.record_statement(&statement);
@@ -302,8 +314,7 @@ impl Session {
                     transaction.roll_back_to_savepoint(index).await?;
                 }
                 self.levels.truncate(index + 1);
-                let level = &self.levels[index];
-                (self.settings, self.is_read_only) = (level.settings.clone(), level.is_read_only);
+                self.restore_last_level();
                 self.state = BlockState::Explicit;
                 "ROLLBACK"
             }
@@ -328,7 +339,9 @@ impl Session {
                 self.run_reset(statement, name.as_deref()).await?;
                 "RESET"
             }
-            Command::DiscardAll if is_in_block || self.lock_own_block().await?.is_some() => {
+            Command::DiscardAll
+                if is_in_block || self.is_in_script || self.lock_own_block().await?.is_some() =>
+            {
                 let message = "DISCARD ALL cannot run inside a transaction block";
                 return Err(GuestError::new("25001", message));
             }
@@ -370,6 +383,7 @@ impl Session {
 
     /// Handles a Sync message, or the end of a simple query.
     pub(crate) async fn handle_sync(&mut self) -> Result<(), GuestError> {
+        self.is_in_script = false;
         if self.state == BlockState::Implicit {
             return self.end_block(true).await;
         }
@@ -383,10 +397,16 @@ impl Session {
             return drop(self.end_block(false).await);
         }
         self.state = BlockState::Failed;
+        self.restore_last_level();
         // Without a savepoint, nothing of the block can commit.
         if self.levels.len() == 1 {
             self.roll_back_block().await;
         }
+    }
+
+    fn restore_last_level(&mut self) {
+        let level = &self.levels[self.levels.len() - 1];
+        (self.settings, self.is_read_only) = (level.settings.clone(), level.is_read_only);
     }
 
     async fn roll_back_block(&mut self) {

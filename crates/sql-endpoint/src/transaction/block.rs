@@ -4,7 +4,7 @@
 //! its successor begins, and `clonesafe_api.finish_block` refuses it if that cannot replace a `COMMIT`.
 
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::postgres::create_command;
+use clonesafe_protocol::postgres::{REFUSAL_SQLSTATE, create_command};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use tokio::time::Instant;
 
@@ -159,6 +159,7 @@ impl Transaction {
         error: &GuestError,
     ) -> Result<(), GuestError> {
         match find_error_code(&error.0) {
+            Some(REFUSAL_SQLSTATE) => return Err(self.fail_by_command_error(&error.0)),
             Some("34000") if statement.is_continued => {
                 return Err(self.fail_invocation(CLOSED_PORTAL_MESSAGE, true));
             }
