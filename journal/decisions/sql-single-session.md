@@ -46,4 +46,14 @@ local settings whatever code has set them, and `finish_block`, which reads the l
 
 ## Cost
 
-COST
+CPU time of a function's backends for each invocation, from `/proc/PID/schedstat`: one psycopg client, 200 requests in a row, one database member,
+PostgreSQL 15, on a shared 32-core machine with a load average of 90. It includes the commit and its unbatched WAL sync.
+
+| Schema | Invocation | 0.2.0 | Now |
+|---|---|---|---|
+| One table | One insert | 5.0 ms | 2.8 ms |
+| | Three statements in one block | 5.6 ms | 3.4 ms |
+| | Two blocks | 5.4 ms | 4.9 ms |
+| | Six blocks | 7.9 ms | 8.8 ms |
+| 150 tables, each with a view and a trigger | One insert | 10.8 ms | 2.5 ms |
+| | Two blocks | 12.7 ms | 11.1 ms |

@@ -1,6 +1,6 @@
 -- Returns the results of classify_source for all routines and stored expressions in the schemas that the
 -- caller can use, except those of the runner and the routines of extensions. OIDs below 16384 are built in.
--- PostgreSQL lets only a volatile routine lock rows.
+-- PostgreSQL lets only a volatile routine lock rows, and no query calls a procedure.
 CREATE OR REPLACE FUNCTION clonesafe_api.classify_code()
 RETURNS TABLE (class text, catalog_id oid, object_id oid, is_trigger_function boolean, can_lock_rows boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
@@ -12,7 +12,7 @@ BEGIN
     RETURN QUERY
     SELECT clonesafe_api.classify_source(source), code.tableoid, code.oid, is_trigger, can_lock FROM (
         SELECT tableoid, oid, coalesce(pg_get_function_sqlbody(oid), prosrc COLLATE "default"),
-            prorettype = 'trigger'::regtype, provolatile = 'v'
+            prorettype = 'trigger'::regtype, provolatile = 'v' AND prokind <> 'p'
         FROM pg_proc WHERE oid >= 16384 AND CASE
             WHEN pronamespace IN ('clonesafe'::regnamespace::oid, 'clonesafe_api'::regnamespace::oid)
                 OR NOT has_schema_privilege(pronamespace, 'USAGE') THEN false

@@ -70,14 +70,17 @@ impl Transaction {
         &mut self,
         caller: &Caller<'_>,
         kind: StatementKind,
-        statements: Vec<SqlStatement>,
+        mut statements: Vec<SqlStatement>,
     ) -> Result<SqlResponse, GuestError> {
         let mut setup = match self.block {
             Some(_) => Vec::new(),
             None => self.begin_block(caller),
         };
         let statement = statements.first().cloned().unwrap_or_default();
-        self.is_code_checked &= kind < StatementKind::Utility;
+        if kind >= StatementKind::Utility {
+            self.is_code_checked = false;
+            statements.extend(self.create_constraint_check());
+        }
         if kind == StatementKind::AnonymousCode {
             self.pending_commands.push(SqlStatement {
                 binding: encode_text_parameter(&statement.text),
@@ -146,6 +149,12 @@ impl Transaction {
         commands
     }
 
+    /// After `finish_block`, a new constraint starts in the deferred mode. Returns the statement that refuses one.
+    pub(super) fn create_constraint_check(&self) -> Option<SqlStatement> {
+        let text = "SELECT clonesafe_api.check_constraint_names(false)";
+        self.has_several_blocks.then(|| create_command(text))
+    }
+
     fn update_block(&mut self, update: impl FnOnce(&mut Block)) {
         if let Some(block) = &mut self.block {
             block.idle_since = Instant::now();
@@ -200,6 +209,7 @@ impl Transaction {
 
     /// The command is not queued, because a guest can repeat it without bound.
     pub(crate) async fn roll_back_to_savepoint(&mut self, index: usize) -> Result<(), GuestError> {
+        self.pending_commands.extend(self.create_constraint_check());
         self.queue_rollback(index);
         let result = self.send_pending_commands().await;
         self.update_block(|block| block.savepoint_count = index + 1);
@@ -213,6 +223,7 @@ impl Transaction {
     }
 
     pub(crate) fn roll_back_block(&mut self) {
+        self.pending_commands.extend(self.create_constraint_check());
         self.queue_rollback(0);
         self.release_block();
     }

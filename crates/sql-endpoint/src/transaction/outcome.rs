@@ -66,9 +66,7 @@ impl UsedTransaction {
 
 impl Transaction {
     async fn send_end(&mut self, end: End) -> TransactionOutcome {
-        if self.has_several_blocks {
-            self.queue_command("SELECT clonesafe_api.check_constraint_names(false)");
-        }
+        self.pending_commands.extend(self.create_constraint_check());
         let mut failure = self.failure.clone();
         // A function error is final, so the ledger must confirm that the request is not committed.
         let end = match (&failure, end) {
