@@ -5,7 +5,7 @@ A step is [connection, method, arguments...].
 
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 
@@ -35,6 +35,7 @@ ENCODERS: dict[str, Callable[..., bytes]] = {
     ),
     "sync": lambda: encode_message(b"S"),
     "flush": lambda: encode_message(b"H"),
+    "bytes": bytes.fromhex,
     "truncate": lambda step: encode_step(step)[:-1],
 }
 
@@ -57,23 +58,30 @@ class Connection:
     def send(self, *messages: list[Any]) -> None:
         self.socket.sendall(b"".join(map(encode_step, messages)))
 
+    def read_messages(self, last_tag: str) -> Iterator[tuple[bytes, bytes]]:
+        while header := self.reader.read(5):
+            yield header[:1], self.reader.read(int.from_bytes(header[1:], "big") - 4)
+            if header[:1].decode() == last_tag:
+                break
+
+    def read_bytes(self) -> dict[str, str]:
+        messages = [encode_message(tag, body) for tag, body in self.read_messages("Z")]
+        return {"bytes": b"".join(messages).hex()}
+
     def read(self, last_tag: str = "Z") -> str:
         """Returns the first column's values up to a message with `last_tag`, or the SQLSTATE."""
         values = []
-        while header := self.reader.read(5):
-            body = self.reader.read(int.from_bytes(header[1:], "big") - 4)
-            if header[:1] == b"D":
+        for tag, body in self.read_messages(last_tag):
+            if tag == b"D":
                 length = int.from_bytes(body[2:6], "big", signed=True)
                 values.append(body[6 : 6 + length].decode()[:100] if length >= 0 else "NULL")
-            elif header[:1] == b"E":
+            elif tag == b"E":
                 values = ["error " + body.split(b"\0C")[1][:5].decode()]
-            elif header[:1] == b"S":
+            elif tag == b"S":
                 name, value, _ = body.decode().split("\0")
                 self.parameters[name] = value
-            elif header[:1] == b"K":
+            elif tag == b"K":
                 self.cancel_key = body
-            if header[:1].decode() == last_tag:
-                break
         return " ".join(values)
 
     def exchange(self, *messages: list[Any]) -> str:

@@ -54,14 +54,14 @@ fn find_psql() -> PathBuf {
     paths.filter(|path| path.exists()).max().unwrap()
 }
 
-/// Returns the function's directory.
-async fn deploy_rust_function(cluster: &Cluster) -> PathBuf {
+/// Returns the function's directory. `setting` is a line of its manifest.
+pub(super) async fn deploy_rust_function(cluster: &Cluster, setting: &str) -> PathBuf {
     let script = "\u{feff}CREATE TABLE items (name text PRIMARY KEY,\r\n amount integer DEFAULT 7)";
     let directory = cluster.create_directory("sql-rust/migrations");
     fs::write(directory.join("9_items.sql"), script).unwrap();
     fs::write(directory.join("9_items.down.sql"), "DROP TABLE items").unwrap();
     let settings = format!(
-        "include = [{:?}]\n[sql]\nmigrations = 'migrations'\n[[probes]]\npayload = '{{}}'",
+        "{setting}\ninclude = [{:?}]\n[sql]\nmigrations = 'migrations'\n[[probes]]\npayload = '{{}}'",
         find_psql()
     );
     let output = cluster
@@ -86,7 +86,7 @@ async fn run_migration(
 #[tokio::test]
 async fn sqlx_tokio_postgres_and_psql_work_and_bad_migrations_are_refused() {
     let mut cluster = Cluster::start_default().await;
-    let directory = deploy_rust_function(&cluster).await;
+    let directory = deploy_rust_function(&cluster, "").await;
     let invoke = async |request_id, payload: Value| {
         let response = cluster
             .get_client()
@@ -196,7 +196,7 @@ async fn sqlx_tokio_postgres_and_psql_work_and_bad_migrations_are_refused() {
 
 /// Runs two migrations under traffic. Returns the amounts that were read, and the request count.
 async fn migrate_under_traffic(cluster: &Cluster) -> (Vec<f64>, u64) {
-    let directory = deploy_rust_function(cluster).await;
+    let directory = deploy_rust_function(cluster, "").await;
     let (is_finished, request_count) = (AtomicBool::new(false), AtomicU64::new(0));
     let send_requests = async |_| {
         let mut amounts = Vec::new();

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use super::programs::*;
 use super::*;
 
 /// Each tries to commit the item `early`. The connection `prepared` uses the extended protocol.
@@ -85,6 +86,67 @@ async fn function_cannot_commit_early() {
     );
 }
 
+/// Three connections send without waiting for an answer, cancel their statements and close.
+fn generate_concurrent_program(seed: u64) -> Value {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let insert = "INSERT INTO items VALUES (gen_random_uuid())";
+    let texts = [
+        insert,
+        insert,
+        insert,
+        "BEGIN",
+        "COMMIT",
+        "COMMIT AND CHAIN",
+        "ROLLBACK",
+        "ROLLBACK AND CHAIN",
+        "SAVEPOINT clonesafe_0",
+        "RELEASE clonesafe_0",
+        "ROLLBACK TO U&\"clonesafe_0\"",
+        "RELEASE U&\"clonesafe_0\"",
+        "CLOSE ALL",
+        "SELECT pg_sleep(0.01)",
+        "SET CONSTRAINTS ALL IMMEDIATE",
+        "DO $$BEGIN COMMIT; END$$",
+    ];
+    let names = ["a", "b", "c"];
+    let mut steps = Vec::from_iter((0..30).map(|_| {
+        let (name, text) = (random.choice(names), random.choice(texts));
+        match random.u8(..12) {
+            0 => json!([name, "cancel"]),
+            1 => json!([name, "connect"]),
+            2 => json!([name, "sleep", 0.005]),
+            3 => json!([name, "send", ["sync"]]),
+            4..7 => json!([
+                name,
+                "send",
+                ["parse", "", text],
+                ["bind", "", "", [], []],
+                ["execute", "", 0]
+            ]),
+            _ => json!([name, "send", ["query", text]]),
+        }
+    }));
+    steps.extend(names.map(|name| json!([name, "send", ["sync"], ["query", "COMMIT"]])));
+    steps.into()
+}
+
+#[tokio::test]
+async fn pipelined_and_cancelled_statements_of_a_failed_invocation_never_commit() {
+    let mut cluster = start_program_cluster(Cluster::create_builder()).await;
+    for fault_names in [&[][..], &["skip_sql_parsing"]] {
+        if !fault_names.is_empty() {
+            restart_with_faults(&mut cluster, fault_names).await;
+        }
+        for seed in 0..40 {
+            let payload = json!({"steps": generate_concurrent_program(seed), "raises": true});
+            let response = invoke_until_answered(&cluster, PROGRAM_FUNCTION, payload).await;
+            assert!(response.is_function_error(), "seed {seed}: {response:?}");
+            run_program(&cluster, json!([["a", "query", insert_item("next")]])).await;
+            assert_eq!(take_program_items(&cluster).await, ["next"], "seed {seed}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn function_reaches_neither_the_runner_nor_the_next_worker() {
     let mut cluster = start_cluster(Cluster::create_builder()).await;
@@ -105,7 +167,7 @@ async fn function_reaches_neither_the_runner_nor_the_next_worker() {
     assert_eq!(take_items(&cluster).await, [""; 0]);
     assert_eq!(
         list_inherited_state(&cluster).await,
-        ["table", "statement", "lock", "channel", "seed"]
+        ["setting", "table", "statement", "lock", "channel", "seed"]
     );
 }
 
@@ -296,11 +358,12 @@ async fn list_inherited_state(cluster: &Cluster) -> Vec<&'static str> {
             "SELECT first = random() FROM (SELECT random() AS first, setseed(0.5) OFFSET 0) AS drawn",
         ),
     ];
-    let mut steps = Vec::from(checks.map(|(_, query)| query));
-    steps.push("SELECT pg_backend_pid()");
+    // An inherited table or lock would fail a second block.
+    let subqueries = checks.map(|(_, query)| format!("({query})")).join(", ");
+    let query = format!("SELECT json_build_array({subqueries}, pg_backend_pid())");
     crate::harness::wait_for_value("two invocations use one backend", async || {
         let pid = run_steps(cluster, json!([leave_state])).await[0].take();
-        let results = run_steps(cluster, json!(steps)).await;
+        let results = run_steps(cluster, json!([query])).await[0].take();
         let found = (0..checks.len()).filter(|index| results[index] != false);
         (results[checks.len()] == pid).then(|| found.map(|index| checks[index].0).collect())
     })

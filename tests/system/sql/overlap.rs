@@ -6,8 +6,8 @@ use super::*;
 const ROW_LOCK: &str = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
 
 /// Sends `statement` while the block of `lock` is open, and then has that block change the balance
-/// to 7. Returns the balance that the second connection reads right after `statement`.
-async fn read_balance_after(
+/// to 7. Returns the result of `statement`.
+async fn run_after_lock(
     cluster: &Cluster,
     earlier_statement: &str,
     lock: &str,
@@ -19,14 +19,7 @@ async fn read_balance_after(
         ["a", "query", "UPDATE accounts SET balance = 100"],
         ["b", "query", earlier_statement],
         ["a", "query", format!("BEGIN; {lock}")],
-        [
-            "b",
-            "send",
-            [
-                "query",
-                format!("{statement}; SELECT 'balance ' || get_balance(1)")
-            ]
-        ],
+        ["b", "send", ["query", statement]],
         ["a", "sleep", 0.3],
         [
             "a",
@@ -36,7 +29,18 @@ async fn read_balance_after(
         ["b", "read"],
     ]);
     let results = run_program(cluster, steps).await;
-    let result = results[8].as_str().unwrap();
+    results[8].as_str().unwrap().to_owned()
+}
+
+/// Returns the balance that the second connection reads right after `statement`.
+async fn read_balance_after(
+    cluster: &Cluster,
+    earlier_statement: &str,
+    lock: &str,
+    statement: &str,
+) -> String {
+    let query = format!("{statement}; SELECT 'balance ' || get_balance(1)");
+    let result = run_after_lock(cluster, earlier_statement, lock, &query).await;
     result.rsplit("balance ").next().unwrap().to_owned()
 }
 
@@ -44,6 +48,7 @@ async fn read_balance_after(
 async fn statement_waits_for_the_lock_of_another_connection() {
     let mut cluster = start_program_cluster(Cluster::create_builder()).await;
     let advisory_lock = "SELECT pg_advisory_xact_lock(5)";
+    let update = "UPDATE accounts SET balance = 0 WHERE id = 1";
     for (lock, statement) in [
         (ROW_LOCK, ROW_LOCK),
         (
@@ -89,6 +94,13 @@ async fn statement_waits_for_the_lock_of_another_connection() {
             "SELECT FROM wallets WHERE id = 2 FOR UPDATE",
             "BEGIN; DELETE FROM wallets WHERE id = 1; ROLLBACK",
         ),
+        (
+            ROW_LOCK,
+            "BEGIN; DECLARE rows CURSOR FOR SELECT add_amount(1, 0); FETCH rows; COMMIT",
+        ),
+        (update, "SELECT sum(balance) FROM accounts"),
+        (update, "SELECT count(*) FROM accounts WHERE balance > 0"),
+        (update, "INSERT INTO audits (note) VALUES (get_balance(1))"),
     ] {
         // A row that an earlier block has locked shows no trace of a second lock.
         for earlier_statement in ["", ROW_LOCK] {
@@ -97,133 +109,26 @@ async fn statement_waits_for_the_lock_of_another_connection() {
         }
     }
 
-    restart_with_faults(&mut cluster, &["skip_overlap_check"]).await;
+    restart_with_faults(&mut cluster, &["skip_sql_yield_check"]).await;
     wait_until("the negative control reads the old balance", async || {
         read_balance_after(&cluster, "", ROW_LOCK, ROW_LOCK).await == "100"
     })
     .await;
 }
 
-/// These waits are bounded. The fault removes the bound, which a slow machine could exceed.
-#[tokio::test]
-async fn fetch_and_query_wait_for_the_block_of_another_connection() {
-    let builder = Cluster::create_builder().inject_faults(&["extend_sql_grace_period"]);
-    let cluster = start_program_cluster(builder).await;
-    for (lock, statement) in [
-        (
-            ROW_LOCK,
-            "BEGIN; DECLARE rows CURSOR FOR SELECT add_amount(1, 0); FETCH rows; COMMIT",
-        ),
-        (
-            "UPDATE accounts SET balance = 0 WHERE id = 1",
-            "SELECT sum(balance) FROM accounts",
-        ),
-        (
-            "UPDATE accounts SET balance = 0 WHERE id = 1",
-            "SELECT count(*) FROM accounts WHERE balance > 0",
-        ),
-        (
-            "UPDATE accounts SET balance = 0 WHERE id = 1",
-            "INSERT INTO audits (note) VALUES (get_balance(1))",
-        ),
-    ] {
-        let balance = read_balance_after(&cluster, "", lock, statement).await;
-        assert_eq!(balance, "7", "{statement} did not wait for {lock}");
-    }
-}
-
 #[tokio::test]
 async fn deferred_trigger_waits_for_the_lock_of_another_connection() {
-    let builder = Cluster::create_builder().inject_faults(&["extend_sql_grace_period"]);
-    let cluster = start_program_cluster(builder).await;
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
     for lock in [
         ROW_LOCK,
         "UPDATE accounts SET balance = balance WHERE id = 1",
         "SELECT add_amount(1, 0)",
         "SELECT pg_advisory_xact_lock(8)",
     ] {
-        let balance = read_balance_after(
-            &cluster,
-            "",
-            lock,
-            "INSERT INTO deposits VALUES (50); COMMIT",
-        )
-        .await;
-        assert_eq!(balance, "57", "the deposit did not wait for {lock}");
-    }
-}
-
-#[tokio::test]
-async fn dependence_on_an_open_block_of_the_same_thread_commits_nothing() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let insert = insert_item("a");
-    let (temporary_table, posting) = (
-        "CREATE TEMP TABLE IF NOT EXISTS batch ()",
-        "INSERT INTO postings DEFAULT VALUES",
-    );
-    for (first, second, expected_message) in [
-        (
-            ROW_LOCK,
-            "BEGIN; DECLARE rows CURSOR FOR TABLE accounts FOR UPDATE; FETCH 2 FROM rows",
-            "a cursor that locks",
-        ),
-        (
-            format!("{temporary_table}; COMMIT").as_str(),
-            temporary_table,
-            "temporary table with one name",
-        ),
-        (
-            posting,
-            &format!("BEGIN; {posting}; COMMIT; TABLE audits"),
-            "deferred trigger that writes",
-        ),
-        (
-            "SELECT pg_try_advisory_xact_lock(5)",
-            "SELECT pg_try_advisory_xact_lock(5)",
-            "end that block first",
-        ),
-        (
-            &insert,
-            &insert,
-            "failed because of a write that another connection then rolled back",
-        ),
-        (
-            "DELETE FROM accounts",
-            "UPDATE accounts SET balance = 0",
-            "do not overlap",
-        ),
-    ] {
-        let steps = json!([
-            ["a", "connect"],
-            ["b", "connect"],
-            ["b", "query", insert_item("b")],
-            ["a", "query", format!("BEGIN; {first}")],
-            ["b", "query", second],
-            ["a", "query", "ROLLBACK"],
-        ]);
-        assert_program_fails(&cluster, steps, expected_message).await;
-        let items = take_program_items(&cluster).await;
-        assert!(items.is_empty(), "a failed request has committed {items:?}");
-    }
-    let steps = json!([
-        ["a", "query", "BEGIN"],
-        ["b", "query", "NOTIFY events"],
-        ["a", "query", "ROLLBACK"]
-    ]);
-    run_program(&cluster, steps).await;
-    for notification in ["NOTIFY events", "SELECT send_event()"] {
-        let steps = json!([
-            ["a", "query", "BEGIN; SELECT 1"],
-            ["b", "query", notification],
-            ["a", "query", "ROLLBACK"]
-        ]);
-        run_program(&cluster, steps).await;
-        let steps = json!([
-            ["a", "query", format!("BEGIN; {insert}")],
-            ["b", "query", notification],
-            ["a", "query", "ROLLBACK"]
-        ]);
-        assert_program_fails(&cluster, steps, "do not overlap").await;
+        run_after_lock(&cluster, "", lock, "INSERT INTO deposits VALUES (50)").await;
+        let query = "SELECT balance::bigint FROM fn_sql_programs.accounts WHERE id = 1";
+        let balance = cluster.query_count(query).await;
+        assert_eq!(balance, 57, "the deposit did not wait for {lock}");
     }
 }
 
@@ -245,28 +150,19 @@ async fn lastval_is_not_that_of_another_connection_in_autocommit() {
 }
 
 #[tokio::test]
-async fn connection_sees_nothing_of_a_closed_one_and_no_sequence_value_of_another() {
+async fn connection_sees_nothing_of_a_closed_one() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     // The endpoint processes these messages before it finds the end of the connection.
     let padding = Vec::from_iter(std::iter::repeat_n(json!(["parse", "", "SELECT 1"]), 2000));
     let send_padding = [vec![json!("a"), json!("send")], padding].concat();
     let steps = json!([
         ["b", "connect"],
-        ["a", "query", "CREATE TEMP TABLE items (name text)"],
-        ["a", "query", "BEGIN; UPDATE accounts SET balance = 0"],
+        ["a", "query", "BEGIN; CREATE TEMP TABLE items (name text)"],
+        ["a", "query", "UPDATE accounts SET balance = 0"],
         send_padding,
         ["a", "close"],
         ["b", "query", "SELECT balance FROM accounts WHERE id = 1"],
         ["b", "query", insert_item("b")],
-        ["b", "query", "BEGIN; INSERT INTO audits DEFAULT VALUES"],
-        [
-            "c",
-            "query",
-            "BEGIN; INSERT INTO audits DEFAULT VALUES; SELECT lastval()"
-        ],
-        ["b", "query", "SAVEPOINT s; SELECT lastval()"],
-        ["b", "query", "ROLLBACK TO s; COMMIT"],
-        ["c", "query", "COMMIT"],
     ]);
     let results = run_program(&cluster, steps).await;
     assert_eq!(results[5], "100", "an abandoned write was read");
@@ -274,11 +170,6 @@ async fn connection_sees_nothing_of_a_closed_one_and_no_sequence_value_of_anothe
         take_program_items(&cluster).await,
         ["b"],
         "a temporary table has outlived its connection"
-    );
-    assert_eq!(
-        [&results[8], &results[9]],
-        ["2", "error 55000"],
-        "lastval is another connection's"
     );
 }
 
@@ -298,29 +189,20 @@ async fn deadlock_on_the_lock_of_a_committed_block_is_not_answered_by_the_handle
 }
 
 #[tokio::test]
-async fn query_skips_no_committed_row() {
+async fn unnamed_portal_cannot_be_fetched_after_its_block_has_yielded() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let script = "SET ROLE fn_sql_programs;
-        CREATE FUNCTION add_item() RETURNS text LANGUAGE plpgsql AS $$BEGIN
-            INSERT INTO items VALUES ('b'); RETURN ''; EXCEPTION WHEN unique_violation THEN RETURN ''; END$$;
-        ALTER TABLE audits ALTER note SET DEFAULT add_item()";
-    execute_script(&cluster, script).await;
+    let fetch = json!(["execute", "", 1]);
     let steps = json!([
-        ["a", "query", format!("BEGIN; {}", insert_item("a"))],
-        ["b", "query", "INSERT INTO audits DEFAULT VALUES"],
-        ["b", "query", "SELECT name FROM items"],
-        ["a", "query", "COMMIT"],
+        ["a", "query", "BEGIN"],
+        [
+            "a",
+            "exchange",
+            ["parse", "", "TABLE accounts"],
+            ["bind", "", "", [], []],
+            fetch
+        ],
+        ["b", "query", insert_item("b")],
+        ["a", "exchange", fetch],
     ]);
-    assert_program_fails(&cluster, steps, "end that block first").await;
-
-    let script =
-        "SET ROLE fn_sql_programs; ALTER TABLE audits ALTER note SET DEFAULT add_amount(1, 1)";
-    execute_script(&cluster, script).await;
-    let steps = json!([
-        ["a", "query", "BEGIN; INSERT INTO accounts VALUES (10, 0)"],
-        ["a", "query", "INSERT INTO audits DEFAULT VALUES"],
-        ["b", "query", "SELECT id FROM accounts WHERE id = 1"],
-        ["a", "query", "COMMIT"],
-    ]);
-    assert_program_fails(&cluster, steps, "end that block first").await;
+    assert_program_fails(&cluster, steps, "SQL rule 2: a portal was fetched").await;
 }

@@ -3,12 +3,78 @@
 use super::*;
 
 pub(super) const PROGRAM_FUNCTION: &str = "sql-programs";
+pub(super) const PROGRAM_DIRECTORY: &str = "tests/functions/sql-programs";
+/// Without volatile routines and locking views, a block yields the session even after earlier writes.
+pub(super) const STABLE_ROUTINES_SQL: &str =
+    "DROP VIEW locked_accounts; DROP TRIGGER booked ON deposits;
+    DROP FUNCTION add_amount, stage_amount, lock_keys, set_port, get_fee, run_text, open_cursor,
+        take_lock, release_lock CASCADE";
+/// With this routine, no block yields the session.
+pub(super) const LOCAL_ROUTINES_SQL: &str =
+    "CREATE FUNCTION set_local_context(key text, value text)
+    RETURNS text LANGUAGE sql RETURN set_config('app.' || key, value, 't')";
+pub(super) const SESSION_ROUTINES_SQL: &str =
+    include_str!("../../functions/sql-programs/session_routines.sql");
+
+/// The rule that a failed invocation has broken.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) enum Refusal {
+    IdleBlock,
+    TemporaryObject,
+    SessionLock,
+    HoldableCursor,
+    DeferrableTrigger,
+    DeferredViolation,
+    UnnamedConstraint,
+    SessionSetting,
+    ComputedSetting,
+    ResetSetting,
+}
+
+pub(super) const IDLE_BLOCK_MESSAGE: &str = "SQL rule 2: a connection has waited";
+
+impl Refusal {
+    pub fn find_refusal(response: &Response) -> Option<Self> {
+        let messages = [
+            (Self::IdleBlock, IDLE_BLOCK_MESSAGE),
+            (
+                Self::TemporaryObject,
+                "SQL rule 3: a block has left a temporary object",
+            ),
+            (
+                Self::SessionLock,
+                "SQL rule 3: a block has left a session lock",
+            ),
+            (
+                Self::HoldableCursor,
+                "SQL rule 3: a block has left a WITH HOLD cursor",
+            ),
+            (
+                Self::DeferrableTrigger,
+                "SQL rule 3: a block has written a table with a deferrable trigger",
+            ),
+            (Self::DeferredViolation, "failed with SQLSTATE 23"),
+            (
+                Self::SessionSetting,
+                "SQL rule 4: a routine can change a session setting",
+            ),
+            (
+                Self::UnnamedConstraint,
+                "SQL rule 3: a deferrable constraint cannot be named",
+            ),
+            (Self::ResetSetting, "SQL rule 4: a routine has reset"),
+            (Self::ComputedSetting, "SQL rule 4: set_config needs"),
+        ];
+        let is_refused = response.parse_json()["errorType"] == "Function.SqlTransactionFailed";
+        let mut messages = messages.into_iter();
+        let entry = messages.find(|(_, message)| is_refused && response.body.contains(message));
+        entry.map(|(refusal, _)| refusal)
+    }
+}
 
 pub(super) async fn start_program_cluster(builder: ClusterBuilder) -> Cluster {
     let cluster = builder.start_cluster().await;
-    cluster
-        .deploy_directory("tests/functions/sql-programs", &[])
-        .await;
+    cluster.deploy_directory(PROGRAM_DIRECTORY, &[]).await;
     cluster
 }
 
@@ -27,12 +93,15 @@ pub(super) async fn run_program(cluster: &Cluster, steps: Value) -> Value {
 }
 
 pub(super) async fn assert_program_fails(cluster: &Cluster, steps: Value, expected_message: &str) {
+    let request_count = cluster.count_committed_requests().await;
     let response = invoke_program(cluster, &steps).await;
     assert!(
         response.parse_json()["errorType"] == "Function.SqlTransactionFailed"
             && response.body.contains(expected_message),
         "the program did not fail with {expected_message:?}: {steps}: {response:?}"
     );
+    assert_eq!(cluster.count_committed_requests().await, request_count);
+    assert_eq!(take_program_items(cluster).await, [""; 0], "{steps}");
 }
 
 /// Deletes the committed items, and returns their names in order.

@@ -91,8 +91,8 @@ async fn settings_last_as_on_a_server_and_are_reported() {
 async fn open_block_that_has_only_read_continues_in_the_next_invocation() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let first = json!([
-        [["a", "query", format!("BEGIN; {}", insert_item("a"))], ""],
         [["b", "query", "BEGIN; SELECT get_balance(1)"], "100"],
+        [["a", "query", format!("BEGIN; {}", insert_item("a"))], ""],
         [["a", "query", "COMMIT"], ""],
     ]);
     assert_invocations(
@@ -251,48 +251,23 @@ async fn deferred_trigger_refuses_a_commit_by_the_settings_of_its_block() {
     let claims = "INSERT INTO claims VALUES ('a'), ('a')";
     for (block, last_statement, expected_message) in [
         (block, "", "SQLSTATE 23514"),
-        (block, "SELECT 1", "SQLSTATE 23514"),
-        (block, &correction, "SQLSTATE 23514"),
+        (block, "SELECT 1", "deferrable trigger"),
+        (block, &correction, "deferrable trigger"),
         (claims, "DELETE FROM claims", "SQLSTATE 23505"),
     ] {
         let steps = json!([["a", "query", block], ["b", "query", last_statement]]);
         assert_program_fails(&cluster, steps, expected_message).await;
     }
-    let posting = "BEGIN; INSERT INTO postings DEFAULT VALUES";
-    let steps = json!([
-        ["a", "query", format!("SET app.tenant = 'x'; {posting}")],
-        ["b", "query", format!("SET app.tenant = 'y'; {posting}")],
-        ["a", "query", "COMMIT"],
-        ["b", "query", "COMMIT"],
-    ]);
-    assert_program_fails(&cluster, steps, "have left deferred triggers").await;
 }
 
 #[tokio::test]
-async fn session_lock_that_a_routine_keeps_is_refused() {
+async fn session_lock_of_the_last_block_ends_with_the_invocation() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let script = "SET ROLE fn_sql_programs;
-        CREATE FUNCTION take_lock() RETURNS boolean LANGUAGE sql AS 'SELECT pg_try_advisory_lock(-5)';
-        CREATE FUNCTION test_lock() RETURNS boolean LANGUAGE sql AS 'SELECT take_lock(); SELECT pg_advisory_unlock(-5)'";
-    execute_script(&cluster, script).await;
-    let pairs = json!([
-        [["a", "query", "SELECT take_lock()"], "error 0A000"],
-        [
-            [
-                "a",
-                "query",
-                "DO $$BEGIN PERFORM pg_advisory_lock_shared(1); END$$"
-            ],
-            "error 0A000"
-        ],
-        [
-            [
-                "a",
-                "query",
-                "SELECT pg_try_advisory_xact_lock(-5); SELECT test_lock()"
-            ],
-            "t t"
-        ],
-    ]);
-    assert_invocations(&cluster, &[pairs]).await;
+    let results = run_program(&cluster, json!([["a", "query", "SELECT take_lock(5)"]])).await;
+    assert_eq!(results, json!(["t"]));
+    let query = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 5";
+    wait_until("the lock is released", async || {
+        cluster.query_count(query).await == 0
+    })
+    .await;
 }

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use super::programs::IDLE_BLOCK_MESSAGE;
 use super::*;
 
 const INSERTED: &str = "INSERT 0 1";
@@ -28,23 +29,12 @@ async fn assert_transaction_fails(cluster: &Cluster, steps: Value, expected_mess
 
 #[tokio::test]
 async fn blocks_settings_and_errors_behave_as_on_a_server() {
-    let mut cluster = start_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster(Cluster::create_builder()).await;
     check_blocks(&cluster).await;
     check_overlapping_blocks(&cluster).await;
     check_settings(&cluster).await;
     check_refusals_and_limits(&cluster).await;
     check_invocation_boundaries(&cluster).await;
-
-    // Without the check, the rollback silently removes a row whose insert has succeeded.
-    restart_with_faults(&mut cluster, &["ignore_foreign_writes"]).await;
-    run_steps(&cluster, create_conflicting_rollback()).await;
-    assert_eq!(take_items(&cluster).await, [""; 0]);
-    let results = run_steps(
-        &cluster,
-        create_unlocking_rollback(OTHER_LOCK, ADVISORY_LOCK),
-    )
-    .await;
-    assert_eq!(results[3], 0);
 }
 
 async fn check_blocks(cluster: &Cluster) {
@@ -63,7 +53,6 @@ async fn check_blocks(cluster: &Cluster) {
         [insert_item("undone"), INSERTED],
         [insert_item("b"), "error 23505"],
         ["SELECT 1", "error 25P02"],
-        [["b", "SELECT count(*) FROM items"], 1],
         ["ROLLBACK TO first", "ROLLBACK"],
         [insert_item("c"), INSERTED],
         ["RELEASE first", "RELEASE"],
@@ -114,28 +103,9 @@ fn create_unlocking_rollback(first_statement: &str, lock: &str) -> Value {
 }
 
 async fn check_overlapping_blocks(cluster: &Cluster) {
-    let pairs = json!([
-        ["BEGIN", "BEGIN"],
-        [insert_item("a"), INSERTED],
-        [["b", "BEGIN"], "BEGIN"],
-        [["b", insert_item("b")], INSERTED],
-        [insert_item("c"), INSERTED],
-        ["COMMIT", "COMMIT"],
-        [["b", "COMMIT"], "COMMIT"],
-        // Another connection's reads, failed writes and rolled-back writes prevent no rollback.
-        [format!("BEGIN; {}", insert_item("undone")), INSERTED],
-        [["b", "SELECT count(*) FROM items"], 3],
-        [["b", insert_item("a")], "error 23505"],
-        [
-            ["b", format!("BEGIN; {}; ROLLBACK", insert_item("other"))],
-            "ROLLBACK"
-        ],
-        ["ROLLBACK", "ROLLBACK"],
-    ]);
-    assert_steps(cluster, pairs, &["a", "b", "c"]).await;
-    assert_transaction_fails(cluster, create_conflicting_rollback(), "do not overlap").await;
+    assert_transaction_fails(cluster, create_conflicting_rollback(), IDLE_BLOCK_MESSAGE).await;
     let steps = create_unlocking_rollback(OTHER_LOCK, ADVISORY_LOCK);
-    assert_transaction_fails(cluster, steps, "do not overlap").await;
+    assert_transaction_fails(cluster, steps, IDLE_BLOCK_MESSAGE).await;
     for lock in [ADVISORY_LOCK, "LOCK items IN SHARE MODE"] {
         let results = run_steps(cluster, create_unlocking_rollback("SELECT 1", lock)).await;
         assert_eq!(results[3], 1, "a reader's rollback has released {lock}");
@@ -174,13 +144,17 @@ async fn check_refusals_and_limits(cluster: &Cluster) {
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "PREPARE TRANSACTION 'name'",
         "PREPARE name AS SELECT 1",
-        "DECLARE name CURSOR WITH HOLD FOR SELECT 1",
         "COPY items FROM STDIN",
         "SET ROLE clonesafe",
     ];
     let mut pairs = Vec::from(unsupported.map(|text| json!([text, "error 0A000"])));
     let large_rows = "SELECT repeat('x', 1 << 20) FROM generate_series(1, 17)";
     pairs.extend([
+        json!([
+            "BEGIN; DECLARE name CURSOR WITH HOLD FOR SELECT 1",
+            "error 0A000"
+        ]),
+        json!(["ROLLBACK", "ROLLBACK"]),
         json!(["SET CONSTRAINTS ALL IMMEDIATE", "error 2D000"]),
         json!([large_rows, "error 54000"]),
         json!([

@@ -10,6 +10,9 @@ CREATE TABLE executions (
 CREATE TABLE counters (counter_index integer PRIMARY KEY, value bigint NOT NULL);
 INSERT INTO counters SELECT generate_series(0, 3), 0;
 
+-- Only an invocation's last block may write a table with a deferred trigger.
+CREATE TABLE last_blocks (execution_id text NOT NULL);
+
 -- Writes the last row of an execution during its COMMIT, just before the fence.
 CREATE FUNCTION insert_last_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
@@ -17,6 +20,6 @@ BEGIN
     RETURN NULL;
 END $$;
 
-CREATE CONSTRAINT TRIGGER insert_last_row AFTER INSERT ON executions
-DEFERRABLE INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.row_index = 0)
+CREATE CONSTRAINT TRIGGER insert_last_row AFTER INSERT ON last_blocks
+DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
 EXECUTE FUNCTION insert_last_row();

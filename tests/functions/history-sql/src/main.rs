@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use tokio_postgres::NoTls;
 
 const INSERT_SQL: &str = "INSERT INTO executions VALUES ($1, $2)";
+const LAST_BLOCK_SQL: &str = "INSERT INTO last_blocks VALUES ($1)";
 const INCREMENT_SQL: &str =
     "UPDATE counters SET value = value + 1 WHERE counter_index = $1 RETURNING value";
 const MAX_DELAY_MS: u64 = 250;
@@ -28,6 +29,7 @@ async fn write_rows(pool: &Pool, report: &mut Report) -> Result<(), Error> {
 
     let block = second_client.transaction().await?;
     block.execute(INSERT_SQL, &[&report.id, &1]).await?;
+    block.execute(LAST_BLOCK_SQL, &[&report.id]).await?;
     if fastrand::u8(..3) == 0 {
         let counter_index = fastrand::i32(0..4);
         let row = block.query_one(INCREMENT_SQL, &[&counter_index]).await?;

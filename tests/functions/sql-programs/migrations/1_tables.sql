@@ -5,13 +5,17 @@ INSERT INTO accounts SELECT generate_series(1, 9), 100;
 CREATE TABLE postings (id serial, amount integer, tenant text);
 CREATE TABLE audits (id serial, note text);
 
+-- A custom setting is NULL on a new backend, and empty once it has been reset.
+CREATE FUNCTION get_tenant() RETURNS text STABLE LANGUAGE sql
+RETURN nullif(current_setting('app.tenant', true), '');
+
 -- Postings must sum to 0, and each leaves the tenant setting of its COMMIT in the audits.
-CREATE FUNCTION check_postings() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION check_postings() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 BEGIN
-    IF (SELECT sum(amount) FROM postings WHERE tenant = current_setting('app.tenant', true)) <> 0 THEN
-        RAISE check_violation;
+    IF (SELECT sum(amount) FROM postings WHERE tenant = get_tenant()) <> 0 THEN
+        RAISE check_violation USING CONSTRAINT = 'deferrable_balance';
     END IF;
-    INSERT INTO audits (note) VALUES (current_setting('app.tenant', true));
+    INSERT INTO audits (note) VALUES (get_tenant());
     RETURN NULL;
 END $$;
 CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON postings
@@ -21,12 +25,8 @@ CREATE FUNCTION add_amount(account_id integer, amount integer) RETURNS integer L
     UPDATE accounts SET balance = balance + amount WHERE id = account_id RETURNING balance;
 $$;
 
-CREATE FUNCTION get_balance(account_id integer) RETURNS integer LANGUAGE sql AS $$
+CREATE FUNCTION get_balance(account_id integer) RETURNS integer STABLE LANGUAGE sql AS $$
     SELECT balance FROM accounts WHERE id = account_id;
-$$;
-
-CREATE FUNCTION set_tenant(tenant text) RETURNS text LANGUAGE sql AS $$
-    SELECT set_config('app.tenant', tenant, false);
 $$;
 
 CREATE FUNCTION stage_amount(amount integer) RETURNS bigint LANGUAGE plpgsql AS $$
@@ -34,14 +34,6 @@ BEGIN
     CREATE TEMPORARY TABLE IF NOT EXISTS staged (value integer) ON COMMIT DROP;
     INSERT INTO staged VALUES (amount);
     RETURN (SELECT sum(value) FROM staged);
-END $$;
-
-CREATE FUNCTION ensure_tenant() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    IF coalesce(current_setting('app.tenant', true), '') = '' THEN
-        PERFORM set_tenant('default');
-    END IF;
-    SET LOCAL lock_timeout = '77s';
 END $$;
 
 CREATE FUNCTION lock_keys(first bigint, second bigint) RETURNS void LANGUAGE sql AS $$
@@ -61,7 +53,7 @@ CREATE VIEW locked_accounts AS SELECT FROM accounts FOR UPDATE;
 
 -- A deposit is added to the first account at COMMIT.
 CREATE TABLE deposits (amount integer);
-CREATE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock(8), add_amount(1, NEW.amount);
     RETURN NULL;
@@ -69,7 +61,11 @@ END $$;
 CREATE CONSTRAINT TRIGGER booked AFTER INSERT ON deposits
 INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book_deposit();
 
-CREATE TABLE claims (name text UNIQUE INITIALLY DEFERRED);
+CREATE TABLE claims (name text CONSTRAINT deferrable_claim UNIQUE INITIALLY DEFERRED);
+CREATE TABLE orders (id integer PRIMARY KEY);
+CREATE TABLE order_lines (order_id integer CONSTRAINT deferrable_order REFERENCES orders INITIALLY DEFERRED);
+CREATE TABLE seats (number integer CONSTRAINT deferrable_seat UNIQUE DEFERRABLE);
+INSERT INTO seats VALUES (1), (2);
 
 CREATE TABLE servers (id integer PRIMARY KEY, port integer, changed_at timestamptz);
 INSERT INTO servers SELECT generate_series(1, 3);
@@ -85,33 +81,8 @@ BEGIN
     EXECUTE 'UPDATE ' || table_name || ' SET port = 443';
 END $$;
 
-CREATE FUNCTION set_context(key text, value text, is_local boolean) RETURNS text LANGUAGE sql AS $$
-    SELECT set_config('app.' || key, value, is_local);
-$$;
-
--- Neither of these two lets its calls be observed.
-CREATE FUNCTION set_local_context(key text, value text) RETURNS text LANGUAGE sql
-RETURN set_config('app.' || key, value, 't');
-CREATE FUNCTION set_scoped_tenant(tenant text, is_local boolean) RETURNS text LANGUAGE sql
-RETURN set_config('app.tenant', tenant, is_local);
-
-CREATE FUNCTION reset_tenant() RETURNS void LANGUAGE plpgsql AS $$BEGIN RESET app.tenant; END $$;
-
-CREATE TABLE logins (tenant text, is_local boolean);
-CREATE FUNCTION apply_login() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM set_context('tenant', NEW.tenant, NEW.is_local);
-    RETURN NULL;
-END $$;
-CREATE TRIGGER login AFTER INSERT ON logins FOR EACH ROW EXECUTE FUNCTION apply_login();
-
-CREATE FUNCTION send_event() RETURNS void LANGUAGE sql AS 'NOTIFY events';
-
 -- No statement's text shows this write.
 CREATE OPERATOR ### (LEFTARG = integer, RIGHTARG = integer, FUNCTION = add_amount);
-
-CREATE FUNCTION set_session_context(key text, value text) RETURNS text LANGUAGE sql
-RETURN set_config('app.' || key, value, false);
 
 CREATE FUNCTION get_fee() RETURNS integer LANGUAGE plpgsql AS $$
 BEGIN
@@ -121,3 +92,16 @@ END $$;
 
 CREATE TABLE cards (id integer PRIMARY KEY, credit integer, is_empty boolean GENERATED ALWAYS AS (credit = 0) STORED);
 INSERT INTO cards VALUES (1, 100);
+
+CREATE FUNCTION run_text(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE command; END$$;
+
+CREATE FUNCTION open_cursor(name refcursor) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    OPEN name FOR SELECT balance FROM accounts ORDER BY id;
+END $$;
+
+-- Copies of this schema share the server's advisory locks.
+CREATE FUNCTION get_lock_key(number integer) RETURNS bigint STABLE LANGUAGE sql
+RETURN hashtext(current_schema)::bigint * 10 + number;
+CREATE FUNCTION take_lock(key bigint) RETURNS boolean LANGUAGE sql AS 'SELECT pg_try_advisory_lock(key)';
+CREATE FUNCTION release_lock(key bigint) RETURNS boolean LANGUAGE sql AS 'SELECT pg_advisory_unlock(key)';

@@ -1,5 +1,7 @@
 //! Uses the SQL endpoint through sqlx, tokio-postgres and psql. The payload's `action` selects one.
 
+mod pools;
+
 use std::process::Command;
 
 use clonesafe_sdk::{Context, Error, Function};
@@ -12,6 +14,7 @@ const INSERT_SQL: &str = "INSERT INTO items VALUES ($1) RETURNING *";
 
 struct Drivers {
     pool: PgPool,
+    default_pools: pools::Pools,
     /// A connection and its prepared statement, first the image's and then the worker's own.
     prepared: (Client, Statement),
 }
@@ -32,7 +35,12 @@ async fn open_drivers() -> Result<Drivers, Error> {
         .await?;
     sqlx::query("SELECT * FROM items").execute(&pool).await?;
     let prepared = prepare_insert().await?;
-    Ok(Drivers { pool, prepared })
+    let default_pools = pools::Pools::open_pools(&url).await?;
+    Ok(Drivers {
+        pool,
+        default_pools,
+        prepared,
+    })
 }
 
 async fn prepare_insert() -> Result<(Client, Statement), Error> {
@@ -49,7 +57,17 @@ async fn run_action(
     context: &Context,
 ) -> Result<Value, Error> {
     let name = context.request_id.as_str();
+    let (pools, driver) = (
+        &drivers.default_pools,
+        payload["driver"].as_str().unwrap_or(""),
+    );
     match payload["action"].as_str() {
+        Some("pay") => Ok(pools.insert_items(driver).await?.into()),
+        Some("nest") => Ok(pools
+            .insert_item(driver, name.to_owned(), true)
+            .await
+            .is_ok()
+            .into()),
         Some("sqlx") => use_sqlx(&drivers.pool, name).await,
         Some("portal") => read_in_parts().await,
         Some("psql") => {

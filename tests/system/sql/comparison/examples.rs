@@ -1,0 +1,284 @@
+//! Programs at the boundary of each rule.
+
+use super::*;
+
+const ACCEPTED_PROGRAMS: &[&str] = &[
+    // A block that has only read yields the session.
+    "a BEGIN; SELECT get_balance(1), lower('A')
+     b SELECT add_amount(1, 1)
+     a SELECT get_balance(1); COMMIT",
+    "a BEGIN; SELECT get_fee()
+     b INSERT INTO items VALUES ('b')
+     a ROLLBACK",
+    "a BEGIN READ ONLY; SELECT 1
+     b INSERT INTO items VALUES ('b')
+     a INSERT INTO items VALUES ('a')
+     b TABLE items
+     a SELECT 1",
+    "a SET app.tenant = 'x'
+     a BEGIN; SET app.tenant = 'y'; SELECT get_balance(1)
+     b INSERT INTO items VALUES ('b')
+     a SHOW app.tenant; ROLLBACK; SHOW app.tenant",
+    "a SELECT set_config('app.tenant', 'x', false)
+     a BEGIN; SET LOCAL lock_timeout = '5s'; SELECT 1; COMMIT
+     b BEGIN; SELECT set_config('app.tenant', 'y', false)
+     a SHOW app.tenant
+     b SHOW app.tenant; ROLLBACK
+     a SHOW app.tenant
+     a RESET app.tenant; SHOW app.tenant
+     a SELECT pg_catalog.set_config('app.tenant', coalesce('z', ''), false)
+     b SHOW app.tenant
+     a SHOW app.tenant",
+    "a SET datestyle = dmy; SET datestyle = iso; SET local.region = 'eu'
+     b SELECT 1
+     a SELECT '01/02/2026'::date; SHOW local.region",
+    "a SET idle_in_transaction_session_timeout = 1
+     a INSERT INTO items VALUES ('a')
+     a SELECT pg_sleep(0.1)
+     b SELECT 1",
+    "a SET app.tenant = 'x'
+     a BEGIN; DO $$BEGIN SET LOCAL app.tenant = 'y'; END$$; SHOW app.tenant; COMMIT
+     a SHOW app.tenant
+     a BEGIN; SELECT set_config('app.'::text || 'tenant', 'y', true); COMMIT
+     a SHOW app.tenant",
+    "a BEGIN; INSERT INTO items VALUES ('a'); COMMIT; SELEC
+     a BEGIN; INSERT INTO items VALUES ('b'); COMMIT; SELECT 1",
+    "a BEGIN; INSERT INTO items VALUES ('a')
+     a SAVEPOINT s; SELEC
+     a ROLLBACK TO s
+     a COMMIT",
+    "a BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s; INSERT INTO items VALUES ('a')
+     a BEGIN READ ONLY; INSERT INTO items VALUES ('b')
+     a COMMIT",
+    "a BEGIN; INSERT INTO items VALUES ('a'); SET TRANSACTION READ ONLY; COMMIT
+     a INSERT INTO items VALUES ('b')",
+    "a INSERT INTO audits DEFAULT VALUES
+     a SELECT currval('audits_id_seq')
+     b SELECT lastval()",
+    // A block's end closes its cursors.
+    "a BEGIN; DECLARE rows CURSOR FOR TABLE accounts; SELECT open_cursor('other'); COMMIT
+     a FETCH other
+     a BEGIN; DECLARE rows CURSOR FOR SELECT 1; CLOSE ALL; DECLARE rows CURSOR FOR SELECT 2
+     a ROLLBACK; FETCH rows",
+    // The last block can do anything, and a block that is rolled back leaves nothing.
+    "a BEGIN; SELECT stage_amount(1); INSERT INTO deposits VALUES (1); ROLLBACK
+     b CREATE TEMP TABLE batch (); DROP TABLE batch
+     b SELECT take_lock(1), release_lock(1)
+     a BEGIN; SET LOCAL app.tenant = 'x'; SELECT stage_amount(2)
+     a INSERT INTO postings (amount, tenant) VALUES (1, 'x'), (-1, 'x'); COMMIT",
+    "a INSERT INTO items VALUES ('a'), ('b')
+     a DECLARE rows CURSOR WITH HOLD FOR SELECT name, get_balance(1) FROM items ORDER BY 1
+     b DELETE FROM items; SELECT add_amount(1, 1)
+     a BEGIN; FETCH rows; ROLLBACK
+     a FETCH ALL rows; CLOSE rows",
+    // Pools send these after a block.
+    "a INSERT INTO deposits VALUES (1)
+     a SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;
+     a ROLLBACK
+     a DEALLOCATE ALL
+     a DISCARD ALL
+     a ;
+     b BEGIN; COMMIT",
+    "a BEGIN; INSERT INTO order_lines VALUES (1); INSERT INTO orders VALUES (1); COMMIT
+     b BEGIN; INSERT INTO order_lines VALUES (2); INSERT INTO orders VALUES (2)
+     b SET CONSTRAINTS ALL DEFERRED; COMMIT
+     a BEGIN; INSERT INTO seats VALUES (1)",
+];
+
+#[tokio::test]
+async fn programs_within_the_contract_have_the_results_of_a_server() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let mut comparison = Comparison::new(&cluster, "").await;
+    // The routines of another function's schema have no effect on this one.
+    let script = "CREATE SCHEMA other; CREATE FUNCTION other.get_balance() RETURNS text
+        LANGUAGE sql AS $$ SELECT set_config('app.tenant', '', false) $$";
+    execute_script(&cluster, script).await;
+    comparison.assert_programs_match(ACCEPTED_PROGRAMS).await;
+}
+
+#[tokio::test]
+async fn statement_beside_an_idle_block_that_cannot_yield_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let mut comparison = Comparison::new(&cluster, "").await;
+    let update = "UPDATE accounts SET balance = 0 WHERE id = 1";
+    let programs = [
+        (update, "SELECT get_balance(1)"),
+        (update, "SELECT balance FROM accounts WHERE id = 2"),
+        (update, "DELETE FROM servers WHERE id = 1"),
+        ("INSERT INTO items VALUES ('a')", "TABLE items"),
+        ("SELECT 1 ### 1", "NOTIFY events"),
+        ("SELECT count(*) FROM locked_accounts", "SELECT 1"),
+        ("LOCK items IN SHARE MODE", "SELECT 1"),
+        (
+            "SELECT pg_advisory_xact_lock(5)",
+            "SELECT pg_try_advisory_xact_lock(5)",
+        ),
+        ("DECLARE rows CURSOR FOR SELECT 1", "FETCH rows"),
+        ("SELECT open_cursor('rows')", "FETCH rows"),
+        ("SAVEPOINT s; SELECT 1", update),
+        ("SELECT stage_amount(1)", "SELECT stage_amount(2)"),
+    ]
+    .map(|(first, second)| {
+        format!("b INSERT INTO items VALUES ('b')\na BEGIN; {first}\nb {second}\na COMMIT")
+    });
+    comparison
+        .assert_programs_fail(&programs, Refusal::IdleBlock)
+        .await;
+}
+
+#[tokio::test]
+async fn block_after_one_that_must_be_the_last_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let mut comparison = Comparison::new(&cluster, "").await;
+    for (block, refusal) in [
+        (
+            "CREATE TABLE pg_temp.batch () ON COMMIT DELETE ROWS",
+            Refusal::TemporaryObject,
+        ),
+        (
+            "CREATE TEMP TABLE items (name text)",
+            Refusal::TemporaryObject,
+        ),
+        ("CREATE TEMP SEQUENCE line_number", Refusal::TemporaryObject),
+        (
+            "CREATE TEMP VIEW batch AS SELECT 1",
+            Refusal::TemporaryObject,
+        ),
+        (
+            "CREATE FUNCTION pg_temp.get_one() RETURNS integer RETURN 1",
+            Refusal::TemporaryObject,
+        ),
+        ("SELECT stage_amount(1)", Refusal::TemporaryObject),
+        ("SELECT take_lock(-5)", Refusal::SessionLock),
+        (
+            "SELECT pg_advisory_xact_lock(5), take_lock(5)",
+            Refusal::SessionLock,
+        ),
+        (
+            "DO $$BEGIN PERFORM pg_advisory_lock_shared(1); END$$",
+            Refusal::SessionLock,
+        ),
+        ("BEGIN; SELECT take_lock(5); ROLLBACK", Refusal::SessionLock),
+        (
+            "SELECT run_text('DECLARE rows CURSOR WITH HOLD FOR SELECT 1')",
+            Refusal::HoldableCursor,
+        ),
+        (
+            "INSERT INTO deposits VALUES (1)",
+            Refusal::DeferrableTrigger,
+        ),
+        (
+            "SELECT run_text('INSERT INTO postings (amount) VALUES (0)')",
+            Refusal::DeferrableTrigger,
+        ),
+        (
+            "DO $$BEGIN SET app.tenant = 'x'; END$$",
+            Refusal::SessionSetting,
+        ),
+    ] {
+        let programs = ["a TABLE items", "b INSERT INTO items VALUES ('b')"]
+            .map(|line| format!("a INSERT INTO items VALUES ('a')\na {block}\n{line}"));
+        comparison.assert_programs_fail(&programs, refusal).await;
+    }
+}
+
+#[tokio::test]
+async fn session_setting_that_is_no_plain_call_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let programs = [
+        "SELECT set_config('app.' || 'tenant', 'x', false)",
+        "SELECT set_config('app.tenant', 'x', 1 = 2)",
+        "SELECT set_config('app.tenant', name, false) FROM items",
+        "INSERT INTO items VALUES (pg_catalog.\"set_config\" ('app.tenant', 'x', false))",
+    ]
+    .map(|query| format!("a INSERT INTO items VALUES ('a')\na {query}\na SHOW app.tenant"));
+    let mut comparison = Comparison::new(&cluster, "").await;
+    comparison
+        .assert_programs_fail(&programs, Refusal::ComputedSetting)
+        .await;
+}
+
+#[tokio::test]
+async fn committed_blocks_share_the_time_and_the_id_of_one_transaction() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let insert = "INSERT INTO audits (note) VALUES (concat(txid_current(), now()))";
+    let count = "SELECT count(DISTINCT note) || '/' || count(*) FROM audits";
+    let steps = json!([
+        ["a", "query", insert],
+        ["b", "query", insert],
+        ["a", "query", count]
+    ]);
+    assert_eq!(run_program(&cluster, steps).await[2], "1/2");
+}
+
+/// PostgreSQL records nothing when a transaction locks a row for the second time.
+#[tokio::test]
+async fn block_that_locks_a_row_of_an_earlier_block_does_not_yield() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let programs = [
+        "SELECT balance FROM accounts FOR UPDATE",
+        "SELECT count(*) FROM locked_accounts",
+        "SELECT run_text(concat('TABLE accounts FOR', ' UPDATE'))",
+        "SELECT run_text('INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 1 WHERE false')",
+    ]
+    .map(|lock| format!("a {lock}\na BEGIN; {lock}\nb SELECT id FROM accounts FOR UPDATE SKIP LOCKED"));
+    let mut comparison = Comparison::new(&cluster, "").await;
+    comparison
+        .assert_programs_fail(&programs, Refusal::IdleBlock)
+        .await;
+}
+
+/// The runner's statements between the blocks and in the commit run with these settings too.
+#[tokio::test]
+async fn unusual_settings_affect_only_the_statements_of_their_connection() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let programs = [
+        "array_nulls = off",
+        "backslash_quote = off",
+        "bytea_output = escape",
+        "client_encoding = sjis",
+        "client_min_messages = debug5",
+        "datestyle = german",
+        "enable_indexscan = off",
+        "exit_on_error = on",
+        "extra_float_digits = -15",
+        "intervalstyle = sql_standard",
+        "plpgsql.extra_errors = 'all'",
+        "quote_all_identifiers = on",
+        "row_security = off",
+        "standard_conforming_strings = off",
+        "statement_timeout = '1d'",
+        "timezone = 'Pacific/Kiritimati'",
+        "transform_null_equals = on",
+    ]
+    .map(|setting| {
+        format!(
+            "a SET {setting}; INSERT INTO claims VALUES ('a')
+            a BEGIN; SELECT 1
+            b SELECT 0.25::float8, date '2027-01-02', interval '1 day', 'a'::bytea, 1 = NULL
+            a INSERT INTO postings (amount) VALUES (0); COMMIT"
+        )
+    });
+    let mut comparison = Comparison::new(&cluster, STABLE_ROUTINES_SQL).await;
+    comparison.assert_programs_match(&programs).await;
+    cluster.run_client(&["audit"]).await.assert_success();
+}
+
+#[tokio::test]
+async fn later_block_with_a_constraint_whose_mode_cannot_be_restored_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let mut comparison = Comparison::new(&cluster, "").await;
+    let creation =
+        "CREATE TEMP TABLE batch (id integer UNIQUE DEFERRABLE); INSERT INTO batch VALUES (1), (1)";
+    let programs = [
+        format!("{creation}; ROLLBACK"),
+        format!("{creation}; DELETE FROM batch; COMMIT"),
+        format!("SELECT run_text('{creation}'); ROLLBACK"),
+        format!("SELECT run_text('{creation}'); DELETE FROM batch; COMMIT"),
+        "CREATE TABLE added (id integer CONSTRAINT deferrable_order REFERENCES orders DEFERRABLE); COMMIT; SELECT 1".to_owned(),
+    ]
+    .map(|block| format!("a INSERT INTO claims VALUES ('a')\na BEGIN; {block}"));
+    comparison
+        .assert_programs_fail(&programs, Refusal::UnnamedConstraint)
+        .await;
+}
