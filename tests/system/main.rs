@@ -6,6 +6,7 @@ mod access;
 mod at_fork_handlers;
 mod audit;
 mod aws_runtimes;
+mod backups;
 mod busy_threads;
 mod checkpoint;
 mod client_commands;

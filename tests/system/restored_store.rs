@@ -1,10 +1,10 @@
 //! Restores whose store is from another moment than their database.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use crate::backups::{restore_to_printed_end, run_clonesafe};
 use crate::harness::{Cluster, find_repository_path, run_command, wait_for_value, wait_until};
 
 const MAX_TOMBSTONE_BYTES: u64 = 100;
@@ -33,14 +33,6 @@ async fn deploy_function(cluster: &Cluster, name: &str) {
     cluster
         .deploy_directory(&directory, &[&format!("--name={name}")])
         .await;
-}
-
-async fn accept_restore(cluster: &Cluster) {
-    let client = cluster.connect_database().await;
-    client
-        .batch_execute("CALL clonesafe.accept_restore()")
-        .await
-        .unwrap();
 }
 
 async fn count_published_versions(cluster: &Cluster) -> i64 {
@@ -106,8 +98,7 @@ async fn deletion_during_a_backup_erases_objects_and_the_restore_revokes_their_v
     fs::copy(erased_path, backup.join(relative_path)).unwrap();
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(&backup, &directory).unwrap();
-    // With this file, `up` accepts the restore as it does for a base backup.
-    fs::write(directory.join("restore-pending"), "").unwrap();
+    restore_to_printed_end(&cluster, "--data-dir data --live").await;
     cluster.allow_error("is not in the image store");
     cluster.restart_nodes().await;
     let query = "SELECT count(*) FROM clonesafe.image_pins WHERE is_released";
@@ -158,7 +149,7 @@ async fn store_that_is_older_than_the_restored_database_is_reported_until_it_is_
         .join(row.get::<_, &str>(0));
     let moved_path = cluster.get_path().join("moved");
     fs::rename(&path, &moved_path).unwrap();
-    accept_restore(&cluster).await;
+    restore_to_printed_end(&cluster, "--live").await;
     let is_reported = async || {
         let output = cluster.run_client(&["status"]).await;
         output
@@ -176,81 +167,62 @@ async fn store_that_is_older_than_the_restored_database_is_reported_until_it_is_
 }
 
 #[tokio::test]
-async fn restored_database_erases_nothing_in_the_store_of_a_released_cluster_until_it_claims_it() {
-    let cluster = Cluster::start_default().await;
-    deploy_function(&cluster, "app").await;
-    accept_restore(&cluster).await;
+async fn trial_erases_nothing_and_a_live_restore_erases_deleted_versions() {
     // Release 0.1.0 records no owner.
-    fs::remove_dir_all(cluster.get_data_directory().join("store/owners")).unwrap();
-    assert!(
-        !is_deletion_erased(&cluster).await,
-        "a live object was erased"
-    );
-
-    let client = cluster.connect_database().await;
-    client
-        .batch_execute("CALL clonesafe.claim_image_store()")
-        .await
-        .unwrap();
-    wait_until("the objects are erased", async || {
-        list_objects(&cluster).is_empty()
-    })
-    .await;
-}
-
-fn replace_store_with_link(cluster: &mut Cluster) {
-    cluster.stop_nodes();
-    let link_path = cluster.get_data_directory().join("store");
-    let store_path = cluster.get_path().join("store");
-    fs::rename(&link_path, &store_path).unwrap();
-    std::os::unix::fs::symlink(store_path, link_path).unwrap();
-}
-
-#[tokio::test]
-async fn up_claims_a_linked_store_only_if_the_operator_has() {
-    let mut cluster = Cluster::start_default().await;
-    replace_store_with_link(&mut cluster);
-    let query = "SELECT count(*) FROM clonesafe.image_store, clonesafe.history
-        WHERE claimed_restore_us = restored_at_us";
-    let marker_path = cluster.get_data_directory().join("restore-pending");
-    // The last start finds the claim of an earlier restore, which every later backup has.
-    for (is_claimed_in_step_3, expected_count) in [(false, 0), (true, 1), (false, 0)] {
-        fs::write(&marker_path, "").unwrap();
-        if is_claimed_in_step_3 {
-            accept_restore(&cluster).await;
-            let client = cluster.connect_database().await;
-            let statement = "CALL clonesafe.claim_image_store()";
-            client.batch_execute(statement).await.unwrap();
+    for has_owner in [true, false] {
+        let mut cluster = Cluster::start_default().await;
+        deploy_function(&cluster, "app").await;
+        let owner_path = wait_for_owner(&cluster).await;
+        cluster.stop_nodes();
+        fs::remove_file(&owner_path).unwrap();
+        if has_owner {
+            // The original has been stopped for decades.
+            fs::write(
+                owner_path,
+                r#"{"restored_at_us": 0, "renewed_at_unix_ms": 0}"#,
+            )
+            .unwrap();
         }
+        restore_to_printed_end(&cluster, "--data-dir data --trial").await;
         cluster.restart_nodes().await;
-        assert_eq!(
-            cluster.query_count(query).await,
-            expected_count,
-            "the claim is wrong"
+        assert!(
+            !is_deletion_erased(&cluster).await,
+            "a live object was erased"
         );
+
+        restore_to_printed_end(&cluster, "--live").await;
+        wait_until("the objects are erased", async || {
+            list_objects(&cluster).is_empty()
+        })
+        .await;
     }
 }
 
 #[tokio::test]
-async fn up_claims_its_own_store_after_the_restore_of_a_copy() {
-    let mut cluster = Cluster::start_default().await;
+async fn trial_does_not_inherit_the_claim_of_a_live_restore() {
+    let cluster = Cluster::start_default().await;
     deploy_function(&cluster, "app").await;
-    accept_restore(&cluster).await;
-    cluster.restart_nodes().await;
-    let query = "SELECT count(*) FROM clonesafe.image_store WHERE claimed_restore_us > 0";
-    assert_eq!(
-        cluster.query_count(query).await,
-        1,
-        "the store is not claimed"
+    for arguments in ["--live", "--trial"] {
+        restore_to_printed_end(&cluster, arguments).await;
+    }
+    assert!(
+        !is_deletion_erased(&cluster).await,
+        "an object of an earlier restore was erased"
     );
-
-    replace_store_with_link(&mut cluster);
-    cluster.restart_nodes().await;
-    let claim_count = cluster.query_count(query).await;
-    assert_eq!(claim_count, 0, "the claim covers a linked store");
 }
 
-/// Stops the cluster, runs `use_original` after a copy of its database, and starts it on that copy.
+/// Returns the path of the record of the store's owner.
+async fn wait_for_owner(cluster: &Cluster) -> PathBuf {
+    let directory = cluster.get_data_directory().join("store/owners");
+    let is_record = |entry: &fs::DirEntry| entry.file_name().len() == 64;
+    let find_record = async || fs::read_dir(&directory).ok()?.flatten().find(is_record);
+    wait_for_value("the store has an owner", find_record)
+        .await
+        .path()
+}
+
+/// Stops the cluster, runs `use_original` after a copy of its database, and starts it on that copy
+/// without a restore, as on a snapshot of its disk.
 async fn return_to_copy(cluster: &mut Cluster, use_original: impl AsyncFnOnce(&Cluster)) {
     cluster.stop_nodes();
     let (directory, backup) = (
@@ -268,128 +240,23 @@ async fn return_to_copy(cluster: &mut Cluster, use_original: impl AsyncFnOnce(&C
         fs::remove_dir_all(directory.join(name)).unwrap();
         fs::rename(backup.join(name), directory.join(name)).unwrap();
     }
+    run_clonesafe(cluster, "accept-move data")
+        .await
+        .assert_success();
     cluster.restart_nodes().await;
 }
 
 #[tokio::test]
-async fn copy_without_accept_restore_erases_nothing_in_the_store_of_its_original() {
+async fn snapshot_without_a_restore_erases_nothing_in_the_store_of_its_original() {
     let mut cluster = Cluster::start_default().await;
     deploy_function(&cluster, "app").await;
     let renew_ownership = async |cluster: &Cluster| {
-        let directory = cluster.get_data_directory().join("store/owners");
-        let is_record = |entry: &fs::DirEntry| entry.file_name().len() == 64;
-        let find_record = async || fs::read_dir(&directory).ok()?.flatten().find(is_record);
-        let record = wait_for_value("the store has an owner", find_record).await;
-        fs::remove_file(record.path()).unwrap();
-        wait_for_value("the original renews its ownership", find_record).await;
+        fs::remove_file(wait_for_owner(cluster).await).unwrap();
+        wait_for_owner(cluster).await;
     };
     return_to_copy(&mut cluster, renew_ownership).await;
     assert!(
         !is_deletion_erased(&cluster).await,
         "a live object was erased"
-    );
-}
-
-#[tokio::test]
-async fn restored_database_erases_only_its_own_objects_before_its_claim() {
-    let cluster = Cluster::start_default().await;
-    deploy_function(&cluster, "app").await;
-    let original_objects = BTreeSet::from_iter(list_objects(&cluster));
-    accept_restore(&cluster).await;
-    wait_until("the gateway has seen the restore", async || {
-        cluster.read_log("gateway-0").contains("claim_image_store")
-    })
-    .await;
-    deploy_function(&cluster, "app").await;
-    assert!(
-        list_objects(&cluster).len() > original_objects.len(),
-        "the deploy has stored no object"
-    );
-    let output = cluster.run_client(&["delete", "app"]).await;
-    output.assert_success();
-    wait_until("exactly the original's objects remain", async || {
-        BTreeSet::from_iter(list_objects(&cluster)) == original_objects
-    })
-    .await;
-
-    // The restored database is the original of the next restore.
-    deploy_function(&cluster, "app").await;
-    accept_restore(&cluster).await;
-    assert!(
-        !is_deletion_erased(&cluster).await,
-        "an object of an earlier restore was erased"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "an event ID was used again")]
-async fn known_issue_copy_without_accept_restore_repeats_event_ids() {
-    let mut cluster = Cluster::start_default().await;
-    let append_event = async |cluster: &Cluster| {
-        cluster.create_join_token().await;
-        let query =
-            "SELECT max(event_id) FROM clonesafe.events WHERE event->>'outcome' = 'requested'";
-        cluster.query_count(query).await
-    };
-    let mut lost_id = 0;
-    return_to_copy(&mut cluster, async |cluster| {
-        lost_id = append_event(cluster).await
-    })
-    .await;
-    assert!(
-        append_event(&cluster).await > lost_id,
-        "an event ID was used again"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "the deleted version was not erased")]
-async fn known_issue_restored_database_erases_nothing_before_its_claim() {
-    let cluster = Cluster::start_default().await;
-    deploy_function(&cluster, "app").await;
-    accept_restore(&cluster).await;
-    assert!(
-        is_deletion_erased(&cluster).await,
-        "the deleted version was not erased"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "a version number was used again")]
-async fn known_issue_copy_without_accept_restore_repeats_version_numbers() {
-    let mut cluster = Cluster::start_default().await;
-    let deploy_version = async |cluster: &Cluster| {
-        deploy_function(cluster, "app").await;
-        let query = "SELECT max(version_number)::bigint FROM clonesafe.function_versions";
-        cluster.query_count(query).await
-    };
-    let mut lost_number = 0;
-    return_to_copy(&mut cluster, async |cluster| {
-        lost_number = deploy_version(cluster).await
-    })
-    .await;
-    assert!(
-        deploy_version(&cluster).await > lost_number,
-        "a version number was used again"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "the copy writes to the original's archive")]
-async fn known_issue_copy_of_a_stopped_directory_keeps_archiving() {
-    let mut cluster = Cluster::start_default().await;
-    let client = cluster.connect_database().await;
-    for setting in ["archive_mode = on", "archive_command = 'true'"] {
-        client
-            .batch_execute(&format!("ALTER SYSTEM SET {setting}"))
-            .await
-            .unwrap();
-    }
-    return_to_copy(&mut cluster, async |_| {}).await;
-    let query = "SELECT count(*) WHERE current_setting('archive_mode') <> 'off'";
-    assert_eq!(
-        cluster.query_count(query).await,
-        0,
-        "the copy writes to the original's archive"
     );
 }

@@ -25,13 +25,13 @@ pub enum DatabaseError {
     },
     #[error(
         "the primary lacks commits that were acknowledged; promote the member that has them or, \
-         after a restore from backup, run CALL clonesafe.accept_restore()"
+         after a restore from backup, run `clonesafe restore`"
     )]
     LostHistory,
     #[error(
         "this node's state directory has the commit markers of another database, or of a later \
          restore of this one; correct the URL, empty the directory if the node has left another \
-         cluster or a trial restore or, after a restore from backup, run CALL clonesafe.accept_restore()"
+         cluster or a trial restore or, after a restore from backup, run `clonesafe restore`"
     )]
     ForeignMarkers,
     #[error(

@@ -17,7 +17,8 @@ const STATUS_QUERY: &str = "
         (SELECT max(age(datfrozenxid))::bigint FROM pg_database),
         count(*),
         max(pg_wal_lsn_diff(pg_current_wal_lsn(), flush_lsn))::bigint,
-        current_setting('synchronous_standby_names') <> ''
+        current_setting('synchronous_standby_names') <> '',
+        clonesafe.list_exhausted_sequences()
     FROM pg_stat_replication WHERE state IS NULL OR state = 'streaming'";
 
 impl Database {
@@ -44,6 +45,7 @@ impl Database {
             standby_count: get_count(4),
             max_standby_lag_bytes: get_count(5),
             is_synchronous: row.get(6),
+            exhausted_sequences: row.get(7),
         })
     }
 }

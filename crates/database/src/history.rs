@@ -147,14 +147,4 @@ impl Database {
         let rows = self.query_rows(sql, parameters![marker], READ_TIMEOUT);
         Ok(!rows.await?.is_empty())
     }
-
-    /// Declares that the database was restored from a backup, and that later commits are lost.
-    pub async fn accept_restore(&self) -> Result<(), DatabaseError> {
-        let call = self.query_rows(
-            "CALL clonesafe.accept_restore()",
-            parameters![],
-            Duration::MAX,
-        );
-        call.await.map(drop)
-    }
 }

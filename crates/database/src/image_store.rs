@@ -32,8 +32,6 @@ pub struct StoreIdentity {
     pub is_claimed: bool,
     /// Whether the store has had the active versions' objects since the last restore, if there was one.
     pub is_restore_verified: bool,
-    /// Differs in every copy of the database, and after each restore, restart or failover.
-    pub instance_id: String,
 }
 
 /// An idempotent change of one object's entry.
@@ -59,9 +57,7 @@ impl Database {
         let sql = "SELECT store_id, is_loss_accepted, restored_at_us,
                 first_generation > 0 AS is_restored,
                 claimed_restore_us = restored_at_us AND restored_at_us > 0 AS is_claimed,
-                verified_restore_us = restored_at_us AS is_restore_verified,
-                to_hex(hashtextextended(concat_ws(' ', restored_at_us, current_database(),
-                    extract(epoch FROM pg_postmaster_start_time())), 0)) AS instance_id
+                verified_restore_us = restored_at_us AS is_restore_verified
             FROM clonesafe.image_store, clonesafe.history";
         let row = self
             .query_rows(sql, parameters![], CALL_TIMEOUT)
@@ -74,23 +70,7 @@ impl Database {
             is_restored: row.get("is_restored"),
             is_claimed: row.get("is_claimed"),
             is_restore_verified: row.get("is_restore_verified"),
-            instance_id: row.get("instance_id"),
         })
-    }
-
-    /// Declares that the database from which this one was restored does not use the store.
-    pub async fn claim_store(&self) -> Result<(), DatabaseError> {
-        let sql = "CALL clonesafe.claim_image_store()";
-        self.query_rows(sql, parameters![], Duration::MAX)
-            .await
-            .map(drop)
-    }
-
-    pub async fn withdraw_store_claim(&self) -> Result<(), DatabaseError> {
-        let sql = "UPDATE clonesafe.image_store SET claimed_restore_us = 0";
-        self.query_rows(sql, parameters![], Duration::MAX)
-            .await
-            .map(drop)
     }
 
     pub async fn list_published_store_names(&self) -> Result<Vec<String>, DatabaseError> {

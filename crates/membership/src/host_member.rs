@@ -17,7 +17,7 @@ use clonesafe_transport::{
 use tokio::sync::watch;
 use tonic::{Code, Status};
 
-use crate::identity_file::{open_file, record_join_addresses, save_file};
+use crate::identity_file::{check_binding, open_file, record_join_addresses, save_file};
 use crate::view::list_addresses;
 use crate::{ClusterView, JoinToken, MembershipError};
 
@@ -58,6 +58,7 @@ impl HostMember {
             check_address(address)?;
         }
         let (mut saved, key) = open_file(&config.identity_path).await?;
+        check_binding(&config.identity_path, &saved)?;
         let name = config.name.as_ref();
         if saved.certificate.is_none() {
             saved.host_id = name.unwrap_or(&config.default_name).clone();

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use clonesafe_protocol::rpc::{SavedHostIdentity, Service};
-use clonesafe_transport::{PrivateKey, write_private_file};
+use clonesafe_transport::{PrivateKey, read_file_binding, write_bound_file};
 use prost::Message;
 
 use crate::MembershipError;
@@ -37,7 +37,27 @@ pub(crate) async fn open_file(
     }
 }
 
+/// Refuses a copy of another file, with which this host would take that host's name, lease and nodes.
+pub(crate) fn check_binding(path: &Path, saved: &SavedHostIdentity) -> Result<(), MembershipError> {
+    let binding = read_file_binding(path).map_err(|source| describe_error(path, source))?;
+    if saved.file_binding.is_empty() || saved.file_binding == binding {
+        return Ok(());
+    }
+    Err(MembershipError::Refused(format!(
+        "{0} is a copy of the identity of host {1}; delete it to join as a new host. If that host has \
+         moved here, run `clonesafe accept-move {0}`",
+        path.display(),
+        saved.host_id
+    )))
+}
+
+/// Declares that the copied identity file `path` replaces its original.
+pub async fn accept_moved_identity(path: &Path) -> Result<(), MembershipError> {
+    save_file(path, &open_file(path).await?.0).await
+}
+
 /// Makes the stopped host with the file `path` learn every address from the gateways that it joins.
+/// It can then reach no node of another cluster, so a copied file is accepted too.
 pub async fn forget_saved_addresses(path: &Path) -> Result<(), MembershipError> {
     let (mut saved, _) = open_file(path).await?;
     clear_addresses(&mut saved);
@@ -68,10 +88,13 @@ pub(crate) async fn save_file(
     path: &Path,
     saved: &SavedHostIdentity,
 ) -> Result<(), MembershipError> {
-    let message = saved.encode_to_vec();
-    let content = [HEADER, blake3::hash(&message).as_bytes(), &message].concat();
-    let owned_path = path.to_owned();
-    let result = tokio::task::spawn_blocking(move || write_private_file(&owned_path, &content));
+    let (owned_path, mut saved) = (path.to_owned(), saved.clone());
+    let encode_file = move |file_binding| {
+        saved.file_binding = file_binding;
+        let message = saved.encode_to_vec();
+        [HEADER, blake3::hash(&message).as_bytes(), &message].concat()
+    };
+    let result = tokio::task::spawn_blocking(move || write_bound_file(&owned_path, encode_file));
     let result = result.await.unwrap_or_else(|error| Err(error.into()));
     result.map_err(|source| describe_error(path, source))
 }

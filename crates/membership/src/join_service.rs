@@ -112,13 +112,13 @@ impl Membership for JoinService {
         let Snapshot {
             authority,
             state,
-            drained_keys,
+            drained_host_ids,
             ..
         } = &loaded.snapshot;
         let mut update = MembershipUpdate {
             certificate: None,
             state: (request.state_digest != state.digest).then(|| state.clone()),
-            is_drained: drained_keys.contains(&key[..]),
+            is_drained: drained_host_ids.contains(host_id),
         };
         let is_renewal_due = authority.is_renewal_due(&saved_certificate);
         if is_renewal_due || request.is_certificate_new {

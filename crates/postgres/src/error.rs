@@ -23,6 +23,17 @@ pub enum PostgresError {
     DirectoryInUse { directory: PathBuf },
     #[error("cannot use {path}, and nothing in it was changed: {reason}")]
     UnrecognizedData { path: PathBuf, reason: &'static str },
+    #[error(
+        "{0} has a backup whose restore has not been accepted; run `clonesafe restore` with the same --data-dir"
+    )]
+    RestoreRequired(PathBuf),
+    #[error(
+        "{0} is a copy, which lacks any later commit of its original; run `clonesafe restore` with the same \
+         --data-dir. If the original has not run since the copy and will not run again, run `clonesafe accept-move` instead"
+    )]
+    CopiedData(PathBuf),
+    #[error("PostgreSQL ended with {0}; its log above has the cause")]
+    ServerExited(std::process::ExitStatus),
     #[error("cannot restore from the WAL archive: {0}")]
     IncompleteRecovery(String),
     #[error(

@@ -52,6 +52,11 @@ pub(crate) fn write_private_file(
     account: &Account,
 ) -> Result<()> {
     let file = stage_file(get_parent(path), path, contents.as_ref(), account)?;
+    persist_file(file, path)
+}
+
+/// Atomically and durably replaces `path` with the staged `file`.
+pub(crate) fn persist_file(file: NamedTempFile, path: &Path) -> Result<()> {
     file.as_file().sync_all().with_path("sync", path)?;
     file.persist(path).with_path("replace", path)?;
     sync_parent(path)

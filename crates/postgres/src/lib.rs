@@ -5,7 +5,6 @@
 //! `docs/operating/high-availability.md` describes.
 
 mod account;
-mod backup_manifest;
 mod election;
 mod error;
 mod files;
@@ -15,7 +14,7 @@ mod integrity;
 mod member;
 mod orphans;
 mod readiness;
-mod restored_settings;
+mod restore;
 mod server;
 mod settings;
 mod temporary;
@@ -25,10 +24,12 @@ pub use election::{DiskState, MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
 pub use installation::find_postgres_directory;
 pub use member::{
-    MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, has_accepted_data_loss,
-    read_postmaster_pid, run_member,
+    MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, read_postmaster_pid,
+    run_member,
 };
 pub use readiness::identify_server;
+pub use restore::RestoreServer;
+pub use restore::origin::{accept_moved_data, check_data_origin};
 pub use server::PrivateServer;
 pub use settings::ServerSize;
 pub use temporary::TemporaryServer;

@@ -6,20 +6,16 @@ use std::process::Command;
 use std::time::Duration;
 
 use crate::account::Account;
-use crate::backup_manifest::verify_base_backup;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{self, LockedDirectory};
 use crate::initdb::{
     DATA_DIRECTORY, SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command,
 };
 use crate::installation::{find_postgres_directory, run_program};
-use crate::member::ArchiveRecovery;
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
-use crate::restored_settings::{
-    has_recovery_signal, is_base_backup, read_settings, remove_settings, suspend_archiving,
-};
-use crate::settings::{ServerSize, USER_NAME, build_settings};
+use crate::restore::origin::{bind_data, check_data_origin};
+use crate::settings::{ServerSize, USER_NAME, build_settings, format_settings};
 use crate::writeback::TableWriteback;
 
 const PASSWORD_FILE: &str = "password";
@@ -32,8 +28,6 @@ pub struct PrivateServer {
     program_directory: PathBuf,
     account: Account,
     url: String,
-    /// Empty unless the data is recovered from a WAL archive.
-    recovery_options: Vec<String>,
     _writeback: TableWriteback,
 }
 
@@ -43,7 +37,6 @@ impl PrivateServer {
     /// Blocks for about a second on first use. It can be repeated after a crash at any step.
     pub fn prepare(directory: &Path, port: u16, size: ServerSize) -> Result<Self> {
         let directory = LockedDirectory::open(directory)?;
-        verify_base_backup(&directory.path)?;
         let data_directory = directory.path.join(DATA_DIRECTORY);
         let program_directory = find_postgres_directory(&data_directory)?;
         let account = Account::select(&program_directory, [directory.path.clone()])?;
@@ -54,34 +47,12 @@ impl PrivateServer {
         let mut settings = build_settings(size);
         settings.insert("listen_addresses", "127.0.0.1".to_owned());
         settings.insert("port", port.to_string());
-        let lines = settings
-            .iter()
-            .map(|(name, value)| format!("{name} = '{value}'\n"));
         let settings_path = directory.path.join(SETTINGS_FILE);
-        files::write_private_file(&settings_path, lines.collect::<String>(), &account)?;
+        files::write_private_file(&settings_path, format_settings(&settings), &account)?;
 
         let password_path = directory.path.join(PASSWORD_FILE);
         let password = fs::read_to_string(&password_path).with_path("read", &password_path)?;
-        suspend_archiving(&directory.path, &account)?;
-        let mut recovery_options = Vec::new();
-        if has_recovery_signal(&directory.path) {
-            let timeline = ArchiveRecovery::open_directory(&directory)?.prepare_recovery()?;
-            recovery_options.extend(timeline.map(|id| format!("--recovery_target_timeline={id}")));
-            // By default, a recovery pauses at its target for good.
-            if !read_settings(&directory.path)?.contains("recovery_target_action") {
-                recovery_options.push("--recovery_target_action=promote".to_owned());
-                // With it, a recovery also pauses where a limit such as `max_connections` was raised.
-                recovery_options.push("--hot_standby=off".to_owned());
-            }
-        } else if is_base_backup(&directory.path) {
-            // It can name the archive of an earlier restore, which says nothing about this backup.
-            remove_settings(&directory.path, &account, &["restore_command"])?;
-        } else {
-            // The next backup would have them, and its recovery would end at this one's target.
-            remove_settings(&directory.path, &account, &["recovery_target"])?;
-        }
         Ok(Self {
-            recovery_options,
             directory,
             program_directory,
             account,
@@ -104,7 +75,6 @@ impl PrivateServer {
             .arg(self.directory.path.join(DATA_DIRECTORY));
         let settings_path = self.directory.path.join(SETTINGS_FILE);
         command.arg(format!("--config-file={}", settings_path.display()));
-        command.args(&self.recovery_options);
         Ok(command)
     }
 
@@ -123,35 +93,10 @@ impl PrivateServer {
         wait_for_connection(&self.url, timeout).await
     }
 
-    /// Waits until the server accepts writes, which it does not while it replays a WAL archive.
-    pub async fn wait_until_writable(&self, timeout: Duration) -> Result<()> {
-        let url = format!("{}?target_session_attrs=read-write", self.url);
-        wait_for_connection(&url, timeout).await
-    }
-
-    /// Refuses restored data whose recovery has ended before the end of the WAL archive. Other data loses
-    /// its `restore_command`, so that neither a later start nor a later backup depends on that archive.
-    pub fn check_recovery(&self) -> Result<()> {
-        let recovery = ArchiveRecovery::open_directory(&self.directory)?;
-        if recovery.has_archive()? {
-            // With this setting, the operator can call `pg_promote`, which defers the checkpoint. `prepare`
-            // removes the setting after an interruption.
-            if !read_settings(&self.directory.path)?.contains("recovery_target_action") {
-                recovery.check_final_checkpoint()?;
-            }
-            recovery.check_recovered_history()?;
-        }
-        recovery.forget_archive()
-    }
-
-    /// Returns whether the server was prepared to replay a WAL archive, during which it may accept no connection.
-    pub fn has_archive_recovery(&self) -> bool {
-        !self.recovery_options.is_empty()
-    }
-
-    /// Returns whether the data is a base backup on which no server has started.
-    pub fn is_backup(&self) -> bool {
-        is_base_backup(&self.directory.path)
+    /// Refuses a backup or a copy, and makes later copies of the data recognizable.
+    pub fn renew_binding(&self) -> Result<()> {
+        check_data_origin(&self.directory.path)?;
+        bind_data(&self.directory.path.join(DATA_DIRECTORY), &self.account)
     }
 
     /// Makes a server that is shutting down end its clients' connections, so that it can be restarted.

@@ -74,3 +74,9 @@ pub(crate) fn build_settings(size: ServerSize) -> BTreeMap<&'static str, String>
     let fixed = FIXED_SETTINGS.map(|(name, value)| (name, value.to_owned()));
     fixed.into_iter().chain(sizes).collect()
 }
+
+/// Returns `settings` in the format of `postgresql.conf`.
+pub(crate) fn format_settings(settings: &BTreeMap<&str, String>) -> String {
+    let format_line = |(name, value)| format!("{name} = '{value}'\n");
+    settings.iter().map(format_line).collect()
+}

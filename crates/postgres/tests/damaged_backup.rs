@@ -7,9 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use clonesafe_postgres::{
-    PrivateServer, ServerSize, TemporaryServer, accept_data_loss, find_postgres_directory,
-};
+use clonesafe_postgres::{RestoreServer, TemporaryServer, find_postgres_directory};
 use tempfile::TempDir;
 use tokio_postgres::NoTls;
 
@@ -23,15 +21,24 @@ fn create_parent_directory() -> TempDir {
     parent
 }
 
-fn assert_refusal(directory: &Path, expected_text: &str) {
-    let start_result = PrivateServer::prepare(directory, 5432, ServerSize::Small).map(drop);
-    for result in [start_result, accept_data_loss(directory)] {
-        let message = result.expect_err("the backup was accepted").to_string();
-        assert!(
-            message.contains(expected_text),
-            "the error lacks {expected_text:?}: {message}"
-        );
-    }
+async fn recover_data(directory: &Path) -> Result<(), String> {
+    let server = RestoreServer::recover_data(directory).await;
+    server
+        .map_err(|error| error.to_string())?
+        .stop_server()
+        .await
+        .unwrap();
+    Ok(())
+}
+
+async fn assert_refusal(directory: &Path, expected_text: &str) {
+    let message = recover_data(directory)
+        .await
+        .expect_err("the backup was accepted");
+    assert!(
+        message.contains(expected_text),
+        "the error lacks {expected_text:?}: {message}"
+    );
 }
 
 /// Puts a base backup of a new server into `directory`, and returns the path of a table's file. The table
@@ -96,20 +103,13 @@ async fn damaged_table_file_is_refused_and_edited_settings_are_not() {
     let parent = create_parent_directory();
     let directory = parent.path().join("postgres");
     let table_path = restore_backup(&directory, &[], None).await;
-    let prepare_server = || PrivateServer::prepare(&directory, 5432, ServerSize::Small).map(drop);
 
     let content = fs::read(&table_path).unwrap();
     for damaged_content in [&content[..8192], &vec![0; content.len()]] {
         fs::write(&table_path, damaged_content).unwrap();
-        for result in [prepare_server(), accept_data_loss(&directory)] {
-            let message = result
-                .expect_err("a damaged backup was accepted")
-                .to_string();
-            let file_name = table_path.file_name().unwrap().to_str().unwrap();
-            assert!(
-                message.contains("does not match its manifest") && message.contains(file_name),
-                "the error does not name the damaged file: {message}"
-            );
+        let file_name = table_path.file_name().unwrap().to_str().unwrap();
+        for expected_text in ["does not match its manifest", file_name] {
+            assert_refusal(&directory, expected_text).await;
         }
     }
 
@@ -118,10 +118,15 @@ async fn damaged_table_file_is_refused_and_edited_settings_are_not() {
     fs::write(data_directory.join("postgresql.conf"), "# edited").unwrap();
     fs::write(data_directory.join("notes.txt"), "added").unwrap();
     fs::remove_file(data_directory.join("pg_ident.conf")).unwrap();
-    prepare_server().expect("an intact backup was refused");
+    let settings_path = data_directory.join("postgresql.auto.conf");
+    fs::write(&settings_path, "unknown_setting = on").unwrap();
+    assert_refusal(&directory, "PostgreSQL ended with").await;
+    fs::write(settings_path, "").unwrap();
     // An interrupted start can change files before it renames `backup_label`.
     fs::write(data_directory.join("global/pg_internal.init"), "").unwrap();
-    prepare_server().expect("a verified backup was refused");
+    recover_data(&directory)
+        .await
+        .expect("a verified backup was refused");
 }
 
 #[tokio::test]
@@ -146,9 +151,11 @@ async fn damaged_tablespace_of_a_backup_in_tar_format_is_refused() {
     assert_refusal(
         &directory,
         table_path.file_name().unwrap().to_str().unwrap(),
-    );
+    )
+    .await;
     fs::write(&table_path, content).unwrap();
-    PrivateServer::prepare(&directory, 5432, ServerSize::Small)
+    recover_data(&directory)
+        .await
         .expect("an intact backup was refused");
 }
 
@@ -159,17 +166,18 @@ async fn backup_without_its_manifest_is_refused_until_it_is_accepted() {
     restore_backup(&directory, &[], None).await;
     fs::remove_file(directory.join("data/backup_manifest")).unwrap();
     let marker_name = "data/pgsql_tmp_backup_accepted";
-    assert_refusal(&directory, marker_name);
+    assert_refusal(&directory, marker_name).await;
     fs::write(directory.join(marker_name), "").unwrap();
-    accept_data_loss(&directory).expect("an accepted backup was refused");
+    recover_data(&directory)
+        .await
+        .expect("an accepted backup was refused");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the backup was accepted")]
-async fn known_issue_backup_with_another_label_and_no_manifest_is_not_checked() {
+async fn backup_with_another_label_and_no_manifest_is_refused() {
     let parent = create_parent_directory();
     let directory = parent.path().join("postgres");
     let table_path = restore_backup(&directory, &["--label=tool", "--no-manifest"], None).await;
     fs::write(table_path, "").unwrap();
-    assert_refusal(&directory, "manifest");
+    assert_refusal(&directory, "manifest").await;
 }

@@ -141,6 +141,9 @@ pub struct DatabaseStatus {
     pub max_standby_lag_bytes: u64,
     /// Commits wait for a standby.
     pub is_synchronous: bool,
+    /// The functions' sequences that await the operator's `setval` after a restore.
+    #[serde(default)]
+    pub exhausted_sequences: Vec<String>,
 }
 
 /// An element of the response of `GET /v1/nodes`, in the format of Prometheus's `http_sd_configs`.

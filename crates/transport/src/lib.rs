@@ -7,6 +7,7 @@ mod call_stream;
 mod certificate;
 mod connection;
 mod error;
+mod file_binding;
 mod group_batcher;
 mod identity;
 mod key;
@@ -28,11 +29,12 @@ pub use connection::{
     connect_lazily, identify_peer, is_untrusted_server, limit_shutdown,
 };
 pub use error::TransportError;
+pub use file_binding::read_file_binding;
 pub use group_batcher::GroupBatcher;
 pub use identity::NodeIdentity;
 pub use key::{PrivateKey, PublicKey};
 pub use ports::ReservedPort;
-pub use private_file::write_private_file;
+pub use private_file::{write_bound_file, write_private_file};
 pub use reachability::ReachabilityMonitor;
 pub use repeat_filter::RepeatFilter;
 pub use replica_set::ReplicaSet;

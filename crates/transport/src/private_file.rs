@@ -7,9 +7,28 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
+use crate::read_file_binding;
+
 /// Replaces `path` atomically and durably with mode 0600. Its directory is created with mode 0700,
 /// and that directory's ancestors with the default mode.
 pub fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_file(path, |file| file.write_all(content))
+}
+
+/// Like [`write_private_file`]. `build_content` gets the result of [`read_file_binding`] for the new file.
+pub fn write_bound_file(
+    path: &Path,
+    build_content: impl FnOnce(String) -> Vec<u8>,
+) -> io::Result<()> {
+    replace_file(path, |file| {
+        file.write_all(&build_content(read_file_binding(file.path())?))
+    })
+}
+
+fn replace_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut NamedTempFile) -> io::Result<()>,
+) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
     directory.parent().map_or(Ok(()), fs::create_dir_all)?;
@@ -18,7 +37,7 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
         .mode(0o700)
         .create(directory)?;
     let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(content)?;
+    write_content(&mut file)?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
     File::open(directory)?.sync_all()

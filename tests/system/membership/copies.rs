@@ -18,6 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls};
 
 use super::list_hosts;
+use crate::backups::{run_clonesafe, run_script};
 use crate::database_directory::move_lease_node;
 use crate::harness::{Cluster, find_repository_path, run_command, wait_until};
 
@@ -143,8 +144,7 @@ async fn node_uses_no_address_that_a_promoted_replica_of_the_released_schema_has
     assert_eq!(counts, [0, 0], "a new node uses inherited addresses");
 }
 
-/// Returns whether a host that starts from `identity_path` reaches a lease node without any gateway.
-async fn has_lease_address(identity_path: &Path, join_address: &str) -> bool {
+async fn start_saved_member(identity_path: &Path, join_address: &str) -> HostMember {
     let member = HostMember::start(HostMemberConfig {
         join_addresses: vec![join_address.to_owned()],
         join_token: None,
@@ -152,7 +152,12 @@ async fn has_lease_address(identity_path: &Path, join_address: &str) -> bool {
         name: None,
         default_name: String::new(),
     });
-    let member = member.await.unwrap();
+    member.await.unwrap()
+}
+
+/// Returns whether a host that starts from `identity_path` reaches a lease node without any gateway.
+async fn has_lease_address(identity_path: &Path, join_address: &str) -> bool {
+    let member = start_saved_member(identity_path, join_address).await;
     let replicas = member.view.connect_service(Service::Lease, &[]).unwrap();
     let call = replicas.call_any_replica(TIMEOUT / 4, async |channel| {
         let mut client = LeaseClient::new(channel);
@@ -206,23 +211,39 @@ async fn host_uses_the_nodes_of_the_gateway_to_which_its_unchanged_join_address_
 }
 
 #[tokio::test]
-#[should_panic(expected = "a trial's host has reached the live lease node")]
-async fn known_issue_host_uses_the_live_nodes_while_its_unchanged_join_address_does_not_answer() {
+async fn host_with_a_copied_identity_file_is_refused_until_its_move_is_accepted() {
     let cluster = Cluster::start_default().await;
-    let (path, join_address) = join_through_dns_name(&cluster).await;
-    cluster.signal_node("gateway-0", Signal::STOP);
-    let is_reached = has_lease_address(&path, &join_address).await;
-    cluster.signal_node("gateway-0", Signal::CONT);
+    let (_, join_address) = join_through_dns_name(&cluster).await;
+    run_script(
+        &cluster,
+        "mkdir copied linked; cp -a identity copied; ln identity linked",
+    )
+    .await;
+    for name in ["copied", "linked"] {
+        let arguments =
+            format!("host --join {join_address} --listen 127.0.0.1:0 --state-dir {name}");
+        let output = run_clonesafe(&cluster, &arguments).await;
+        assert!(
+            output
+                .stderr
+                .contains("is a copy of the identity of host copied"),
+            "the copy was not refused: {output:?}"
+        );
+    }
+    run_clonesafe(&cluster, "accept-move copied")
+        .await
+        .assert_success();
+    let path = cluster.get_path().join("copied/identity");
     assert!(
-        !is_reached,
-        "a trial's host has reached the live lease node"
+        has_lease_address(&path, &join_address).await,
+        "the moved host has no lease node"
     );
 }
 
 /// Revokes a host whose key the restored database lacks, and expects that key on the revocation list.
 async fn revoke_later_host(cluster: &Cluster) {
     let database = cluster.connect_database().await;
-    let statement = "CALL clonesafe.accept_restore()";
+    let statement = "CALL clonesafe.accept_restore(false)";
     database.batch_execute(statement).await.unwrap();
     let address = cluster.get_node("lease-0").address.unwrap().to_string();
     let channel = cluster.connect_node((Role::Host, "later"), Role::Lease, &address);
@@ -259,12 +280,44 @@ async fn host_that_joined_after_the_backup_can_be_revoked() {
 #[tokio::test]
 async fn revocation_covers_the_key_with_which_a_host_has_joined_again_since_the_backup() {
     let cluster = Cluster::start_default().await;
-    let statement = "INSERT INTO clonesafe.host_keys
-            (public_key, host_id, token_id, authority_version, certificate_expires_at)
-        VALUES (sha256('earlier key'), 'later', 'token', 1, now() + '1 day')";
-    let database = cluster.connect_database().await;
-    database.batch_execute(statement).await.unwrap();
+    insert_earlier_key(&cluster, "active").await;
     revoke_later_host(&cluster).await;
+}
+
+async fn insert_earlier_key(cluster: &Cluster, state: &str) {
+    let statement = "INSERT INTO clonesafe.host_keys
+            (public_key, host_id, token_id, state, authority_version, certificate_expires_at)
+        VALUES (sha256('earlier key'), 'later', 'token', $1, 1, now() + '1 day')";
+    let database = cluster.connect_database().await;
+    database.execute(statement, &[&state]).await.unwrap();
+}
+
+#[tokio::test]
+async fn host_whose_name_the_backup_has_as_removed_can_register_and_be_revoked() {
+    let cluster = Cluster::start_default().await;
+    insert_earlier_key(&cluster, "removed").await;
+    revoke_later_host(&cluster).await;
+}
+
+#[tokio::test]
+async fn host_that_has_joined_again_since_the_backup_can_be_drained() {
+    let cluster = Cluster::start_default().await;
+    let (path, join_address) = join_through_dns_name(&cluster).await;
+    let mut member = start_saved_member(&path, &join_address).await;
+    let mut is_drained = member.is_drained.subscribe();
+    tokio::spawn(async move { member.follow_cluster().await });
+    let database = cluster.connect_database().await;
+    for command in ["drain", "undrain", "drain"] {
+        cluster
+            .run_client(&["hosts", command, "copied"])
+            .await
+            .assert_success();
+        let change = is_drained.wait_for(|is_drained| *is_drained == (command == "drain"));
+        let result = tokio::time::timeout(TIMEOUT, change).await;
+        drop(result.expect("the host's state has not changed").unwrap());
+        let statement = "UPDATE clonesafe.host_keys SET public_key = sha256('earlier key') WHERE host_id = 'copied'";
+        database.batch_execute(statement).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ mod ledger;
 mod logs;
 mod migrate;
 mod request;
+mod restore;
 mod retention;
 mod secrets;
 mod status;
@@ -89,6 +90,13 @@ pub enum Command {
     Ledger(ledger::Arguments),
     /// Configure, run and inspect the members of a replicated database
     Database(database::Arguments),
+    /// Check that a backup or a copy of the database is complete, and let nodes use it
+    Restore(restore::Arguments),
+    /// Declare that a copied directory replaces its original, which has not run since the copy
+    AcceptMove {
+        /// The data directory of `up` or of a member, or a host's state directory or identity file
+        path: std::path::PathBuf,
+    },
     /// Send load, check every answer and report latencies
     Bench(bench::Arguments),
     /// Check that this machine can run nodes, and print a remedy for each problem
@@ -152,6 +160,8 @@ impl Command {
                 }
                 database::run_command(arguments).await
             }
+            Self::Restore(arguments) => restore::run_command(arguments).await,
+            Self::AcceptMove { path } => restore::accept_move(&path).await,
             Self::Bench(arguments) => bench::run_command(arguments).await,
         }
     }

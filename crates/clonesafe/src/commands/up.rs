@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Run two each of gateway, lease and ledger, and three database members
     #[arg(long)]
     ha: bool,
-    /// Run no node but the database, for a restore; cluster.json has its URL once it is ready
+    /// Run no node but the database; cluster.json has its URL once it is ready
     #[arg(long)]
     database_only: bool,
     /// Give PostgreSQL 64 MiB of buffers instead of an eighth of the machine's memory

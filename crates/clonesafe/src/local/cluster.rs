@@ -11,7 +11,7 @@ use clonesafe_transport::Role;
 use tokio::time::timeout;
 
 use super::data_directory::DataDirectory;
-use super::database::{LocalDatabase, accept_pending_restore};
+use super::database::LocalDatabase;
 use super::membership::LocalMembership;
 use super::ports::PortTable;
 use super::readiness::ReadinessCheck;
@@ -99,7 +99,6 @@ impl LocalCluster {
         };
         let (url, directory) = (&self.database.format_url(), &self.directory);
         let database = Database::connect_pool(url, 1).await?;
-        accept_pending_restore(&database, directory, services.has_bucket()?).await?;
         let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
         // In this order, each node knows all of its dependencies from its start.
         for roles in [&[Role::Lease, Role::Ledger][..], &[Role::Gateway]] {

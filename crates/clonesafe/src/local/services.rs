@@ -97,10 +97,6 @@ impl Services {
         addresses.flatten().collect()
     }
 
-    pub fn has_bucket(&self) -> Result<bool> {
-        Ok(self.s3_options.format_arguments()?.is_some())
-    }
-
     pub fn list_gateway_urls(&self) -> Vec<String> {
         let addresses = self.nodes.iter().filter_map(|node| node.http_address);
         addresses

@@ -11,7 +11,6 @@ use clonesafe_transport::RepeatFilter;
 use futures::{StreamExt, stream};
 
 use super::ImageStore;
-use super::identity::Ownership;
 use super::index::{Index, convert_database_error};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,7 +62,7 @@ impl ImageStore {
                 return Ok(());
             };
             let mut garbage_names = work.garbage_names;
-            if !garbage_names.is_empty() && self.acquire_ownership().await? != Ownership::Full {
+            if !garbage_names.is_empty() && !self.acquire_ownership().await? {
                 garbage_names.clear();
             }
             let deletions = stream::iter(garbage_names)

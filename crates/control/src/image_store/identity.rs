@@ -20,17 +20,15 @@ use super::index::{Index, convert_database_error};
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A copy of the database that is older than this lacks the owner's marker.
 const OWNER_RENEWAL_MS: u64 = 60 * 1000;
-/// How long after its last renewal another database may still be using the store.
-const OWNER_EXPIRY_MS: u64 = 24 * 3600 * 1000;
 const MAX_OWNER_BYTES: usize = 1024;
 
 pub const WRONG_STORE_MESSAGE: &str = "this gateway's image store is not the cluster's; mount it, or \
     correct --store-dir or --store-s3-url. If the store is lost, run CALL \
     clonesafe.accept_empty_image_store() in the database, and deploy every function again";
 
-const OTHER_OWNER_MESSAGE: &str = "revoked and deleted images can stay in the store, because another restore of this \
-    database, or its original, may be using the store. If none is, run CALL \
-    clonesafe.claim_image_store() in the database, after accept_restore() if that has not run";
+const OTHER_OWNER_MESSAGE: &str = "revoked and deleted images stay in the store, because this database \
+    is a trial restore, or another copy of it owns the store. If no other one uses the store, run \
+    `clonesafe restore --live`";
 
 pub(super) struct IdentityCheck {
     /// Has an empty file for the registered ID.
@@ -39,30 +37,6 @@ pub(super) struct IdentityCheck {
     owners: Bucket,
     known_id: Mutex<Option<String>>,
     is_wrong: AtomicBool,
-    /// Of [`Ownership::Partial`], as of the last check. An outdated value only delays an erasure.
-    name_suffix: Mutex<String>,
-}
-
-/// Which objects a collector may remove from the store.
-#[derive(PartialEq, Eq)]
-pub(super) enum Ownership {
-    Full,
-    /// A restored database may erase the names that end with `name_suffix`. They were written through its
-    /// running server, so its original has never had them.
-    Partial {
-        name_suffix: String,
-    },
-    Denied,
-}
-
-impl Ownership {
-    pub fn can_erase_object(&self, store_name: &str) -> bool {
-        match self {
-            Self::Full => true,
-            Self::Partial { name_suffix } => store_name.ends_with(name_suffix),
-            Self::Denied => false,
-        }
-    }
 }
 
 /// The one history of a cluster's database that may delete objects.
@@ -70,7 +44,7 @@ impl Ownership {
 struct Owner {
     restored_at_us: i64,
     renewed_at_unix_ms: u64,
-    /// Tells the database from a copy on which `accept_restore` has not run.
+    /// Tells the database from a snapshot of its disk that was started without a restore.
     marker: Option<Vec<i64>>,
 }
 
@@ -81,7 +55,6 @@ impl IdentityCheck {
             owners: bucket.select_directory("owners"),
             known_id: Mutex::default(),
             is_wrong: AtomicBool::default(),
-            name_suffix: Mutex::default(),
         }
     }
 }
@@ -98,8 +71,8 @@ impl ImageStore {
         let mut errors = RepeatFilter::default();
         loop {
             let error = match self.acquire_ownership().await {
-                Ok(Ownership::Full) => None,
-                Ok(_) => Some(OTHER_OWNER_MESSAGE.to_owned()),
+                Ok(true) => None,
+                Ok(false) => Some(OTHER_OWNER_MESSAGE.to_owned()),
                 Err(error) => Some(error.to_string()),
             };
             if let Some(error) = errors.filter_error(error) {
@@ -126,28 +99,14 @@ impl ImageStore {
         Ok(())
     }
 
-    pub(super) fn generate_store_name(&self) -> String {
-        uuid::Uuid::now_v7().simple().to_string() + &self.0.identity.name_suffix.lock()
-    }
-
-    /// It is not full while another history of the database uses the store. What is garbage to a
-    /// trial restore is in use in the live cluster.
-    pub(super) async fn acquire_ownership(&self) -> Result<Ownership, StoreError> {
-        let ownership = self.renew_owner().await?;
-        *self.0.identity.name_suffix.lock() = match &ownership {
-            Ownership::Partial { name_suffix } => name_suffix.clone(),
-            Ownership::Full | Ownership::Denied => String::new(),
-        };
-        Ok(ownership)
-    }
-
-    async fn renew_owner(&self) -> Result<Ownership, StoreError> {
+    /// Returns whether this database may erase and delete objects. What is garbage to a trial restore is in
+    /// use in the live cluster, so only a claim moves the ownership, and no timeout does.
+    pub(super) async fn acquire_ownership(&self) -> Result<bool, StoreError> {
         self.check_identity().await?;
         let (Index { database, keys, .. }, owners) = (self.get_index()?, &self.0.identity.owners);
         let identity = database.load_store_identity().await;
         let identity = identity.map_err(convert_database_error)?;
         let restored_at_us = identity.restored_at_us;
-        let name_suffix = format!("-{}", identity.instance_id);
         // Every backup of a cluster has the first version of each key.
         let name = keys
             .get_ring()
@@ -156,31 +115,25 @@ impl ImageStore {
         let document = owners.read_object(&name, MAX_OWNER_BYTES).await?;
         let now_ms = get_unix_time_ms();
         let owner = document.and_then(|bytes| serde_json::from_slice::<Owner>(&bytes).ok());
-        // A cluster of release 0.1.0 records no owner, and may still be using the store.
-        if owner.is_none() && identity.is_restored && !identity.is_claimed {
-            return Ok(Ownership::Partial { name_suffix });
-        }
-        if let Some(owner) = owner {
-            let mut is_own = owner.restored_at_us == restored_at_us;
-            if is_own && let Some(marker) = owner.marker {
-                is_own = (database.has_marker(marker).await).map_err(convert_database_error)?;
+        let is_owner = match owner {
+            // The original can be of release 0.1.0, which records no owner.
+            None => !identity.is_restored || identity.is_claimed,
+            Some(owner) if owner.restored_at_us == restored_at_us => {
+                if let Some(marker) = owner.marker
+                    && !(database.has_marker(marker).await).map_err(convert_database_error)?
+                {
+                    return Ok(false);
+                }
+                if now_ms.saturating_sub(owner.renewed_at_unix_ms) < OWNER_RENEWAL_MS {
+                    return Ok(true);
+                }
+                true
             }
-            let lifetime_ms = if is_own {
-                OWNER_RENEWAL_MS
-            } else {
-                OWNER_EXPIRY_MS
-            };
-            let is_recent = now_ms.saturating_sub(owner.renewed_at_unix_ms) < lifetime_ms;
             // A claim outranks only the histories that preceded it.
-            let is_earlier = owner.restored_at_us < restored_at_us;
-            if is_recent && !(identity.is_claimed && is_earlier) {
-                return Ok(match (is_own, is_earlier) {
-                    (true, _) => Ownership::Full,
-                    (false, true) => Ownership::Partial { name_suffix },
-                    // That owner can be a restore of this database, which has its names.
-                    (false, false) => Ownership::Denied,
-                });
-            }
+            Some(owner) => identity.is_claimed && owner.restored_at_us < restored_at_us,
+        };
+        if !is_owner {
+            return Ok(false);
         }
         let owner = Owner {
             restored_at_us,
@@ -188,10 +141,7 @@ impl ImageStore {
             marker: Some((database.write_marker().await).map_err(convert_database_error)?),
         };
         let document = serde_json::to_vec(&owner).expect("an owner is serializable");
-        owners
-            .write_object(&name, document)
-            .await
-            .map(|()| Ownership::Full)
+        owners.write_object(&name, document).await.map(|()| true)
     }
 
     /// A store without the ID is accepted if it has most of the indexed objects, as after an upgrade

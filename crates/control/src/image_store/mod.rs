@@ -122,7 +122,7 @@ impl ImageStore {
         self.check_identity().await?;
         let ring = index.keys.get_ring();
         let key_version = ring.get_current_version(KeyPurpose::Image);
-        let store_name = self.generate_store_name();
+        let store_name = uuid::Uuid::now_v7().simple().to_string();
         let (stored, _) = tokio::try_join!(
             run_blocking(move || encrypt_object(&ring, object_id, &content)),
             index.apply_change(IndexChange::Reserve {

@@ -22,12 +22,8 @@ impl ImageStore {
         let mut erased_names = Vec::new();
         loop {
             let names = database.claim_image_erasures(erased_names).await;
-            let mut names = names.map_err(convert_database_error)?;
-            if !names.is_empty() {
-                let ownership = self.acquire_ownership().await?;
-                names.retain(|name| ownership.can_erase_object(name));
-            }
-            if names.is_empty() {
+            let names = names.map_err(convert_database_error)?;
+            if names.is_empty() || !self.acquire_ownership().await? {
                 return Ok(());
             }
             let erase_object = |name: String| async move {

@@ -71,6 +71,11 @@ impl Problems {
             let summary = "The database has no standby, so no commit can finish";
             self.add_problem(true, summary.into(), "Start another database member.");
         }
+        if let Some(names) = format_names(database.exhausted_sequences.iter().cloned()) {
+            let summary = format!("Sequences that a restore has exhausted: {names}");
+            let remedy = "Set each beyond every value that it issued before the restore, with SELECT setval('NAME', VALUE).";
+            self.add_problem(true, summary, remedy);
+        }
         let (count, limit) = (database.connection_count, database.max_connection_count);
         if count * 100 > limit * MAX_CONNECTION_PERCENT {
             let summary = format!("The database uses {count} of {limit} connections");

@@ -1,8 +1,12 @@
+-- `clonesafe restore` calls it once the end of the data is accepted. A trial does not claim the image store.
+--
 -- A backup lists the nodes of the cluster that it came from, which may still run and have the same
 -- certificate authority. Nodes of the restored cluster announce themselves again.
-CREATE OR REPLACE PROCEDURE clonesafe.accept_restore(highest_known_generation bigint DEFAULT 0)
-LANGUAGE plpgsql AS $$
+CREATE OR REPLACE PROCEDURE clonesafe.accept_restore(
+    is_trial boolean, highest_known_generation bigint DEFAULT 0
+) LANGUAGE plpgsql AS $$
 DECLARE
+    clock_us bigint;
     generation bigint;
     target_host_id text;
 BEGIN
@@ -10,6 +14,10 @@ BEGIN
     UPDATE clonesafe.history SET restored_at_us = reported_restore_us, is_lost = true
     FROM clonesafe.cluster_identity
     WHERE reported_restore_us > greatest(restored_at_us, clonesafe.get_unix_time_us());
+    COMMIT;
+    SELECT now_us INTO clock_us FROM clonesafe.history, clonesafe.get_unix_time_us() AS now_us
+    WHERE now_us > restored_at_us;
+    CALL clonesafe.skip_lost_sequence_values(clock_us);
     generation := clonesafe.skip_lost_counters(highest_known_generation);
     COMMIT;
     PERFORM clonesafe.extend_host_certificates();
@@ -23,4 +31,7 @@ BEGIN
     END LOOP;
     UPDATE clonesafe.history SET is_lost = false, first_generation = generation,
         restored_at_us = greatest(restored_at_us + 1, clonesafe.get_unix_time_us());
+    IF NOT is_trial THEN
+        CALL clonesafe.claim_image_store();
+    END IF;
 END $$;

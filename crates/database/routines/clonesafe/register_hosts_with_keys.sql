@@ -11,7 +11,10 @@ BEGIN
             (public_key, host_id, token_id, authority_version, certificate_expires_at)
         SELECT caller_key, caller_id, '', 0, now()
         FROM unnest(public_keys, host_ids) AS caller (caller_key, caller_id)
-        WHERE NOT EXISTS (SELECT FROM clonesafe.host_keys WHERE host_id = caller_id)
+        -- The backup has every key that joined before it, so a removal in the backup covers no unknown key.
+        WHERE NOT EXISTS (
+            SELECT FROM clonesafe.host_keys, clonesafe.history WHERE host_id = caller_id
+                AND (state <> 'removed' OR extract(epoch FROM state_changed_at) * 1000000 > restored_at_us))
         ORDER BY caller_id ON CONFLICT DO NOTHING;
         INSERT INTO clonesafe.additional_host_keys
         SELECT caller_id, caller_key FROM unnest(public_keys, host_ids) AS caller (caller_key, caller_id)

@@ -76,7 +76,8 @@ async fn primary_with_an_old_disk_is_refused_until_the_restore_is_accepted() {
             .is_err()
     );
 
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     // In the backup, the slot still holds the generation that was replaced later.
     assert_eq!(host.commit_item(&item).await, CommitStatus::Fenced);
     assert_eq!(
@@ -108,7 +109,8 @@ async fn restore_with_a_clock_that_is_behind_is_accepted_by_a_second_call() {
         .query_number("SELECT clonesafe.get_unix_time_us()")
         .await
         + 3_600_000_000;
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     // Once the loss is recorded, the pool has no primary.
     let check =
         format!("CALL clonesafe.check_history_v2('{{7}}', '{{1}}', {earlier_restore_us}, 0)");
@@ -119,7 +121,8 @@ async fn restore_with_a_clock_that_is_behind_is_accepted_by_a_second_call() {
         "the loss was not detected"
     );
 
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     let is_lost = check_history(&database, earlier_restore_us).await;
     assert!(!is_lost, "the node still refuses the database");
     let generation = sql
@@ -147,7 +150,8 @@ async fn saved_marker_of_a_later_restore_stops_no_other_node_and_dates_the_next_
     let lost_count = sql.count_rows("clonesafe.history WHERE is_lost").await;
     assert_eq!(lost_count, 0, "a trial's marker has stopped the cluster");
 
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     let history = format!("clonesafe.history WHERE restored_at_us > {trial_us} AND NOT is_lost");
     assert_eq!(
         sql.count_rows(&history).await,

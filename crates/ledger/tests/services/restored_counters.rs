@@ -37,7 +37,7 @@ async fn restore_and_count(
         "CREATE OR REPLACE FUNCTION clonesafe.get_unix_time_us() RETURNS bigint LANGUAGE sql RETURN {now_us}"
     ))
     .await;
-    sql.execute_script(&format!("CALL clonesafe.accept_restore({floor})"))
+    sql.execute_script(&format!("CALL clonesafe.accept_restore(false, {floor})"))
         .await;
     let mut values = Vec::new();
     for _ in 0..20 {
@@ -89,7 +89,8 @@ async fn counters_do_not_repeat_after_a_floor_or_with_a_clock_that_is_behind() {
 async fn version_that_the_backup_lacks_gets_no_grant() {
     let (mut server, _) = start_backup().await;
     let sql = server.start_server().await;
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     let services = Services::start_nodes(server.get_url(), LONG_TTL).await;
     let host = services.start_host("host").await;
     let workers = host.grant_slots(&[(0, 1)], 0).await.unwrap_or_default();
@@ -126,7 +127,8 @@ async fn host_whose_certificate_was_valid_in_the_backup_is_known_after_the_resto
         FROM (VALUES ('valid', interval '25 days'), ('expired', interval '35 days')) AS keys (name, age)",
     )
     .await;
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     for (name, expected_count) in [("valid", 1), ("expired", 0)] {
         let keys = format!(
             "clonesafe.host_keys WHERE host_id = '{name}' AND certificate_expires_at > now()"
@@ -145,7 +147,8 @@ async fn restored_database_lists_no_node_of_the_cluster_that_it_came_from() {
     let sql = server.start_server().await;
     let script = "INSERT INTO clonesafe.service_addresses VALUES (1, 'live:1', 1, now())";
     sql.execute_script(script).await;
-    sql.execute_script("CALL clonesafe.accept_restore()").await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
     let address_count = sql.count_rows("clonesafe.service_addresses").await;
     assert_eq!(address_count, 0, "an address of the backup is still listed");
 }

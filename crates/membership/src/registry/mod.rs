@@ -33,7 +33,7 @@ fn format_state_query(is_inherited: &str) -> String {
             AND (token_id = ''
                 OR greatest(certificate_expires_at, state_changed_at) > now() - interval '1 day')
             ORDER BY 1),
-        ARRAY(SELECT public_key FROM clonesafe.host_keys WHERE state = 'drained'),
+        ARRAY(SELECT host_id FROM clonesafe.host_keys WHERE state = 'drained'),
         ARRAY(SELECT authority_version FROM clonesafe.service_addresses
             UNION SELECT authority_version FROM clonesafe.join_tokens
                 WHERE NOT is_revoked AND expires_at > now()
@@ -49,7 +49,8 @@ fn format_state_query(is_inherited: &str) -> String {
 pub struct Snapshot {
     pub authority: Authority,
     pub state: ClusterState,
-    pub(crate) drained_keys: HashSet<Vec<u8>>,
+    /// By name, because a restored database can have an earlier key than the host.
+    pub(crate) drained_host_ids: HashSet<String>,
     /// Whether `state` omits an address that may be one of the cluster from which the database was copied.
     pub(crate) has_inherited_addresses: bool,
     /// Changes with each restart and failover of the database.
@@ -88,7 +89,7 @@ impl Registry {
         Ok(Snapshot {
             authority,
             state,
-            drained_keys: row.get::<_, Vec<Vec<u8>>>(3).into_iter().collect(),
+            drained_host_ids: row.get::<_, Vec<String>>(3).into_iter().collect(),
             has_inherited_addresses: row.get(5),
             server_number: row.get(6),
         })

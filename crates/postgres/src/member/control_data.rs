@@ -8,20 +8,20 @@ use crate::error::{PostgresError, Result};
 const PROGRAM_NAME: &str = "pg_controldata";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct ControlData {
+pub(crate) struct ControlData {
     /// Whether the data was rewound or copied, and its recovery has not reached consistency.
     pub(super) is_incomplete: bool,
     pub(super) is_shut_down_in_recovery: bool,
     /// Whether a server last used the data as a primary, and did not shut down.
     pub(super) is_crashed_primary: bool,
     pub(super) has_checksums: bool,
-    pub(super) checkpoint_timeline: u32,
+    pub(crate) checkpoint_timeline: u32,
     pub(super) checkpoint_lsn: u64,
-    pub(super) redo_lsn: u64,
+    pub(crate) redo_lsn: u64,
     /// How far replay must get before the data is consistent, or 0.
     pub(super) minimum_recovery_lsn: u64,
     /// A restored backup can have any segment size.
-    pub(super) wal_segment_bytes: u64,
+    pub(crate) wal_segment_bytes: u64,
 }
 
 pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> {
@@ -34,7 +34,7 @@ pub(super) async fn run_controldata(context: &Context) -> Result<String> {
     ProcessGroup::run_command(PROGRAM_NAME, command).await
 }
 
-pub(super) fn parse_control_data(output: &str) -> Result<ControlData> {
+pub(crate) fn parse_control_data(output: &str) -> Result<ControlData> {
     Ok(ControlData {
         is_crashed_primary: parse_field(output, "Database cluster state:", |text| {
             Some(["in production", "shutting down", "in crash recovery"].contains(&text))

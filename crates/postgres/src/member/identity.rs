@@ -15,13 +15,12 @@ use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, remove_path, write_private_file};
 use crate::integrity::invalidate_maps;
-use crate::restored_settings::disable_archiving;
+use crate::restore::origin::PENDING_FILE;
+use crate::restore::settings::disable_archiving;
 
 pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
 /// `pg_basebackup` and `pg_rewind` copy it. Data that was never restored has none.
 const HISTORY_FILE: &str = "data/clonesafe_history";
-/// Marks data on which a member has run. Because of its name's prefix, `pg_basebackup` omits it.
-pub(super) const MEMBER_MARKER: &str = "data/global/pgsql_tmp_clonesafe_member";
 /// `PG_CONTROL_MAX_SAFE_SIZE`. The checksum's offset below it depends on the version.
 const MAX_CONTROL_BYTES: usize = 512;
 
@@ -64,7 +63,12 @@ pub(super) fn inspect_contents(directory: &Path) -> Result<Contents> {
     }
     // A member starts as a standby, which would ignore the archive or pass the member's term.
     if has_entry("recovery.signal") {
-        let reason = "it has recovery.signal; stop the member, and run `clonesafe database accept-data-loss` to replay the archive";
+        let reason = "it has recovery.signal; stop the member, and run `clonesafe restore` to replay the archive";
+        return refuse(&data_directory, reason);
+    }
+    if directory.join(PENDING_FILE).exists() {
+        let reason =
+            "its restore has not been accepted; stop the member, and run `clonesafe restore`";
         return refuse(&data_directory, reason);
     }
     let path = directory.join(CONTROL_FILE);
@@ -120,6 +124,12 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     paths
         .iter()
         .try_for_each(|path| write_private_file(path, &history_id, account))
+}
+
+/// Like [`start_history`], but the copy of a seed gets a new ID too.
+pub(crate) fn start_restored_history(directory: &Path, account: &Account) -> Result<()> {
+    remove_path(&directory.join(SEED_MARKER))?;
+    start_history(directory, account)
 }
 
 /// Returns whether the data has a history of its own that no election has used yet.

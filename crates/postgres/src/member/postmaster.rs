@@ -16,7 +16,7 @@ use super::fence;
 use super::limits::list_raised_limits;
 use super::timeline::trim_history_files;
 use crate::error::{IoContext, Result};
-use crate::restored_settings::remove_settings;
+use crate::restore::settings::remove_settings;
 use crate::settings::{ServerSize, build_settings};
 use crate::writeback::TableWriteback;
 

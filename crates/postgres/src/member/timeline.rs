@@ -101,7 +101,7 @@ pub(super) fn format_lsn(lsn: u64) -> String {
 }
 
 /// Returns `None` if an entry is invalid. Without that entry, intact standbys would seem diverged.
-pub(super) fn parse_history(text: &str) -> Option<History> {
+pub(crate) fn parse_history(text: &str) -> Option<History> {
     let parse_line = |line: &str| {
         let mut fields = line.split_whitespace();
         Some((fields.next()?.parse().ok()?, parse_lsn(fields.next()?)?))

@@ -7,6 +7,7 @@ use std::path::Path;
 use clonesafe_postgres::{MEMBER_COUNT, accept_data_loss};
 
 use crate::cluster::{Cluster, POLLER};
+use crate::restore::restore_member;
 use crate::writer::Writer;
 
 /// Pauses `writer`, and waits until `archive` has its rows. Returns the primary's index and the segment.
@@ -63,7 +64,7 @@ async fn assert_archiving_is_off(cluster: &Cluster) {
 }
 
 #[tokio::test]
-async fn restore_replays_the_archive_across_a_skipped_timeline_or_is_refused() {
+async fn restore_replays_the_archive_across_a_skipped_timeline() {
     restore_from_archive(false).await;
 }
 
@@ -133,7 +134,7 @@ async fn restore_from_archive(has_member_files: bool) {
         cluster.start_member(primary);
         resume_writes(&cluster).await;
     }
-    let (_, last_name) = archive_rows(&cluster, &writer, archive).await;
+    archive_rows(&cluster, &writer, archive).await;
     cluster.kill_all_members();
     // To the search for the latest timeline, this is a term that promoted nobody.
     fs::remove_file(archive.join(format!("{}.history", &segment_names[1][..8]))).unwrap();
@@ -143,40 +144,17 @@ async fn restore_from_archive(has_member_files: bool) {
     if has_member_files {
         fs::rename(backup_directory, &directory).unwrap();
     } else {
-        // A base backup has neither the member's records nor its marker.
+        // A base backup lacks the member's records.
         fs::create_dir(&directory).unwrap();
         fs::rename(backup_directory.join("data"), directory.join("data")).unwrap();
-        fs::remove_file(directory.join("data/global/pgsql_tmp_clonesafe_member")).unwrap();
     }
-    let set_archive = |path: &Path| {
-        let settings = format!(
-            "archive_mode = on\nmax_connections = 400\nrestore_command = 'cp {}/%f %p'\n",
-            path.display()
-        );
-        fs::write(directory.join("data/postgresql.auto.conf"), settings).unwrap();
-    };
-    let assert_refusal = |text: &str| {
-        let result = accept_data_loss(&directory).map_err(|error| error.to_string());
-        assert!(
-            result.as_ref().is_err_and(|message| message.contains(text)),
-            "no error has {text:?}: {result:?}"
-        );
-    };
-    set_archive(archive);
-    let last_timeline = u32::from_str_radix(&last_name[..8], 16).unwrap();
-    assert_refusal(&format!("continues on timeline {last_timeline}"));
-
+    let settings = format!(
+        "archive_mode = on\nmax_connections = 400\nrestore_command = 'cp {}/%f %p'\n",
+        archive.display()
+    );
+    fs::write(directory.join("data/postgresql.auto.conf"), settings).unwrap();
     fs::write(directory.join("data/recovery.signal"), "").unwrap();
-    set_archive(&archive.join("misspelled"));
-    assert_refusal("the backup's first WAL segment");
-
-    set_archive(archive);
-    let (segment_path, moved_path) = (archive.join(&segment_names[1]), archive.join("moved"));
-    fs::rename(&segment_path, &moved_path).unwrap();
-    assert_refusal(&format!("the archive lacks {}", segment_names[1]));
-    fs::rename(moved_path, segment_path).unwrap();
-
-    accept_data_loss(&directory).unwrap();
+    restore_member(&directory).await;
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     resume_writes(&cluster).await;
     writer.set_paused(false);

@@ -3,7 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
-mod archive_end;
 mod authentication;
 mod auxiliary_files;
 mod cluster;

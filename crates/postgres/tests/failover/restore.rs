@@ -1,11 +1,45 @@
-//! A member that returns with its directory from before a restore.
+//! Members with restored or copied data, and one that returns with its directory from before a restore.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
-use clonesafe_postgres::{MEMBER_COUNT, Role, accept_data_loss};
+use clonesafe_postgres::{MEMBER_COUNT, RestoreServer, Role, accept_data_loss, accept_moved_data};
 
 use crate::cluster::{Cluster, POLLER, Statuses};
 use crate::writer::{Writer, start_writing};
+
+pub async fn restore_member(directory: &Path) {
+    let server = RestoreServer::recover_data(directory).await.unwrap();
+    server.accept_data(true).await.unwrap();
+}
+
+#[tokio::test]
+async fn copies_of_all_members_elect_no_primary_until_their_move_is_accepted() {
+    let (mut cluster, writer, _) = start_writing("").await;
+    cluster.kill_all_members();
+    for index in 0..MEMBER_COUNT {
+        let mut command = Command::new("sh");
+        command.args(["-ec", r#"mv "$0" "$0.old"; cp -a "$0.old" "$0""#]);
+        let status = command.arg(cluster.get_directory(index)).status().unwrap();
+        assert!(status.success(), "the copy ended with {status}");
+        cluster.start_member(index);
+    }
+    for index in 0..MEMBER_COUNT {
+        cluster.wait_for_reason(index, "is a copy").await;
+    }
+    let message = accept_data_loss(&cluster.get_directory(0))
+        .unwrap_err()
+        .to_string();
+    assert!(
+        message.contains("is a copy"),
+        "the error is wrong: {message}"
+    );
+    cluster.kill_member(0);
+    accept_moved_data(&cluster.get_directory(0)).unwrap();
+    cluster.start_member(0);
+    writer.assert_recovery(&cluster).await;
+}
 
 #[tokio::test]
 async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
@@ -25,7 +59,7 @@ async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
     fs::rename(cluster.get_directory(2), &abandoned_directory).unwrap();
     (0..2).for_each(|index| fs::remove_dir_all(cluster.get_directory(index)).unwrap());
     fs::rename(backup_directory, cluster.get_directory(0)).unwrap();
-    accept_data_loss(&cluster.get_directory(0)).unwrap();
+    restore_member(&cluster.get_directory(0)).await;
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     let [primary, standby, _] = cluster.wait_until_healthy().await;
     let writer = Writer::start(&cluster).await;
@@ -63,10 +97,7 @@ async fn empty_member_does_not_copy_a_seed_beside_a_primary() {
     let [primary, standbys @ ..] = cluster.wait_until_healthy().await;
     let (seed, emptied) = (standbys[0].min(standbys[1]), standbys[0].max(standbys[1]));
     cluster.kill_member(seed);
-    // A restored base backup lacks this file.
-    let marker_path = "data/global/pgsql_tmp_clonesafe_member";
-    fs::remove_file(cluster.get_directory(seed).join(marker_path)).unwrap();
-    accept_data_loss(&cluster.get_directory(seed)).unwrap();
+    restore_member(&cluster.get_directory(seed)).await;
     cluster.start_member(seed);
     cluster.wait_for_reason(primary, "accept-data-loss").await;
     cluster
@@ -138,7 +169,6 @@ async fn member_does_not_start_on_a_backup_that_differs_from_its_manifest() {
     let [_, standby, _] = cluster.wait_until_healthy().await;
     cluster.kill_member(standby);
     let data_directory = cluster.get_directory(standby).join("data");
-    fs::remove_file(data_directory.join("global/pgsql_tmp_clonesafe_member")).unwrap();
     for name in ["backup_label", "backup_manifest"] {
         fs::write(data_directory.join(name), "{}").unwrap();
     }

@@ -4,14 +4,11 @@ mod replicated;
 mod single;
 
 use std::fs;
-use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use clonesafe_database::Database;
-use clonesafe_postgres::{MEMBER_COUNT, ServerSize, identify_server};
-use clonesafe_transport::write_private_file;
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use anyhow::{Result, ensure};
+use clonesafe_postgres::{MEMBER_COUNT, ServerSize, check_data_origin, identify_server};
 
 use self::replicated::{ReplicatedDatabase, format_member_name};
 use self::single::SingleDatabase;
@@ -24,10 +21,10 @@ const POSTMASTER_ROLE: &str = "database";
 /// Covers crash recovery.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Exists from the first start on a restored database until `accept_restore` has run there.
-const RESTORE_MARKER: &str = "restore-pending";
-/// Has the `restored_at_us` of the restore for which `up`, and not the operator, has claimed the store.
-const STORE_CLAIM_MARKER: &str = "store-claim";
+/// Release 0.2.0 has this file from its first start on a backup until it has accepted the restore.
+pub const EARLIER_RESTORE_MARKER: &str = "restore-pending";
+/// Has the single server of a cluster without `--ha`.
+pub const SERVER_DIRECTORY: &str = "postgres";
 /// Nodes write to these only once they have used a database.
 const NODE_DIRECTORIES: [&str; 3] = ["hosts", "state", "store"];
 
@@ -37,14 +34,14 @@ pub enum LocalDatabase {
 }
 
 impl LocalDatabase {
-    /// Refuses to change `is_replicated`, or to create a database where one is missing.
+    /// Refuses to change `is_replicated`, to create a database where one is missing, or to start a backup.
     pub fn prepare(
         directory: &DataDirectory,
         ports: &mut PortTable,
         size: ServerSize,
         is_replicated: bool,
     ) -> Result<Self> {
-        let server_directory = directory.get_path("postgres");
+        let server_directory = directory.get_path(SERVER_DIRECTORY);
         let config_path = directory.get_path("replication.json");
         let has_member_data = (0..MEMBER_COUNT)
             .any(|index| has_files(&directory.get_path(&format_member_name(index)).join("data")));
@@ -78,19 +75,19 @@ impl LocalDatabase {
                 "postgres/data"
             }
         );
-        let (is_restored, database) = if is_replicated {
-            let database = ReplicatedDatabase::prepare(directory, config_path, ports, size)?;
-            (database.is_restored(), Self::Replicated(Box::new(database)))
-        } else {
-            let database = SingleDatabase::prepare(&server_directory, ports, size)?;
-            (database.is_restored(), Self::Single(database))
-        };
-        if is_restored {
-            let path = directory.get_path(RESTORE_MARKER);
-            write_private_file(&path, b"")
-                .with_context(|| format!("cannot write {}", path.display()))?;
+        ensure!(
+            !directory.get_path(EARLIER_RESTORE_MARKER).exists(),
+            "an earlier release has left a restore unfinished; run `clonesafe restore` with the same --data-dir"
+        );
+        if !is_replicated {
+            return SingleDatabase::prepare(&server_directory, ports, size).map(Self::Single);
         }
-        Ok(database)
+        // Without this check, the members would wait for a peer that has its own data.
+        let members = find_database_directories(&directory.get_path(""));
+        let checks = members.iter().map(|path| check_data_origin(path));
+        checks.reduce(std::result::Result::or).transpose()?;
+        let database = ReplicatedDatabase::prepare(directory, config_path, ports, size)?;
+        Ok(Self::Replicated(Box::new(database)))
     }
 
     /// Ends a shutdown that a signal has begun. Each agent does it for its own server.
@@ -136,12 +133,7 @@ impl LocalDatabase {
             "cannot use port {port} for {name}; the server of {} has it. Stop that cluster, or change the port in {file_names}",
             server_directory.display()
         );
-        match self {
-            Self::Single(database) if directory.get_path(RESTORE_MARKER).exists() => {
-                database.check_recovery()
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     /// Returns the postmasters that the supervisor does not start itself.
@@ -161,75 +153,11 @@ impl LocalDatabase {
     }
 }
 
-/// Runs `accept_restore` if the database was restored, since the operator's call can have failed.
-pub async fn accept_pending_restore(
-    database: &Database,
-    directory: &DataDirectory,
-    has_bucket: bool,
-) -> Result<()> {
-    let path = directory.get_path(RESTORE_MARKER);
-    if path.exists() {
-        tracing::info!("accepting the restore of the database");
-        // A claim holds for one call of `accept_restore`. If that call precedes the first start on this
-        // data, the claim is the original's. Otherwise it is the operator's, and also covers the next call.
-        let identity = database.load_store_identity().await?;
-        let start_time = path.metadata().and_then(|file| file.modified());
-        let start_time = start_time.with_context(|| format!("cannot read {}", path.display()))?;
-        let restore_time =
-            UNIX_EPOCH + Duration::from_micros(identity.restored_at_us.cast_unsigned());
-        let is_claimed =
-            identity.is_claimed && (start_time..=SystemTime::now()).contains(&restore_time);
-        database.accept_restore().await?;
-        if is_claimed {
-            database.claim_store().await?;
-        }
-        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
-    }
-    // The operator can also have accepted a copy of a stopped directory, which has no marker.
-    update_store_claim(database, directory, has_bucket).await
-}
-
-/// Claims a store inside `directory` after a restore, and withdraws that claim if another store replaces it.
-async fn update_store_claim(
-    database: &Database,
-    directory: &DataDirectory,
-    has_bucket: bool,
-) -> Result<()> {
-    let path = directory.get_path(STORE_CLAIM_MARKER);
-    if !has_bucket && has_own_store(directory) {
-        let identity = database.load_store_identity().await?;
-        if identity.is_restored && !identity.is_claimed {
-            write_private_file(&path, identity.restored_at_us.to_string().as_bytes())
-                .with_context(|| format!("cannot write {}", path.display()))?;
-            database.claim_store().await?;
-        }
-    } else if path.exists() {
-        let text =
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        if text
-            == database
-                .load_store_identity()
-                .await?
-                .restored_at_us
-                .to_string()
-        {
-            database.withdraw_store_claim().await?;
-        }
-        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
-    }
-    Ok(())
-}
-
-/// Returns false if a link or a mount could lead to the store of the cluster that the backup came from.
-fn has_own_store(directory: &DataDirectory) -> bool {
-    let find_mount_id = |name| {
-        let (path, flags) = (directory.get_path(name), AtFlags::SYMLINK_NOFOLLOW);
-        let status = statx(CWD, path, flags, StatxFlags::TYPE | StatxFlags::MNT_ID).ok()?;
-        let file_type = FileType::from_raw_mode(status.stx_mode.into());
-        file_type.is_dir().then_some(status.stx_mnt_id)
-    };
-    let is_own = |name| find_mount_id(name).is_some_and(|id| Some(id) == find_mount_id("."));
-    is_own("store") && is_own("store/objects")
+/// Returns the directories of the servers that have data in `directory`, which is that of `up` or of a member.
+pub fn find_database_directories(directory: &Path) -> Vec<PathBuf> {
+    let members = (0..MEMBER_COUNT).map(|index| directory.join(format_member_name(index)));
+    let paths = members.chain([directory.join(SERVER_DIRECTORY), directory.to_owned()]);
+    Vec::from_iter(paths.filter(|path| path.join("data/PG_VERSION").exists()))
 }
 
 /// A new filesystem's `lost+found` does not count.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clonesafe_postgres::{
     MEMBER_COUNT, MemberAddress, ReplicationConfig, Role, ServerSize, Status, fetch_statuses,
-    has_accepted_data_loss, read_postmaster_pid,
+    read_postmaster_pid,
 };
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
@@ -114,12 +114,6 @@ impl ReplicatedDatabase {
         }
         tracing::warn!("a database member has not caught up after {CATCH_UP_TIMEOUT:?}");
         Ok(())
-    }
-
-    pub fn is_restored(&self) -> bool {
-        self.members
-            .iter()
-            .any(|member| has_accepted_data_loss(&member.directory))
     }
 
     pub fn find_postmasters(&self) -> Vec<NodeRecord> {

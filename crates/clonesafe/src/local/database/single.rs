@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use clonesafe_postgres::{PrivateServer, ServerSize};
@@ -14,7 +13,6 @@ use crate::local::ports::PortTable;
 use crate::local::supervisor::{NodeSpec, Tier};
 
 pub const NODE_NAME: &str = "database-0";
-const RECOVERY_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct SingleDatabase {
     server: Arc<PrivateServer>,
@@ -25,6 +23,7 @@ impl SingleDatabase {
     pub fn prepare(directory: &Path, ports: &mut PortTable, size: ServerSize) -> Result<Self> {
         let address = ports.reserve_for_database(NODE_NAME)?;
         let server = PrivateServer::prepare(directory, address.port(), size)?;
+        server.renew_binding()?;
         Ok(Self {
             server: Arc::new(server),
             address,
@@ -49,22 +48,7 @@ impl SingleDatabase {
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
-        if !self.server.has_archive_recovery() {
-            self.server.wait_until_ready(START_TIMEOUT).await?;
-        }
-        // The replay of a WAL archive can take any time.
-        while let Err(error) = self.server.wait_until_writable(RECOVERY_LOG_INTERVAL).await {
-            tracing::info!(%error, "waiting for the end of the database's recovery");
-        }
-        Ok(())
-    }
-
-    pub fn check_recovery(&self) -> Result<()> {
-        Ok(self.server.check_recovery()?)
-    }
-
-    pub fn is_restored(&self) -> bool {
-        self.server.is_backup()
+        Ok(self.server.wait_until_ready(START_TIMEOUT).await?)
     }
 
     pub fn escalate_shutdown(&self) {

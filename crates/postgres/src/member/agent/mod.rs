@@ -3,6 +3,7 @@
 mod condition;
 mod control;
 mod integrity;
+mod origin;
 mod rebuild;
 mod report;
 mod startup;

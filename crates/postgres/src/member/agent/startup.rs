@@ -6,15 +6,13 @@ use tokio::time::{Instant, sleep};
 
 use super::condition::DataCondition;
 use super::{Agent, RETRY_DELAY, STEP_INTERVAL};
-use crate::backup_manifest::verify_base_backup;
 use crate::election::{Action, MEMBER_COUNT, Role, ServerState, Status, WalEnd};
 use crate::error::Result;
 use crate::files::{remove_path, write_private_file};
 use crate::member::context::{DATA_MARKER, SEED_MARKER};
 use crate::member::control_data::{ControlData, read_control_data};
 use crate::member::identity::{
-    CONTROL_FILE, Contents, MEMBER_MARKER, inspect_contents, is_consent_pending, read_database_id,
-    start_history,
+    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, read_database_id, start_history,
 };
 use crate::member::promotion::remove_early_fork;
 use crate::member::retained_wal::find_retained_wal;
@@ -52,15 +50,9 @@ impl Agent<'_> {
             )?;
             self.report.send_modify(|report| report.has_had_data = true);
         }
-        let marker_path = self.context.get_path(MEMBER_MARKER);
-        if !marker_path.exists() {
-            let directory = self.context.get_path("");
-            let verification = tokio::task::spawn_blocking(move || verify_base_backup(&directory));
-            if let Err(error) = verification.await.expect("the verification does not panic") {
-                self.condition = DataCondition::Impaired(error.to_string());
-                return self.wait_for_action(ServerState::Unavailable).await;
-            }
-            write_private_file(&marker_path, "", &self.context.account)?;
+        if let Err(error) = self.check_origin().await {
+            self.condition = DataCondition::Impaired(error.to_string());
+            return self.wait_for_action(ServerState::Unavailable).await;
         }
         self.check_and_start().await
     }

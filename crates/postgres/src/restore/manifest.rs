@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
+use super::settings::is_base_backup;
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::installation::{find_postgres_directory, run_program};
-use crate::restored_settings::is_base_backup;
 
 /// The entries of a data directory that hold data. A restore may edit, add or delete the others.
 const VERIFIED_NAMES: [&str; 9] = [
@@ -30,8 +30,6 @@ const VERIFIED_NAMES: [&str; 9] = [
 
 /// The manifest's name once the backup is accepted. Because of its prefix, `pg_basebackup` omits it.
 const ACCEPTANCE_MARKER: &str = "pgsql_tmp_backup_accepted";
-/// Members' own copies, `pg_rewind` and other backup tools write other labels, and no manifest.
-const DEFAULT_LABEL_LINE: &str = "\nLABEL: pg_basebackup base backup\n";
 
 #[derive(Deserialize)]
 struct Manifest {
@@ -48,7 +46,7 @@ struct ManifestFile {
     encoded_path: String,
 }
 
-/// Refuses the data in `directory` if it is a base backup that differs from its manifest or has lost it.
+/// Refuses the data in `directory` if it is a base backup that differs from its manifest or has none.
 /// Otherwise it renames the manifest, which no longer applies once a server has started.
 pub(crate) fn verify_base_backup(directory: &Path) -> Result<()> {
     let data_directory = directory.join("data");
@@ -58,8 +56,7 @@ pub(crate) fn verify_base_backup(directory: &Path) -> Result<()> {
         return Ok(());
     }
     if !manifest_path.exists() {
-        let label = fs::read_to_string(data_directory.join("backup_label")).unwrap_or_default();
-        if label.contains(DEFAULT_LABEL_LINE) && !marker_path.exists() {
+        if !marker_path.exists() {
             return Err(PostgresError::MissingManifest {
                 path: manifest_path,
                 marker_path,

@@ -9,6 +9,9 @@ use crate::error::{IoContext, Result};
 use crate::files::write_private_file;
 
 const SETTINGS_FILE: &str = "data/postgresql.auto.conf";
+pub(super) const RECOVERY_SIGNAL: &str = "data/recovery.signal";
+/// The prefixes of the settings that only an archive recovery needs.
+pub(super) const RECOVERY_SETTINGS: [&str; 2] = ["restore_command", "recovery_target"];
 const ARCHIVING_OFF: &str = "\narchive_mode = off\n";
 
 /// Returns whether the data in `directory` is a base backup on which no server has started.
@@ -18,19 +21,11 @@ pub(crate) fn is_base_backup(directory: &Path) -> bool {
 
 /// Returns whether the data in `directory` is to be recovered from an archive.
 pub(crate) fn has_recovery_signal(directory: &Path) -> bool {
-    directory.join("data/recovery.signal").exists()
+    directory.join(RECOVERY_SIGNAL).exists()
 }
 
 /// Turns archiving off in restored data. Its WAL and timelines have the names that the original goes on
 /// to use, so in the original's archive they would misdirect every later restore.
-pub(crate) fn suspend_archiving(directory: &Path, account: &Account) -> Result<()> {
-    if !is_base_backup(directory) && !has_recovery_signal(directory) {
-        return Ok(());
-    }
-    disable_archiving(directory, account)
-}
-
-/// Takes effect at the server's next start.
 pub(crate) fn disable_archiving(directory: &Path, account: &Account) -> Result<()> {
     update_settings(directory, account, |text| {
         if !text.to_ascii_lowercase().contains("archive_mode") || text.ends_with(ARCHIVING_OFF) {
@@ -44,22 +39,33 @@ pub(crate) fn disable_archiving(directory: &Path, account: &Account) -> Result<(
     })
 }
 
+pub(super) fn append_setting(directory: &Path, account: &Account, line: &str) -> Result<()> {
+    update_settings(directory, account, |text| format!("{text}\n{line}\n"))
+}
+
+/// Returns whether the name of a setting starts with one of `prefixes`.
+pub(super) fn has_setting(directory: &Path, prefixes: &[&str]) -> Result<bool> {
+    Ok((read_settings(directory)?.lines()).any(|line| has_prefix(line, prefixes)))
+}
+
 /// Removes the settings whose names start with one of `prefixes`.
 pub(crate) fn remove_settings(
     directory: &Path,
     account: &Account,
     prefixes: &[&str],
 ) -> Result<()> {
-    let is_kept = |line: &&str| {
-        let line = line.trim_start().to_ascii_lowercase();
-        !prefixes.iter().any(|prefix| line.starts_with(prefix))
-    };
     update_settings(directory, account, |text| {
-        text.split_inclusive('\n').filter(is_kept).collect()
+        let lines = text.split_inclusive('\n');
+        lines.filter(|line| !has_prefix(line, prefixes)).collect()
     })
 }
 
-pub(crate) fn read_settings(directory: &Path) -> Result<String> {
+fn has_prefix(line: &str, prefixes: &[&str]) -> bool {
+    let line = line.trim_start().to_ascii_lowercase();
+    prefixes.iter().any(|prefix| line.starts_with(prefix))
+}
+
+fn read_settings(directory: &Path) -> Result<String> {
     let path = directory.join(SETTINGS_FILE);
     match fs::read(&path) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(String::new()),

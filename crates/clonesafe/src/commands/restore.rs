@@ -1,0 +1,119 @@
+//! `clonesafe restore` and `clonesafe accept-move`
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use clonesafe_database::{ExpectedEnd, ExpectedMarkers, RestoreOptions, accept_restore};
+use clonesafe_membership::accept_moved_identity;
+use clonesafe_postgres::{RestoreServer, accept_moved_data};
+
+use super::IDENTITY_FILE_NAME;
+use crate::local::database::{EARLIER_RESTORE_MARKER, SERVER_DIRECTORY, find_database_directories};
+use crate::output::print_line;
+use crate::secrets::read_database_url;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("purpose").required(true))]
+pub struct Arguments {
+    /// The stopped directory of `up` or of a member, with the backup or the copy in it [default:
+    /// use the running database at the URL]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The file with the restored database's URL [default: the value of $CLONESAFE_DATABASE_URL]
+    #[arg(long, value_name = "FILE", conflicts_with = "data_dir")]
+    database_url_file: Option<PathBuf>,
+    /// The database replaces its original, and takes over the erasure of images in its store
+    #[arg(long, group = "purpose")]
+    live: bool,
+    /// The original may still run, so this database erases no image
+    #[arg(long, group = "purpose")]
+    trial: bool,
+    /// Require every commit that the gateway, lease and ledger nodes with these state directories
+    /// have acknowledged
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    expect_markers: Vec<PathBuf>,
+    /// Accept the loss of all commits after this time, which a refusal has printed
+    #[arg(long, value_name = "TIME", conflicts_with = "expect_markers")]
+    accept_end: Option<String>,
+    /// A number above every generation that was issued, in case the database's clock is behind
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(i64).range(0..1 << 53))]
+    highest_generation: i64,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let marker_directories = &arguments.expect_markers;
+    let options = RestoreOptions {
+        expected_end: match arguments.accept_end {
+            Some(time) => ExpectedEnd::Time(time),
+            None if marker_directories.is_empty() => ExpectedEnd::Unknown,
+            None => ExpectedEnd::Markers(ExpectedMarkers::read_directories(marker_directories)?),
+        },
+        is_trial: arguments.trial,
+        highest_generation: arguments.highest_generation,
+    };
+    let end_time = match &arguments.data_dir {
+        Some(directory) => restore_directory(directory, marker_directories, &options).await?,
+        None => {
+            let url = read_database_url(arguments.database_url_file.as_deref())?;
+            accept_restore(&url, &options).await?
+        }
+    };
+    print_line!("Restored the database; its last request or command is from {end_time}");
+    Ok(())
+}
+
+async fn restore_directory(
+    directory: &Path,
+    marker_directories: &[PathBuf],
+    options: &RestoreOptions,
+) -> Result<String> {
+    let [database_directory] = &require_database_directories(directory)?[..] else {
+        bail!(
+            "several members in {} have data; keep the directory of one, preferably the last primary's, \
+             and move the others away",
+            directory.display()
+        );
+    };
+    for path in marker_directories {
+        ensure!(
+            !path.canonicalize()?.starts_with(directory.canonicalize()?),
+            "{} is inside --data-dir, so its markers can be as old as the backup; pass the state \
+             directories that the nodes last used",
+            path.display()
+        );
+    }
+    let mut server = RestoreServer::recover_data(database_directory).await?;
+    let result = accept_restore(&server.format_url(), options).await;
+    server.stop_server().await?;
+    let end_time = result?;
+    let marker_path = directory.join(EARLIER_RESTORE_MARKER);
+    if marker_path.exists() {
+        std::fs::remove_file(marker_path)?;
+    }
+    let is_member = *database_directory != directory.join(SERVER_DIRECTORY);
+    server.accept_data(is_member).await?;
+    Ok(end_time)
+}
+
+pub async fn accept_move(path: &Path) -> Result<()> {
+    let identity_paths = [path.to_owned(), path.join(IDENTITY_FILE_NAME)];
+    if let Some(path) = identity_paths.iter().find(|path| path.is_file()) {
+        return Ok(accept_moved_identity(path).await?);
+    }
+    for directory in require_database_directories(path)? {
+        accept_moved_data(&directory)?;
+    }
+    Ok(())
+}
+
+fn require_database_directories(directory: &Path) -> Result<Vec<PathBuf>> {
+    let directories = find_database_directories(directory);
+    ensure!(
+        !directories.is_empty(),
+        "{} has no readable database; PostgreSQL's files belong in its subdirectory postgres/data for \
+         `up`, database-0/data for `up --ha`, or data for a member",
+        directory.display()
+    );
+    Ok(directories)
+}

@@ -1,0 +1,73 @@
+//! Tells the data that a server has left in its directory from a backup or a copy.
+//!
+//! A copy lacks its original's later commits, and would repeat its numbers and write to its WAL archive.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use clonesafe_transport::read_file_binding;
+
+use super::RestoredData;
+use super::settings::{has_recovery_signal, is_base_backup};
+use crate::account::Account;
+use crate::error::{IoContext, PostgresError, Result};
+use crate::files::{persist_file, stage_file};
+use crate::initdb::DATA_DIRECTORY;
+
+/// Exists from the start of a restore until the data's end is accepted.
+pub(crate) const PENDING_FILE: &str = "data/restore-pending";
+/// Has its own binding. A base backup includes it, and so stays a copy if another server has recovered it.
+const BINDING_FILE: &str = "clonesafe_binding";
+/// The lines of `backup_label` in the data that a member has fetched from a peer.
+const MEMBER_COPY_LINES: [&str; 2] = ["LABEL: clonesafe member copy", "BACKUP METHOD: pg_rewind"];
+
+/// Refuses the data in `directory` if it is a backup, a copy or part of an unfinished restore. It accepts
+/// other data without a binding, which is new or was last used by an earlier release.
+pub fn check_data_origin(directory: &Path) -> Result<()> {
+    let data_directory = directory.join(DATA_DIRECTORY);
+    if directory.join(PENDING_FILE).exists() || has_recovery_signal(directory) {
+        return Err(PostgresError::RestoreRequired(data_directory));
+    }
+    if is_base_backup(directory) {
+        return match is_member_copy(&data_directory) {
+            true => Ok(()),
+            false => Err(PostgresError::RestoreRequired(data_directory)),
+        };
+    }
+    let path = data_directory.join(BINDING_FILE);
+    if path.try_exists().with_path("find", &path)?
+        && !clonesafe_faults::is_injected("accept_copied_data")
+    {
+        let binding = read_file_binding(&path).with_path("inspect", &path)?;
+        if fs::read(&path).with_path("read", &path)? != binding.as_bytes() {
+            return Err(PostgresError::CopiedData(data_directory));
+        }
+    }
+    Ok(())
+}
+
+/// Declares that the copy in `directory` is complete and replaces its original, which has not run since.
+pub fn accept_moved_data(directory: &Path) -> Result<()> {
+    let data = RestoredData::open_directory(directory)?;
+    match check_data_origin(&data.directory.path) {
+        Err(PostgresError::CopiedData(data_directory)) => bind_data(&data_directory, &data.account),
+        result => result,
+    }
+}
+
+/// Replaces the binding of `data_directory`. Each start does so, which also exposes an earlier copy that
+/// is written back over the same files.
+pub(crate) fn bind_data(data_directory: &Path, account: &Account) -> Result<()> {
+    let path = data_directory.join(BINDING_FILE);
+    let mut file = stage_file(data_directory, &path, b"", account)?;
+    let binding = read_file_binding(file.path()).with_path("inspect", &path)?;
+    file.write_all(binding.as_bytes())
+        .with_path("write", &path)?;
+    persist_file(file, &path)
+}
+
+fn is_member_copy(data_directory: &Path) -> bool {
+    let label = fs::read_to_string(data_directory.join("backup_label"));
+    label.is_ok_and(|text| text.lines().any(|line| MEMBER_COPY_LINES.contains(&line)))
+}

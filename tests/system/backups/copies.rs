@@ -1,0 +1,142 @@
+//! A copy of a data directory starts only after `clonesafe restore` or `clonesafe accept-move`.
+
+use super::{
+    assert_start_is_refused, back_up_database, commit_command, read_last_event_id,
+    restore_to_printed_end, run_clonesafe, run_script,
+};
+use crate::harness::{Cluster, find_repository_path};
+
+const COPY_MESSAGE: &str = "is a copy, which lacks any later commit";
+
+async fn deploy_version(cluster: &Cluster) -> i64 {
+    let directory = find_repository_path("tests/functions/logging");
+    cluster.deploy_directory(&directory, &[]).await;
+    let query = "SELECT max(version_number)::bigint FROM clonesafe.function_versions";
+    cluster.query_count(query).await
+}
+
+#[tokio::test]
+async fn restored_copy_repeats_no_number_and_does_not_archive() {
+    let mut cluster = Cluster::start_default().await;
+    let client = cluster.connect_database().await;
+    for setting in ["archive_mode = on", "archive_command = 'true'"] {
+        let statement = format!("ALTER SYSTEM SET {setting}");
+        client.batch_execute(&statement).await.unwrap();
+    }
+    cluster.stop_nodes();
+    run_script(&cluster, "cp -a data copy").await;
+    cluster.restart_nodes().await;
+    let lost_number = deploy_version(&cluster).await;
+    let lost_event_id = commit_command(&cluster).await;
+    cluster.stop_nodes();
+    run_script(&cluster, "rm -r data; mv copy data").await;
+    assert_start_is_refused(&cluster, COPY_MESSAGE).await;
+
+    restore_to_printed_end(&cluster, "--data-dir data --live").await;
+    cluster.restart_nodes().await;
+    assert!(
+        commit_command(&cluster).await > lost_event_id,
+        "an event ID was used again"
+    );
+    assert!(
+        deploy_version(&cluster).await > lost_number,
+        "a version number was used again"
+    );
+    let query = "SELECT count(*) WHERE current_setting('archive_mode') <> 'off'";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "the copy writes to the original's archive"
+    );
+}
+
+#[tokio::test]
+async fn every_kind_of_copy_is_refused_and_a_move_is_not() {
+    let mut cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    cluster.stop_nodes();
+    run_script(&cluster, "mv data original").await;
+    for script in [
+        "cp -a original data",
+        "cp -al original data",
+        "mkdir data; tar -cC original . | tar -xC data",
+    ] {
+        run_script(&cluster, &format!("rm -rf data; {script}")).await;
+        assert_start_is_refused(&cluster, COPY_MESSAGE).await;
+    }
+    run_clonesafe(&cluster, "accept-move data")
+        .await
+        .assert_success();
+    run_script(
+        &cluster,
+        "mv data renamed; ln -s renamed data; cp -a renamed earlier",
+    )
+    .await;
+    cluster.restart_nodes().await;
+    let query = "SELECT restored_at_us FROM clonesafe.history";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "the move was a restore"
+    );
+
+    // This copy keeps every inode.
+    let lost_event_id = commit_command(&cluster).await;
+    cluster.stop_nodes();
+    run_script(&cluster, "cp -aT earlier renamed").await;
+    assert_start_is_refused(&cluster, COPY_MESSAGE).await;
+    cluster.set_faults(&["accept_copied_data"]);
+    cluster.restart_nodes().await;
+    assert_eq!(
+        commit_command(&cluster).await,
+        lost_event_id,
+        "the copy is harmless without the check"
+    );
+}
+
+#[tokio::test]
+async fn replicated_cluster_is_moved_and_then_restored_from_a_base_backup() {
+    let builder = Cluster::create_builder().set_host_count(0);
+    let mut cluster = builder.add_arguments(&["--ha"]).start_cluster().await;
+    let event_id = commit_command(&cluster).await;
+    back_up_database(&cluster).await;
+    cluster.stop_nodes();
+    run_script(
+        &cluster,
+        "mv data original; cp -a original data; rm -r original",
+    )
+    .await;
+    assert_start_is_refused(&cluster, COPY_MESSAGE).await;
+    let output = run_clonesafe(&cluster, "restore --data-dir data --live").await;
+    output.assert_failure("several members in data have data");
+    run_clonesafe(&cluster, "accept-move data")
+        .await
+        .assert_success();
+    cluster.restart_nodes().await;
+    let lost_event_id = commit_command(&cluster).await;
+
+    cluster.stop_nodes();
+    let script = "rm -r data/database-?; mkdir data/database-1; mv backup data/database-1/data";
+    run_script(&cluster, script).await;
+    let expected_message = "whose restore has not been accepted";
+    assert_start_is_refused(&cluster, expected_message).await;
+    let output = run_clonesafe(
+        &cluster,
+        "database accept-data-loss --data-dir data/database-1",
+    )
+    .await;
+    output.assert_failure(expected_message);
+    restore_to_printed_end(&cluster, "--data-dir data --live").await;
+    cluster.restart_nodes().await;
+    assert_eq!(
+        read_last_event_id(&cluster).await,
+        event_id,
+        "the last event is wrong"
+    );
+    assert!(
+        commit_command(&cluster).await > lost_event_id,
+        "an event ID was used again"
+    );
+}
