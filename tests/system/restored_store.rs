@@ -149,7 +149,7 @@ async fn store_that_is_older_than_the_restored_database_is_reported_until_it_is_
         .join(row.get::<_, &str>(0));
     let moved_path = cluster.get_path().join("moved");
     fs::rename(&path, &moved_path).unwrap();
-    restore_to_printed_end(&cluster, "--live").await;
+    restore_to_printed_end(&cluster, "--online --live").await;
     let is_reported = async || {
         let output = cluster.run_client(&["status"]).await;
         output
@@ -190,7 +190,7 @@ async fn trial_erases_nothing_and_a_live_restore_erases_deleted_versions() {
             "a live object was erased"
         );
 
-        restore_to_printed_end(&cluster, "--live").await;
+        restore_to_printed_end(&cluster, "--online --live").await;
         wait_until("the objects are erased", async || {
             list_objects(&cluster).is_empty()
         })
@@ -202,7 +202,7 @@ async fn trial_erases_nothing_and_a_live_restore_erases_deleted_versions() {
 async fn trial_does_not_inherit_the_claim_of_a_live_restore() {
     let cluster = Cluster::start_default().await;
     deploy_function(&cluster, "app").await;
-    for arguments in ["--live", "--trial"] {
+    for arguments in ["--online --live", "--online --trial"] {
         restore_to_printed_end(&cluster, arguments).await;
     }
     assert!(

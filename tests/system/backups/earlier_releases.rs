@@ -65,7 +65,7 @@ async fn accept_restore_of_an_earlier_release_does_not_replace_the_restore_comma
             _ = Database::connect(server.get_url()) => panic!("a node has used the database"),
             () = wait_until("nodes refuse the database", is_refused) => {}
         }
-        restore_to_printed_end(&cluster, "--live").await;
+        restore_to_printed_end(&cluster, "--online --live").await;
         Database::connect(server.get_url()).await.unwrap();
         kill_process(Pid::from_child(&postmaster), Signal::QUIT).unwrap();
         postmaster.wait().unwrap();

@@ -13,12 +13,15 @@ use crate::output::print_line;
 use crate::secrets::read_database_url;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("database").required(true))]
 #[command(group = clap::ArgGroup::new("purpose").required(true))]
 pub struct Arguments {
-    /// The stopped directory of `up` or of a member, with the backup or the copy in it [default:
-    /// use the running database at the URL]
-    #[arg(long, value_name = "DIR")]
+    /// The stopped directory of `up` or of a member, with the backup or the copy in it
+    #[arg(long, value_name = "DIR", group = "database")]
     data_dir: Option<PathBuf>,
+    /// Use the running database at the URL, such as a managed one that was restored
+    #[arg(long, group = "database")]
+    online: bool,
     /// The file with the restored database's URL [default: the value of $CLONESAFE_DATABASE_URL]
     #[arg(long, value_name = "FILE", conflicts_with = "data_dir")]
     database_url_file: Option<PathBuf>,

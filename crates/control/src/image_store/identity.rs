@@ -28,7 +28,7 @@ pub const WRONG_STORE_MESSAGE: &str = "this gateway's image store is not the clu
 
 const OTHER_OWNER_MESSAGE: &str = "revoked and deleted images stay in the store, because this database \
     is a trial restore, or another copy of it owns the store. If no other one uses the store, run \
-    `clonesafe restore --live`";
+    `clonesafe restore --online --live`";
 
 pub(super) struct IdentityCheck {
     /// Has an empty file for the registered ID.
