@@ -18,7 +18,6 @@ pub(super) const PAGE_ADDRESS_OFFSET: u64 = 8;
 pub(super) const REMAINING_LENGTH_OFFSET: u64 = 16;
 /// Timeline and segment number in hexadecimal.
 pub(super) const SEGMENT_NAME_LENGTH: usize = 24;
-pub(super) const DUMP_PROGRAM: &str = "pg_waldump";
 
 #[derive(Clone)]
 pub(super) struct WalFiles {
