@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts a disposable cluster, deploys the 2 GiB example, measures resumes and audits every output.
+# Starts a disposable replicated cluster, deploys the 2 GiB example, measures resumes and audits every output.
 # Usage: run-demo.sh BINARY EXAMPLE_DIRECTORY
 set -euo pipefail
 clonesafe=$1
@@ -9,6 +9,10 @@ example=$2
 core_count=$(($(nproc) < 32 ? $(nproc) : 32))
 burst_size=$((5000 * core_count / 32))
 warm_rate=$((1000 * core_count / 32))
+# Each host keeps its own copy of both images.
+memory_gib=$(awk '/^MemAvailable:/ { print int($2 / 2^20) }' /proc/meminfo)
+host_count=$((core_count / 8 < memory_gib / 10 ? core_count / 8 : memory_gib / 10))
+((host_count > 0)) || host_count=1
 
 print_step() {
     printf '\n== %s\n' "$1"
@@ -24,11 +28,11 @@ stop_cluster() {
     rm -rf "$data_directory"
 }
 
-print_step "Starting a local cluster"
+print_step "Starting a local cluster (database members: 3, hosts: $host_count)"
 # Not in /tmp, which can be in memory: commits are timed with a real fsync.
 data_directory=$(mktemp --directory /var/tmp/clonesafe-demo.XXXXXX)
 export CLONESAFE_CLUSTER=$data_directory/cluster.json
-"$clonesafe" up --data-dir "$data_directory" --port 0 2>"$data_directory/up.log" &
+"$clonesafe" up --data-dir "$data_directory" --port 0 --ha --hosts "$host_count" 2>"$data_directory/up.log" &
 supervisor_pid=$!
 trap stop_cluster EXIT
 until [[ -e $CLONESAFE_CLUSTER ]]; do
