@@ -62,6 +62,7 @@ lint-python: install-python-tools
 	.tools/python/bin/ruff format --check
 	.tools/python/bin/ruff check
 	.tools/python/bin/mypy
+	.tools/python/bin/mypy sdk/python/src examples/fraud-python
 
 lint-workspace: install-rust-linters
 	scripts/lint-workspace.sh

@@ -1,4 +1,4 @@
-"""A disposable local cluster, driven through the `clonesafe` commands."""
+"""Drives a cluster through the `clonesafe` commands, and starts a disposable local one."""
 
 from __future__ import annotations
 
@@ -16,25 +16,29 @@ from bench.settings import ALL_CPUS, REPOSITORY, BenchmarkError, Document, Setti
 from bench.summary import format_workload
 
 TOKENIZE = "examples/tokenize"
+TOKENIZE_PYTHON = "examples/tokenize-python"
+FRAUD_PYTHON = "examples/fraud-python"
 LOG_EXCERPT_LINE_COUNT = 20
 
 
 class Cluster:
-    def __init__(self, settings: Settings, directory: Path) -> None:
+    def __init__(self, settings: Settings, cluster_file: Path) -> None:
         self.settings = settings
-        self.directory = directory
-        self.cluster_file = directory / "cluster.json"
+        self.directory = cluster_file.parent
+        self.cluster_file = cluster_file
 
     def read_cluster_file(self) -> Document:
-        document: Document = json.loads(self.cluster_file.read_text())
+        document: Document = json.loads(self.cluster_file.read_bytes())
         return document
 
     def list_pids(self, role: str) -> list[int]:
         return [node["pid"] for node in self.read_cluster_file()["nodes"] if node["role"] == role]
 
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+    def run_command(
+        self, *arguments: str, binary: Path | None = None
+    ) -> subprocess.CompletedProcess[str]:
         result = subprocess.run(
-            [self.settings.binary, *arguments, "--cluster", self.cluster_file],
+            [binary or self.settings.binary, *arguments, "--cluster", self.cluster_file],
             capture_output=True,
             text=True,
             cwd=REPOSITORY,
@@ -56,7 +60,8 @@ class Cluster:
 
     def send_load(self, name: str, options: str) -> list[Document]:
         """Returns the report of each workload. Fails on a wrong, repeated or missing answer."""
-        report = json.loads(self.run_command("bench", name, "--json", *options.split()).stdout)
+        arguments = ["bench", name, "--json", *options.split()]
+        report = json.loads(self.run_command(*arguments, binary=self.settings.load_binary).stdout)
         self.settings.details.append({"load": f"{name} {options}", **report})
         workloads: list[Document] = report["workloads"]
         for workload in workloads:
@@ -86,7 +91,7 @@ def start_cluster(
 ) -> Iterator[Cluster]:
     """Runs `clonesafe up` with `options`. Only the hosts and their workers keep `host_cpus`."""
     with tempfile.TemporaryDirectory(prefix="cluster-", dir=settings.work_directory) as name:
-        cluster = Cluster(settings, Path(name))
+        cluster = Cluster(settings, Path(name) / "cluster.json")
         log_path = cluster.directory / "up.log"
         # A host sizes its pools by its CPUs at start, so it has to inherit them.
         with log_path.open("w") as log, processes.confine_children(host_cpus):

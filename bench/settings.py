@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+DEFAULT_BINARY = str(REPOSITORY / "target/release/clonesafe")
 ALL_CPUS = sorted(os.sched_getaffinity(0))
 REFERENCE_CORE_COUNT = 32
 # The share of the full load, and of the targets for rates, that applies to this machine.
@@ -24,13 +25,15 @@ class BenchmarkError(Exception):
 @dataclass(frozen=True)
 class Settings:
     binary: Path
-    work_directory: Path
     trial_seconds: int
-    overload_seconds: int
-    drift_seconds: int
-    floor_binary: Path | None
-    criu_binary: Path | None
-    mapping_criu_binary: Path | None
+    work_directory: Path = REPOSITORY / "target/bench"
+    overload_seconds: int = 60
+    drift_seconds: int = 1800
+    # Runs `clonesafe bench` in place of `binary`.
+    load_binary: Path | None = None
+    floor_binary: Path | None = None
+    criu_binary: Path | None = None
+    mapping_criu_binary: Path | None = None
     # The raw reports and samples of the current scenario, for the JSON file.
     details: list[Document] = field(default_factory=list)
 

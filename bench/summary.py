@@ -30,6 +30,7 @@ def select_worst(runs: list[Metrics]) -> Metrics:
     return {
         name: (min if name.endswith(HIGHER_IS_BETTER_SUFFIXES) else max)(run[name] for run in runs)
         for name in runs[0]
+        if all(name in run for run in runs)
     }
 
 
@@ -46,12 +47,32 @@ def format_number(value: float) -> str:
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def format_metrics(scenario: str, metrics: Metrics) -> str:
+def format_metrics(scenario: str, metrics: Metrics, *, has_verdicts: bool = False) -> str:
     fields = (
-        f"{name}={format_number(value)}{format_verdict(scenario, name, value)}"
+        f"{name}={format_number(value)}{format_verdict(scenario, name, value) * has_verdicts}"
         for name, value in metrics.items()
     )
     return f"{scenario}: {' '.join(fields)}"
+
+
+def format_failure(scenario: str, runs: list[Document]) -> str | None:
+    errors = [run["error"] for run in runs if "error" in run]
+    if not errors:
+        return None
+    return f"{scenario}: FAILED in {len(errors)} runs: {' '.join(errors[0].split())[-200:]}"
+
+
+def format_table(runs_by_scenario: dict[str, list[Document]]) -> str:
+    """Returns a row for each metric, with its worst value and the value of each run."""
+    lines = [f"{'scenario':14}{'metric':20}{'worst':>7} |    runs"]
+    for scenario, runs in runs_by_scenario.items():
+        if failure := format_failure(scenario, runs):
+            lines.append(failure)
+            continue
+        for name, worst in select_worst([run["metrics"] for run in runs]).items():
+            values = "".join(f"{format_number(run['metrics'][name]):>8}" for run in runs)
+            lines.append(f"{scenario:14}{name:20}{format_number(worst):>7} |{values}")
+    return "\n".join(lines)
 
 
 def format_workload(report: Document) -> str:
@@ -59,13 +80,14 @@ def format_workload(report: Document) -> str:
     durations = {
         "client": report["latency"],
         "429": report["refusal_latency"],
+        "duplicate": report.get("duplicate_latency"),
         "send": report["send_delay"],
         **report["phases"],
     }
     fields = (
         f"{name} {format_number(row['p50_ms'])}/{format_number(row['p99_ms'])}"
         for name, row in durations.items()
-        if row["count"] > 0
+        if row and row["count"] > 0
     )
     counts = f"{report['cold_count']} cold, {report['refusal_count']} refused"
     return f"{report['function_name']} {report['traffic']} ({counts}): {', '.join(fields)}"

@@ -9,6 +9,8 @@ from bench.settings import Metrics, Settings
 
 SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "burst": latency.measure_burst,
+    "burst-fraud": latency.measure_fraud_burst,
+    "burst-python": latency.measure_python_burst,
     "burst-no-spare": latency.measure_unprepared_burst,
     "idle": latency.measure_idle_resume,
     "cold": latency.measure_cold_request,

@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 
 from bench import processes
-from bench.cluster import TOKENIZE, Cluster, start_cluster
+from bench.cluster import FRAUD_PYTHON, TOKENIZE, TOKENIZE_PYTHON, Cluster, start_cluster
 from bench.peers import compare_with_peers, measure_peers
 from bench.settings import ALL_CPUS, BenchmarkError, Document, Metrics, Settings, scale_load
 
@@ -50,23 +50,39 @@ def measure_function(
 
 def measure_burst(settings: Settings) -> Metrics:
     """The first burst after idle: 5,000 resumes in 1 s over 1,000 warm requests/s"""
-    return measure_first_burst(settings, IDLE_SECONDS)
+    return measure_first_burst(settings, TOKENIZE, IDLE_SECONDS)
+
+
+def measure_python_burst(settings: Settings) -> Metrics:
+    """As `burst`, with resumes of `examples/tokenize-python`"""
+    return measure_first_burst(settings, TOKENIZE_PYTHON, IDLE_SECONDS)
+
+
+def measure_fraud_burst(settings: Settings) -> Metrics:
+    """As `burst`, with resumes of `examples/fraud-python`"""
+    return measure_first_burst(settings, FRAUD_PYTHON, IDLE_SECONDS)
 
 
 def measure_unprepared_burst(settings: Settings) -> Metrics:
     """As `burst`, straight after the deploy and with one spare slot"""
-    return measure_first_burst(settings, 0, "--spare-slots=1")
+    return measure_first_burst(settings, TOKENIZE, 0, "--spare-slots=1")
 
 
-def measure_first_burst(settings: Settings, idle_seconds: int, *cluster_options: str) -> Metrics:
+def measure_first_burst(
+    settings: Settings, directory: str, idle_seconds: int, *cluster_options: str
+) -> Metrics:
     with start_cluster(settings, *cluster_options) as cluster:
         cluster.deploy_function("warm", is_cold=False)
-        cluster.deploy_function("cold", is_cold=True)
+        cluster.deploy_function("cold", directory, is_cold=True)
         time.sleep(idle_seconds)
         background = f"--background warm --background-rate {scale_load(1000)}"
         options = f"--burst {scale_load(5000)} {background} --window 100ms"
         cold, warm = cluster.send_load("cold", options)
         cluster.audit_outputs()
+    return summarize_burst(cold, warm)
+
+
+def summarize_burst(cold: Document, warm: Document) -> Metrics:
     return {
         "client_p50_ms": cold["latency"]["p50_ms"],
         "client_p99_ms": cold["latency"]["p99_ms"],
@@ -98,7 +114,7 @@ def measure_cold_request(settings: Settings) -> Metrics:
 
 def measure_python_example(settings: Settings) -> Metrics:
     """As `idle`, for the Python example"""
-    return measure_function(settings, "examples/tokenize-python")
+    return measure_function(settings, TOKENIZE_PYTHON)
 
 
 def measure_aws_runtimes(settings: Settings) -> Metrics:

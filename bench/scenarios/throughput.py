@@ -41,6 +41,18 @@ def measure_peak_rate(cluster: Cluster, name: str, concurrency: int) -> float:
     return rate
 
 
+def run_rate_trial(
+    cluster: Cluster, name: str, rate: float, p99_limit_ms: float, options: str = ""
+) -> Metrics | None:
+    """Returns `None` after a refusal, or if p99 is not under `p99_limit_ms`."""
+    traffic = f"--rate {max(1, round(rate))} --duration {cluster.settings.trial_seconds}s"
+    [report] = cluster.send_load(name, f"{traffic} --accept-refusals {options}")
+    p99_ms = report["latency"]["p99_ms"]
+    if report["refusal_count"] > 0 or p99_ms >= p99_limit_ms:
+        return None
+    return {"rate_per_s": round(rate), "p99_ms": p99_ms}
+
+
 def find_sustained_rate(
     cluster: Cluster, name: str, concurrency: int, p99_limit_ms: float
 ) -> Metrics:
@@ -48,14 +60,8 @@ def find_sustained_rate(
     peak_rate = measure_peak_rate(cluster, name, concurrency)
 
     def run_trial(rate: float) -> Metrics | None:
-        duration = f"--duration {cluster.settings.trial_seconds}s"
-        [report] = cluster.send_load(
-            name, f"--rate {max(1, round(rate))} {duration} --accept-refusals"
-        )
-        p99_ms = report["latency"]["p99_ms"]
-        if report["refusal_count"] > 0 or p99_ms >= p99_limit_ms:
-            return None
-        return {"rate_per_s": round(rate), "p99_ms": p99_ms, "closed_loop_per_s": peak_rate}
+        metrics = run_rate_trial(cluster, name, rate, p99_limit_ms)
+        return metrics and {**metrics, "closed_loop_per_s": peak_rate}
 
     for trial_index in range(MAX_TRIAL_COUNT):
         rate = peak_rate * RATE_STEP**trial_index

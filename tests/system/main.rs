@@ -23,6 +23,7 @@ mod doctor;
 mod foreign_runtimes;
 mod fork_equivalence;
 mod forked_children;
+mod fraud_python;
 mod greenlets;
 pub mod harness;
 mod hidden_generators;

@@ -56,6 +56,12 @@ impl Answer {
         self.status == StatusCode::TOO_MANY_REQUESTS
     }
 
+    /// Returns a hash of everything that a replay must repeat.
+    pub(crate) fn hash_execution(&self) -> u128 {
+        let identity = format!("{} {} ", self.generation, self.worker_id);
+        hash_value([identity.as_bytes(), &self.body].concat())
+    }
+
     /// Appends the values that must not repeat. Returns the first defect, which quotes no output.
     pub(crate) fn check_fields<'a>(
         &self,

@@ -1,5 +1,6 @@
 //! Sends one request until it has a final response, as the Invoke contract tells a client to.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use futures::future::join_all;
 use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, header};
 use http_body_util::Full;
 
-use crate::gateway::Gateway;
+use crate::gateway::{ConnectionMode, Gateway};
 use crate::{LoadError, LoadPlan};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
@@ -16,9 +17,10 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 pub(crate) struct Client {
-    gateways: Vec<Gateway>,
+    gateways: Vec<Arc<Gateway>>,
     authorization: HeaderValue,
     accepts_refusals: bool,
+    silence_timeout: Option<Duration>,
     /// Rotates the choice among equally loaded gateways.
     attempt_count: AtomicUsize,
 }
@@ -40,7 +42,7 @@ impl Client {
         let gateways = plan
             .gateway_urls
             .iter()
-            .map(|url| Gateway::new(url, plan.tls_config.clone()));
+            .map(|url| Gateway::new(url, plan.tls_config.clone()).map(Arc::new));
         let gateways = gateways.collect::<Result<Vec<_>, _>>()?;
         let results = join_all(gateways.iter().map(|gateway| {
             gateway.open_connections(connection_count.max(1).div_ceil(gateways.len()))
@@ -52,6 +54,7 @@ impl Client {
             gateways,
             authorization: authorization.map_err(|_| LoadError::InvalidToken)?,
             accepts_refusals: plan.accepts_refusals,
+            silence_timeout: plan.silence_timeout,
             attempt_count: AtomicUsize::new(0),
         })
     }
@@ -61,6 +64,7 @@ impl Client {
         uri: &Uri,
         request_id: HeaderValue,
         payload: Bytes,
+        mode: ConnectionMode,
         deadline: Instant,
     ) -> Outcome {
         let mut outcome = Outcome::default();
@@ -75,7 +79,16 @@ impl Client {
                 (IDEMPOTENCY_KEY, request_id.clone()),
             ]);
             let index = *gateway_index.insert(self.select_gateway(gateway_index));
-            let response = self.gateways[index].send_request(request, deadline).await;
+            let gateway = Arc::clone(&self.gateways[index]);
+            let attempt = async move { gateway.send_request(request, mode, deadline).await };
+            let response = match self.silence_timeout {
+                None => attempt.await,
+                // An abandoned attempt keeps its connection, and still counts as its gateway's load.
+                Some(silence_timeout) => tokio::select! {
+                    result = tokio::spawn(attempt) => result.ok().flatten(),
+                    () = self.wait_for_silence(index, silence_timeout) => None,
+                },
+            };
             let status = response.as_ref().map(Response::status);
             outcome.refusal_count += u64::from(status == Some(StatusCode::TOO_MANY_REQUESTS));
             match status {
@@ -97,6 +110,26 @@ impl Client {
             }
             backoff = MAX_BACKOFF.min(2 * backoff);
             outcome.retry_count += 1;
+        }
+    }
+
+    /// Returns after a `silence_timeout` in which only gateways other than that at `index` answered.
+    async fn wait_for_silence(&self, index: usize, silence_timeout: Duration) {
+        let count_responses = || {
+            let total_count: usize = self
+                .gateways
+                .iter()
+                .map(|gateway| gateway.count_responses())
+                .sum();
+            (self.gateways[index].count_responses(), total_count)
+        };
+        loop {
+            let (own_count, total_count) = count_responses();
+            tokio::time::sleep(silence_timeout).await;
+            let (new_own_count, new_total_count) = count_responses();
+            if new_own_count == own_count && new_total_count > total_count {
+                return;
+            }
         }
     }
 

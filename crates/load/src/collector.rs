@@ -3,25 +3,24 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hdrhistogram::Histogram;
 use tokio::sync::mpsc;
 
-use crate::check::{Answer, UniqueValue};
+use crate::check::Answer;
+use crate::checker::Checker;
+use crate::requests::PlannedRequest;
 use crate::{LatencySummary, LoadPlan, LoadReport, WindowReport, Workload, WorkloadReport};
 
 /// A run with fewer answers is checked only after its end. This many take about 200 MB.
 const CHECK_BATCH_SIZE: usize = 1 << 18;
-/// A signature takes about 50 µs, so this many threads keep up with 60,000 answers a second.
-const CHECK_THREAD_COUNT: usize = 4;
 /// Spares the senders a system call to wake the collector for each request.
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(10);
-const LOWEST_PRIORITY: i32 = 19;
-const MAX_CAUSE_COUNT: usize = 20;
 
 pub(crate) struct Completion {
     pub(crate) workload_index: usize,
+    pub(crate) request: PlannedRequest,
     /// From the scheduled send time to the final response or the deadline.
     pub(crate) interval: Range<Instant>,
     pub(crate) send_delay: Duration,
@@ -46,84 +45,30 @@ pub(crate) fn collect_report(
     let mut batch = Vec::new();
     while completions.blocking_recv_many(&mut batch, CHECK_BATCH_SIZE) > 0 {
         if batch.len() >= CHECK_BATCH_SIZE {
-            process_batch(&mut batch, workloads, &mut statistics, &mut checker);
+            process_batch(&mut batch, plan, &mut statistics, &mut checker);
         }
         thread::sleep(RECEIVE_INTERVAL);
     }
-    process_batch(&mut batch, workloads, &mut statistics, &mut checker);
+    process_batch(&mut batch, plan, &mut statistics, &mut checker);
     LoadReport {
         seed: plan.seed,
         workloads: (statistics.into_iter().zip(workloads))
             .map(|(statistics, workload)| statistics.summarize_workload(workload))
             .collect(),
         repeats: checker.count_repeats(),
-        wrong_answers: checker.wrong_answers,
+        wrong_answers: checker.count_wrong_answers(),
     }
 }
 
 fn process_batch<'a>(
     batch: &mut Vec<Completion>,
-    workloads: &'a [Workload],
+    plan: &'a LoadPlan,
     statistics: &mut [Statistics],
     checker: &mut Checker<'a>,
 ) {
-    let check_chunk = |chunk: &[Completion]| {
-        // Without the lower priority the results are the same, only the timings are noisier.
-        let _ =
-            rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
-        let mut unique_values = Vec::new();
-        let causes = chunk.iter().filter_map(|completion| {
-            let payload = &workloads[completion.workload_index].payload;
-            let answer = completion
-                .answer
-                .as_ref()
-                .filter(|answer| !answer.is_refusal())?;
-            answer.check_fields(payload, &mut unique_values).err()
-        });
-        (causes.collect(), unique_values)
-    };
-    thread::scope(|scope| {
-        let chunks = batch.chunks(batch.len().div_ceil(CHECK_THREAD_COUNT).max(1));
-        let threads: Vec<_> = chunks
-            .map(|chunk| scope.spawn(|| check_chunk(chunk)))
-            .collect();
-        for thread in threads {
-            let (causes, unique_values) = thread.join().expect("a check does not panic");
-            checker.record_results(causes, unique_values);
-        }
-    });
+    checker.check_batch(batch, plan);
     for completion in batch.drain(..) {
         statistics[completion.workload_index].record_completion(completion);
-    }
-}
-
-#[derive(Default)]
-struct Checker<'a> {
-    value_hashes: BTreeMap<&'a str, Vec<u128>>,
-    wrong_answers: BTreeMap<String, u64>,
-}
-
-impl<'a> Checker<'a> {
-    fn record_results(&mut self, causes: Vec<String>, unique_values: Vec<UniqueValue<'a>>) {
-        for (name, hash) in unique_values {
-            self.value_hashes.entry(name).or_default().push(hash);
-        }
-        let counts = &mut self.wrong_answers;
-        for mut cause in causes {
-            if counts.len() >= MAX_CAUSE_COUNT && !counts.contains_key(&cause) {
-                cause = "other causes".into();
-            }
-            *counts.entry(cause).or_default() += 1;
-        }
-    }
-
-    fn count_repeats(&mut self) -> BTreeMap<String, u64> {
-        let counts = self.value_hashes.iter_mut().map(|(name, hashes)| {
-            hashes.sort_unstable();
-            let repeats = hashes.windows(2).filter(|pair| pair[0] == pair[1]);
-            ((*name).to_owned(), repeats.count() as u64)
-        });
-        counts.filter(|(_, count)| *count > 0).collect()
     }
 }
 
@@ -159,17 +104,22 @@ struct Statistics {
     interval: Option<Range<Instant>>,
     latencies: Durations,
     refusal_latencies: Durations,
+    duplicate_latencies: Durations,
     send_delays: Durations,
     phases: BTreeMap<String, Durations>,
     /// The start of the first window, and the length of each.
     window_grid: Option<(Instant, Duration)>,
     windows: Vec<Window>,
+    /// With windows: the times of the acknowledgements that are no replays.
+    commit_times: Vec<Instant>,
 }
 
 /// A histogram for each window would take more memory than the latencies themselves.
 #[derive(Clone, Default)]
 struct Window {
     refusal_count: u64,
+    retry_count: u64,
+    commit_gap: Duration,
     latencies: Vec<Duration>,
 }
 
@@ -181,6 +131,8 @@ impl Window {
         }
         WindowReport {
             refusal_count: self.refusal_count,
+            retry_count: self.retry_count,
+            commit_gap_ms: self.commit_gap.as_secs_f64() * 1000.0,
             latency: durations.summarize_latency(),
         }
     }
@@ -191,6 +143,13 @@ impl Statistics {
         let Range { start, end } = completion.interval;
         let interval = self.interval.get_or_insert(start..end);
         *interval = interval.start.min(start)..interval.end.max(end);
+        self.counts.refusal_count += completion.refusal_count;
+        self.counts.retry_count += completion.retry_count;
+        self.counts.timeout_count += u64::from(completion.answer.is_none());
+        if completion.request.is_duplicate {
+            self.duplicate_latencies.record_duration(end - start);
+            return;
+        }
         let is_refused = completion.answer.as_ref().is_some_and(Answer::is_refusal);
         if is_refused {
             self.refusal_latencies.record_duration(end - start);
@@ -199,14 +158,15 @@ impl Statistics {
         }
         if let Some(window) = self.select_window(start) {
             window.refusal_count += completion.refusal_count;
+            window.retry_count += completion.retry_count;
             window.latencies.extend((!is_refused).then(|| end - start));
+            let answer = completion.answer.as_ref();
+            let is_commit = answer.is_some_and(|answer| answer.is_replayed == Some(false));
+            self.commit_times.extend(is_commit.then_some(end));
         }
         self.send_delays.record_duration(completion.send_delay);
         let counts = &mut self.counts;
         counts.request_count += 1;
-        counts.refusal_count += completion.refusal_count;
-        counts.retry_count += completion.retry_count;
-        counts.timeout_count += u64::from(completion.answer.is_none());
         if let Some(answer) = completion.answer.filter(Answer::is_acknowledged) {
             counts.acknowledged_count += 1;
             counts.cold_count += u64::from(answer.is_cold == Some(true));
@@ -229,14 +189,33 @@ impl Statistics {
         self.windows.get_mut(index)
     }
 
-    fn summarize_workload(self, workload: &Workload) -> WorkloadReport {
+    fn record_commit_gaps(&mut self) {
+        let mut commit_times = std::mem::take(&mut self.commit_times);
+        commit_times.sort_unstable();
+        for &[start, end] in commit_times.array_windows() {
+            if let Some(window) = self.select_window(start) {
+                window.commit_gap = window.commit_gap.max(end - start);
+            }
+        }
+    }
+
+    fn summarize_workload(mut self, workload: &Workload) -> WorkloadReport {
+        self.record_commit_gaps();
+        let start_unix_time = (self.interval.as_ref()).and_then(|interval| {
+            UNIX_EPOCH
+                .elapsed()
+                .ok()?
+                .checked_sub(interval.start.elapsed())
+        });
         let duration = self.interval.map(|interval| interval.end - interval.start);
         WorkloadReport {
             function_name: workload.function_name.clone(),
             traffic: workload.traffic.to_string(),
+            start_unix_s: start_unix_time.unwrap_or_default().as_secs_f64(),
             duration_s: duration.unwrap_or_default().as_secs_f64(),
             latency: self.latencies.summarize_latency(),
             refusal_latency: self.refusal_latencies.summarize_latency(),
+            duplicate_latency: self.duplicate_latencies.summarize_latency(),
             windows: self
                 .windows
                 .into_iter()

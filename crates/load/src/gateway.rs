@@ -1,4 +1,4 @@
-//! The keep-alive connections to one gateway.
+//! The connections to one gateway.
 
 use std::io;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 use crate::LoadError;
@@ -26,9 +27,17 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long other gateways are preferred after a connection error.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// Stays below the usual length of a listen backlog.
-const CONCURRENT_CONNECT_COUNT: usize = 32;
+const CONCURRENT_CONNECT_COUNT: usize = 100;
 
 type Connection = SendRequest<Full<Bytes>>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ConnectionMode {
+    /// Takes an idle connection if there is one, and keeps it for later requests.
+    KeepAlive,
+    /// Opens a connection, and closes it after the response.
+    SingleUse,
+}
 
 pub(crate) struct Gateway {
     address: String,
@@ -37,6 +46,7 @@ pub(crate) struct Gateway {
     idle_connections: Mutex<Vec<Connection>>,
     in_flight_count: AtomicUsize,
     last_error_time: Mutex<Option<Instant>>,
+    response_count: AtomicUsize,
 }
 
 impl Gateway {
@@ -47,7 +57,13 @@ impl Gateway {
                 "http" => (None, 80),
                 "https" => {
                     let name = uri.host()?.trim_matches(['[', ']']).to_owned();
-                    (Some((tls_config?.into(), name.try_into().ok()?)), 443)
+                    // Each connection stands for a separate client, which has no session ticket.
+                    let mut tls_config = Arc::unwrap_or_clone(tls_config?);
+                    tls_config.resumption = Resumption::disabled();
+                    (
+                        Some((Arc::new(tls_config).into(), name.try_into().ok()?)),
+                        443,
+                    )
                 }
                 _ => return None,
             };
@@ -59,6 +75,7 @@ impl Gateway {
                 idle_connections: Mutex::default(),
                 in_flight_count: AtomicUsize::new(0),
                 last_error_time: Mutex::default(),
+                response_count: AtomicUsize::new(0),
             })
         };
         parse_url().ok_or_else(|| LoadError::InvalidGatewayUrl(url.to_owned()))
@@ -86,18 +103,25 @@ impl Gateway {
         (is_avoided, self.in_flight_count.load(Ordering::Relaxed))
     }
 
+    pub(crate) fn count_responses(&self) -> usize {
+        self.response_count.load(Ordering::Relaxed)
+    }
+
     /// Sends `request` once. Returns `None` after a connection error or a timeout.
     pub(crate) async fn send_request(
         &self,
         request: Request<Full<Bytes>>,
+        mode: ConnectionMode,
         deadline: Instant,
     ) -> Option<Response<Bytes>> {
         let duration = ATTEMPT_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()));
         self.in_flight_count.fetch_add(1, Ordering::Relaxed);
-        let response = timeout(duration, self.exchange_messages(request)).await;
+        let response = timeout(duration, self.exchange_messages(request, mode)).await;
         self.in_flight_count.fetch_sub(1, Ordering::Relaxed);
         let response = response.ok().flatten();
-        if response.is_none() {
+        if response.is_some() {
+            self.response_count.fetch_add(1, Ordering::Relaxed);
+        } else {
             *self.last_error_time.lock() = Some(Instant::now());
         }
         response
@@ -106,9 +130,11 @@ impl Gateway {
     async fn exchange_messages(
         &self,
         mut request: Request<Full<Bytes>>,
+        mode: ConnectionMode,
     ) -> Option<Response<Bytes>> {
         (request.headers_mut()).insert(header::HOST, self.host_header.clone());
-        let mut connection = match self.take_idle_connection() {
+        let is_pooled = mode == ConnectionMode::KeepAlive;
+        let mut connection = match is_pooled.then(|| self.take_idle_connection()).flatten() {
             Some(connection) => connection,
             None => self.open_connection().await.ok()?,
         };
@@ -116,7 +142,9 @@ impl Gateway {
         let (head, body) = connection.send_request(request).await.ok()?.into_parts();
         let body = Limited::new(body, clonesafe_protocol::limits::MAX_PAYLOAD_BYTES);
         let body = body.collect().await.ok()?.to_bytes();
-        self.idle_connections.lock().push(connection);
+        if is_pooled {
+            self.idle_connections.lock().push(connection);
+        }
         Some(Response::from_parts(head, body))
     }
 

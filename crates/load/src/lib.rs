@@ -4,12 +4,14 @@
 //! generator's own delay, refusals and retries. A slow cluster does not slow the schedule.
 
 mod check;
+mod checker;
 mod client;
 mod collector;
 mod gateway;
 mod payment;
 mod plan;
 mod report;
+mod requests;
 mod runner;
 
 pub use payment::Payment;

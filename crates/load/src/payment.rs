@@ -34,7 +34,7 @@ impl Payment {
     clippy::cast_sign_loss,
     reason = "the value is between 1 and count"
 )]
-fn draw_rank(random: &mut fastrand::Rng, count: f64) -> u64 {
+pub(crate) fn draw_rank(random: &mut fastrand::Rng, count: f64) -> u64 {
     count.powf(random.f64()) as u64
 }
 

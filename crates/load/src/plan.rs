@@ -18,10 +18,18 @@ pub struct LoadPlan {
     pub seed: u64,
     /// The connections to open before the first request. More are opened when all are busy.
     pub connection_count: usize,
+    /// Gives each request of a burst its own new connection, with a full TLS handshake.
+    pub(crate) bursts_open_connections: bool,
+    /// For each 100 new requests, this many more repeat the ID and payload of an earlier one.
+    pub duplicate_percent: u8,
     /// A request that has no final response this long after its scheduled send time has failed.
     pub request_timeout: Duration,
     /// Makes status 429 a final and right answer, so that retries do not add to the offered load.
     pub accepts_refusals: bool,
+    /// Resends a request once its gateway has answered nothing for this long, while another has.
+    /// It hides a lost gateway from the latency, and is off by default because it would also hide
+    /// a stall of a healthy one. Set it to measure a gateway's failure (journal/peak-faults.md).
+    pub silence_timeout: Option<Duration>,
     /// The length of each of the report's `windows`, if it is to have them.
     pub window: Option<Duration>,
 }
@@ -29,14 +37,10 @@ pub struct LoadPlan {
 impl LoadPlan {
     /// Returns a plan with a random seed, and enough connections for a whole burst.
     pub fn new(gateway_urls: Vec<String>, api_token: String, workloads: Vec<Workload>) -> Self {
-        let connection_counts = workloads.iter().map(|workload| match workload.traffic {
-            // Enough for a latency of 100 ms.
-            Traffic::Steady { rate, .. } => rate.div_ceil(10),
-            Traffic::Bursts { size, .. } => size,
-            Traffic::ClosedLoop { concurrency, .. } => concurrency,
-        });
         Self {
-            connection_count: connection_counts.fold(0, usize::saturating_add),
+            connection_count: count_connections(&workloads, false),
+            bursts_open_connections: false,
+            duplicate_percent: 0,
             gateway_urls,
             api_token,
             tls_config: None,
@@ -44,9 +48,27 @@ impl LoadPlan {
             seed: fastrand::u64(..),
             request_timeout: Duration::from_secs(60),
             accepts_refusals: false,
+            silence_timeout: None,
             window: None,
         }
     }
+
+    /// Makes each request of a burst open its own connection, so none is opened for it beforehand.
+    pub fn open_connections_in_bursts(&mut self) {
+        self.bursts_open_connections = true;
+        self.connection_count = count_connections(&self.workloads, true);
+    }
+}
+
+fn count_connections(workloads: &[Workload], bursts_open_connections: bool) -> usize {
+    let counts = workloads.iter().map(|workload| match workload.traffic {
+        // Enough for a latency of 100 ms.
+        Traffic::Steady { rate, .. } => rate.div_ceil(10),
+        Traffic::Bursts { .. } if bursts_open_connections => 0,
+        Traffic::Bursts { size, .. } => size,
+        Traffic::ClosedLoop { concurrency, .. } => concurrency,
+    });
+    counts.fold(0, usize::saturating_add)
 }
 
 #[derive(Clone)]

@@ -20,8 +20,12 @@ pub struct LoadReport {
 pub struct WorkloadReport {
     pub function_name: String,
     pub traffic: String,
+    /// The first scheduled send, for comparison with the metrics of other machines.
+    pub start_unix_s: f64,
     /// From the first scheduled send to the last final response.
     pub duration_s: f64,
+    /// Duplicates count only in `refusal_count`, `retry_count`, `timeout_count` and
+    /// `duplicate_latency`.
     pub request_count: u64,
     pub acknowledged_count: u64,
     pub cold_count: u64,
@@ -32,10 +36,11 @@ pub struct WorkloadReport {
     pub retry_count: u64,
     /// Requests without a final response. Their latency is the request timeout.
     pub timeout_count: u64,
-    /// Of all requests but those in `refusal_latency`.
+    /// Of all requests but those in `refusal_latency` and `duplicate_latency`.
     pub latency: LatencySummary,
     /// Of the requests whose final response is a refusal.
     pub refusal_latency: LatencySummary,
+    pub duplicate_latency: LatencySummary,
     /// The part of `latency` that passed before the generator started the first attempt.
     pub send_delay: LatencySummary,
     /// The durations in `Server-Timing`, by name.
@@ -48,6 +53,9 @@ pub struct WorkloadReport {
 #[derive(Debug, Serialize)]
 pub struct WindowReport {
     pub refusal_count: u64,
+    pub retry_count: u64,
+    /// The longest interval between two new acknowledgements that starts in this window.
+    pub commit_gap_ms: f64,
     pub latency: LatencySummary,
 }
 
@@ -113,10 +121,13 @@ impl fmt::Display for WorkloadReport {
             ("client latency", &self.latency),
             ("  send delay", &self.send_delay),
         ];
-        let refusals = ("refusal latency".to_owned(), &self.refusal_latency);
+        let optional_rows = [
+            ("refusal latency".to_owned(), &self.refusal_latency),
+            ("duplicates".to_owned(), &self.duplicate_latency),
+        ];
         let rows = (totals.into_iter().map(|(name, row)| (name.to_owned(), row)))
             .chain((self.phases.iter()).map(|(name, row)| (format!("  {name}"), row)))
-            .chain(Some(refusals).filter(|(_, row)| row.count > 0));
+            .chain(optional_rows.into_iter().filter(|(_, row)| row.count > 0));
         for (name, row) in rows {
             writeln!(
                 formatter,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use http::{HeaderValue, Uri};
 use tokio::sync::{Semaphore, mpsc};
@@ -13,8 +12,10 @@ use tokio_util::sync::CancellationToken;
 use crate::check::Answer;
 use crate::client::Client;
 use crate::collector::{Completion, collect_report};
+use crate::gateway::ConnectionMode;
 use crate::plan::generate_offsets;
-use crate::{LoadError, LoadPlan, LoadReport, Payload, Payment, Traffic, Workload};
+use crate::requests::{PlannedRequest, RequestSequence};
+use crate::{LoadError, LoadPlan, LoadReport, Traffic, Workload};
 
 /// Later requests wait for a connection, and that wait counts as latency. The usual hard limit on
 /// descriptors and the ephemeral port range both allow this many.
@@ -121,15 +122,18 @@ impl Run {
         self: &Arc<Self>,
         workload_index: usize,
         offsets: Offsets,
-        mut random: fastrand::Rng,
+        random: fastrand::Rng,
     ) -> impl FnOnce() + use<Offsets> {
         let run = Arc::clone(self);
+        let mut requests = RequestSequence::new(random, run.plan.duplicate_percent);
         move || {
             for offset in offsets.take_while(|_| !run.cancellation.is_cancelled()) {
                 let scheduled_time = run.start_time + offset;
                 std::thread::sleep(scheduled_time.saturating_duration_since(Instant::now()));
-                let run = Arc::clone(&run);
-                tokio::spawn(run.send_request(workload_index, scheduled_time, random.fork()));
+                for request in requests.draw_requests() {
+                    let run = Arc::clone(&run);
+                    tokio::spawn(run.send_request(workload_index, scheduled_time, request));
+                }
             }
         }
     }
@@ -139,15 +143,18 @@ impl Run {
         workload_index: usize,
         request_count: usize,
         pause: Duration,
-        mut random: fastrand::Rng,
+        random: fastrand::Rng,
     ) {
+        let mut requests = RequestSequence::new(random, self.plan.duplicate_percent);
         for _ in 0..request_count {
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
             }
-            let run = Arc::clone(&self);
-            run.send_request(workload_index, Instant::now(), random.fork())
-                .await;
+            for request in requests.draw_requests() {
+                let run = Arc::clone(&self);
+                run.send_request(workload_index, Instant::now(), request)
+                    .await;
+            }
         }
     }
 
@@ -155,18 +162,17 @@ impl Run {
         self: Arc<Self>,
         workload_index: usize,
         scheduled_time: Instant,
-        mut random: fastrand::Rng,
+        request: PlannedRequest,
     ) {
-        let (payload, card_number) = match &self.plan.workloads[workload_index].payload {
-            Payload::Fixed { body, .. } => (body.clone(), None),
-            Payload::Payments => {
-                let payment = Payment::generate(&mut random);
-                let body = serde_json::to_vec(&payment).expect("a payment is valid JSON");
-                (Bytes::from(body), Some(payment.pan))
+        let workload = &self.plan.workloads[workload_index];
+        let (payload, card_number) = request.build_body(&workload.payload);
+        let mode = match workload.traffic {
+            Traffic::Bursts { .. } if self.plan.bursts_open_connections => {
+                ConnectionMode::SingleUse
             }
+            _ => ConnectionMode::KeepAlive,
         };
-        // Random like a UUID, because ascending IDs would all be inserted into one index page.
-        let request_id = format!("load-{:032x}", fastrand::u128(..));
+        let request_id = format!("load-{:032x}", request.id);
         let request_id = HeaderValue::try_from(request_id).expect("the request ID is ASCII");
         let deadline = scheduled_time + self.plan.request_timeout;
 
@@ -175,11 +181,12 @@ impl Run {
         let uri = &self.uris[workload_index];
         let outcome = (self
             .client
-            .invoke_function(uri, request_id, payload, deadline))
+            .invoke_function(uri, request_id, payload, mode, deadline))
         .await;
         let end_time = Instant::now();
         let completion = Completion {
             workload_index,
+            request,
             interval: scheduled_time..end_time,
             send_delay,
             refusal_count: outcome.refusal_count,

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use clonesafe_load::{LoadPlan, LoadReport, Payload, Traffic, Workload, run_load};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Barrier;
 
 const REQUEST_COUNT: u64 = 20;
@@ -276,4 +276,119 @@ async fn each_repeated_field_is_reported() {
         .await
         .unwrap();
     assert_eq!(report.repeats["/nonce"], 6);
+}
+
+/// Sends as many duplicates as new requests. `replay` gets the receipt of the first response.
+async fn send_duplicates(replay: fn(&Value) -> Response) -> LoadReport {
+    let commits = Arc::new(Mutex::new(HashMap::<String, (Value, Value)>::new()));
+    let url = start_gateway(move |request_id, payload| {
+        let mut commits = commits.lock();
+        std::future::ready(match commits.get(&request_id) {
+            Some((first_payload, receipt)) if *first_payload == payload => replay(receipt),
+            Some(_) => StatusCode::UNPROCESSABLE_ENTITY.into_response(),
+            None => {
+                let receipt = create_receipt();
+                commits.insert(request_id, (payload, receipt.clone()));
+                build_acknowledgement(&receipt, &receipt)
+            }
+        })
+    });
+    let mut plan = create_plan(vec![url.await], Payload::Payments, TRAFFIC);
+    plan.duplicate_percent = 100;
+    run_load(plan).await.unwrap()
+}
+
+fn mark_replayed(response: Response) -> Response {
+    ([("clonesafe-replayed", "true")], response).into_response()
+}
+
+#[tokio::test]
+async fn duplicates_repeat_a_request_and_are_reported_apart() {
+    let report = send_duplicates(|receipt| mark_replayed(build_acknowledgement(receipt, receipt)));
+    let report = report.await;
+    assert!(report.is_success(), "{report}");
+    let workload = &report.workloads[0];
+    assert_eq!(workload.acknowledged_count, REQUEST_COUNT);
+    assert_eq!(workload.latency.count, REQUEST_COUNT);
+    assert_eq!(workload.duplicate_latency.count, REQUEST_COUNT);
+}
+
+#[tokio::test]
+async fn duplicate_that_is_not_a_replay_is_a_wrong_answer() {
+    let report = send_duplicates(|_| mark_replayed(answer_correctly())).await;
+    let causes = Vec::from_iter(report.wrong_answers.keys());
+    assert_eq!(causes, ["the responses to one request ID differ"]);
+
+    let report = send_duplicates(|receipt| build_acknowledgement(receipt, receipt)).await;
+    let causes = Vec::from_iter(report.wrong_answers.keys());
+    assert_eq!(causes, ["two responses to one request ID are not replays"]);
+}
+
+#[tokio::test]
+async fn each_request_of_a_burst_can_open_its_own_connection() {
+    let gateway_url = start_gateway(|_, _| async { answer_correctly() }).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", proxy.local_addr().unwrap());
+    let connection_count = Arc::new(Mutex::new(0));
+    let accepted_count = Arc::clone(&connection_count);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = proxy.accept().await {
+            *accepted_count.lock() += 1;
+            let address = gateway_url.trim_start_matches("http://");
+            let mut server = TcpStream::connect(address).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut server).await },
+            );
+        }
+    });
+    let traffic = Traffic::create_burst(REQUEST_COUNT.try_into().unwrap());
+    let mut plan = create_plan(vec![proxy_url], Payload::Payments, traffic);
+    plan.open_connections_in_bursts();
+    let report = run_load(plan).await.unwrap();
+    assert!(report.is_success(), "{report}");
+    // The additional connection checks beforehand that the gateway is reachable.
+    assert_eq!(*connection_count.lock(), REQUEST_COUNT + 1);
+}
+
+#[tokio::test]
+async fn request_leaves_a_silent_gateway() {
+    let silent_ids = Arc::new(Mutex::new(Vec::new()));
+    let (has_moved, received_ids) = (
+        tokio::sync::watch::Sender::new(false),
+        Arc::clone(&silent_ids),
+    );
+    let receiver = has_moved.subscribe();
+    let silent_url = start_gateway(move |request_id, _| {
+        received_ids.lock().push(request_id);
+        let mut receiver = receiver.clone();
+        async move {
+            drop(receiver.wait_for(|has_moved| *has_moved).await);
+            answer_correctly()
+        }
+    });
+    let other_url = start_gateway(move |request_id, _| {
+        if silent_ids.lock().contains(&request_id) {
+            has_moved.send_replace(true);
+        }
+        std::future::ready(answer_correctly())
+    });
+    let traffic = Traffic::Steady {
+        rate: 100,
+        duration: Duration::from_secs(1),
+    };
+    let mut plan = create_plan(
+        vec![silent_url.await, other_url.await],
+        Payload::Payments,
+        traffic,
+    );
+    plan.silence_timeout = Some(Duration::from_millis(20));
+    plan.request_timeout = Duration::from_secs(10);
+    plan.window = Some(Duration::from_secs(100));
+    let report = run_load(plan).await.unwrap();
+    assert!(report.is_success(), "{report}");
+    let window = &report.workloads[0].windows[0];
+    assert!(
+        window.retry_count > 0 && window.commit_gap_ms > 0.0,
+        "{window:?}"
+    );
 }

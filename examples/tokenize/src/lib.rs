@@ -8,7 +8,7 @@ use clonesafe_sdk::{Context, Error, Ledger};
 use clonesafe_sdk::{fill_random, generate_id, generate_nonce, get_identity};
 use serde::Serialize;
 
-pub use model::FraudModel;
+pub use model::{FraudModel, read_setting};
 pub use payment::Payment;
 use signer::Signer;
 

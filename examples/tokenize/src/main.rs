@@ -2,16 +2,26 @@
 //!
 //! `tokenize score` instead prints the score of each JSON request on standard input.
 
+use std::time::Duration;
+
 use clonesafe_sdk::{Error, Function};
-use tokenize::{FraudModel, initialize_tokenizer, tokenize_payment};
+use tokenize::{FraudModel, initialize_tokenizer, read_setting, tokenize_payment};
 
 fn main() -> Result<(), Error> {
     match std::env::args().nth(1).as_deref() {
-        None => Function::init(initialize_tokenizer)?
-            .run(|tokenizer, payment, context| tokenize_payment(tokenizer, &payment, context)),
+        None => serve_payments(),
         Some("score") => print_scores(),
         Some(_) => Err("usage: tokenize [score]".into()),
     }
+}
+
+fn serve_payments() -> Result<(), Error> {
+    // Benchmarks set this to simulate a call to a card network.
+    let delay = Duration::from_millis(read_setting("HANDLER_DELAY_MS", 0)?.try_into()?);
+    Function::init(initialize_tokenizer)?.run(|tokenizer, payment, context| {
+        std::thread::sleep(delay);
+        tokenize_payment(tokenizer, &payment, context)
+    })
 }
 
 fn print_scores() -> Result<(), Error> {

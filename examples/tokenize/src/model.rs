@@ -68,7 +68,8 @@ impl FraudModel {
     }
 }
 
-fn read_setting(name: &str, default: usize) -> Result<usize, Error> {
+/// Returns the positive integer in the environment variable `name`, or `default` if it is not set.
+pub fn read_setting(name: &str, default: usize) -> Result<usize, Error> {
     let Ok(text) = std::env::var(name) else {
         return Ok(default);
     };

@@ -63,12 +63,21 @@ pub struct Arguments {
     /// The connections to open beforehand [default: enough for a whole burst]
     #[arg(long, value_name = "COUNT", value_parser = parse_count())]
     connections: Option<usize>,
+    /// Open a new connection for each request of a burst
+    #[arg(long, requires = "burst")]
+    new_connections: bool,
+    /// For each 100 new requests, also send this many with the ID and payload of an earlier one
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, conflicts_with = "accept_refusals", value_parser = clap::value_parser!(u8).range(..=100))]
+    duplicates: u8,
     /// Stop retrying a request this long after its scheduled send time
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     timeout: Duration,
     /// Take status 429 as a final and right answer, and do not retry
     #[arg(long)]
     accept_refusals: bool,
+    /// Resend a request once its gateway has answered nothing for this long, while another has
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    silence_timeout: Option<Duration>,
     /// With --json: also report each period of this length; at least 100ms
     #[arg(long, value_name = "DURATION", requires = "json", value_parser = parse_window)]
     window: Option<Duration>,
@@ -89,8 +98,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     plan.tls_config = Some(client.tls_config);
     plan.request_timeout = arguments.timeout;
     plan.accepts_refusals = arguments.accept_refusals;
+    plan.silence_timeout = arguments.silence_timeout;
     plan.window = arguments.window;
     plan.seed = arguments.seed.unwrap_or(plan.seed);
+    plan.duplicate_percent = arguments.duplicates;
+    if arguments.new_connections {
+        plan.open_connections_in_bursts();
+    }
     plan.connection_count = arguments.connections.unwrap_or(plan.connection_count);
     let report = run_load(plan).await?;
     if arguments.json {
