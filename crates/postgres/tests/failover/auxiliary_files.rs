@@ -112,10 +112,13 @@ async fn member_with_a_zeroed_multixact_page_is_rebuilt() {
         client.batch_execute(statement).await.unwrap();
     }
     for (index, name) in [(first, "members"), (second, "offsets")] {
-        let path = format!("pg_multixact/{name}/0000");
+        // The length of a segment's name depends on the version.
+        let directory = scenario.cluster.get_directory(index);
+        let mut entries = fs::read_dir(directory.join("data/pg_multixact").join(name)).unwrap();
+        let segment_name = entries.next().unwrap().unwrap().file_name();
+        let path = format!("pg_multixact/{name}/{}", segment_name.display());
         wait_for_version(&scenario, &path).await;
         scenario.cluster.kill_member(index);
-        let directory = scenario.cluster.get_directory(index);
         zero_first_page(directory.join("data").join(path));
         scenario.cluster.start_member(index);
         scenario.cluster.wait_until_healthy().await;
