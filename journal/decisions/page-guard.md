@@ -25,6 +25,7 @@ Each segment has a map with one word for each page. The map never claims more th
 4. Before a start, the agent suspends the entries above the redo LSN or outside the header. Replay restores those pages without reading them.
 5. A report only restarts the server. The agent then reads that file under rule 4, so a page that replay restores costs no copy, and neither would a race in the guard.
 6. Commit log, multixact and visibility map pages have a hash instead of an LSN, and each write of one is synced.
+   Subtransaction pages and temporary tables have one too, without syncs, because a restart discards them. A zeroed page of `pg_subtrans` had made committed rows count as aborted.
 7. `pg_basebackup` and `pg_rewind` run under the guard too, so their result has maps from its first moment.
 
 ## What the first design got wrong

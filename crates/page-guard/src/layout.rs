@@ -9,6 +9,7 @@ pub const MAP_DIRECTORY: &str = "global/pgsql_tmp_clonesafe_page_maps";
 pub const VALIDITY_MARKER: &str = "pg_replslot/clonesafe_page_maps.tmp";
 
 const STATUS_DIRECTORIES: [&str; 3] = ["pg_xact", "pg_multixact/offsets", "pg_multixact/members"];
+const VOLATILE_DIRECTORIES: [&str; 3] = ["pg_subtrans", "pg_serial", "pg_notify"];
 const ROOT_DIRECTORIES: [&str; 5] = ["base", "global", "pg_tblspc", "pg_xact", "pg_multixact"];
 const DEFAULT_TABLESPACE_ID: u32 = 1663;
 const GLOBAL_TABLESPACE_ID: u32 = 1664;
@@ -34,7 +35,10 @@ pub fn parse_relation_path(path: &str) -> Option<[u32; 3]> {
 /// A free space map is not guarded, because it holds only hints that PostgreSQL corrects.
 pub(crate) fn classify_file(path: &str) -> Option<(Versioning, u64)> {
     let (directory, name) = path.rsplit_once('/')?;
-    if STATUS_DIRECTORIES.contains(&directory) {
+    if is_temporary_relation(path) {
+        return Some((Versioning::Hash, 0));
+    }
+    if STATUS_DIRECTORIES.contains(&directory) || VOLATILE_DIRECTORIES.contains(&directory) {
         u64::from_str_radix(name, 16).ok()?;
         return Some((Versioning::Hash, 0));
     }
@@ -47,6 +51,24 @@ pub(crate) fn classify_file(path: &str) -> Option<(Versioning, u64)> {
     };
     let segment_number: u32 = segment_number.parse().ok()?;
     Some((versioning, u64::from(segment_number) * PAGES_PER_SEGMENT))
+}
+
+/// Returns whether PostgreSQL never syncs the guarded file at `path`, and ignores its pages after a restart.
+pub(crate) fn is_volatile_file(path: &str) -> bool {
+    VOLATILE_DIRECTORIES
+        .iter()
+        .any(|directory| path.starts_with(directory))
+        || is_temporary_relation(path)
+}
+
+/// Such a file's name has a prefix with its backend's number, as in `t3_16384`.
+fn is_temporary_relation(path: &str) -> bool {
+    let names = path
+        .rsplit_once("/t")
+        .and_then(|(directory, name)| Some((directory, name.split_once('_')?.1)));
+    names.is_some_and(|(directory, name)| {
+        parse_relation_path(&format!("{directory}/{name}")).is_some()
+    })
 }
 
 /// Returns whether a guarded file can be below the directory at `path`.
@@ -69,11 +91,11 @@ mod tests {
             ("pg_tblspc/7/PG_15_1/5/9", Some((Versioning::Lsn, 0))),
             ("pg_xact/00AF", Some((Versioning::Hash, 0))),
             ("pg_multixact/members", None),
-            ("pg_subtrans/0000", None),
+            ("pg_subtrans/0000", Some((Versioning::Hash, 0))),
             ("base/5", None),
             ("base/5/16384_fsm", None),
             ("base/5/16384.old", None),
-            ("base/5/t3_16384", None),
+            ("base/5/t3_16384", Some((Versioning::Hash, 0))),
             ("global/pg_control", None),
         ] {
             assert_eq!(classify_file(path), expected, "{path}");

@@ -20,6 +20,8 @@ pub struct Segment {
     pub data_path: PathBuf,
     pub map_path: PathBuf,
     pub(crate) versioning: Versioning,
+    /// Whether the map ends with the server's run, and so needs no sync.
+    pub(crate) is_volatile: bool,
     /// The relation's block at which the file starts, if PostgreSQL refuses a page with a wrong checksum.
     pub(crate) first_checksummed_block: Option<u64>,
 }
@@ -48,6 +50,14 @@ impl Segment {
 
     pub fn count_pages(&self) -> io::Result<usize> {
         Ok(measure_file(&self.data_path)? / PAGE_BYTES)
+    }
+
+    /// Returns whether no checkpoint syncs the file, and a crash resets it.
+    pub fn is_unlogged(&self) -> bool {
+        let name = self.path.rsplit('/').next().unwrap_or_default();
+        let file_number = name.split(['_', '.']).next().unwrap_or_default();
+        let fork_path = self.data_path.with_file_name(format!("{file_number}_init"));
+        self.is_volatile || (fork_path != self.data_path && fork_path.exists())
     }
 
     /// Removes the file and its map.
@@ -118,12 +128,12 @@ impl Segment {
         if let Some(position) = last_conflict {
             map.file.lock()?;
             map.write_entries(indexes.start, &vec![0; position + 1])?;
-            map.file.sync_data()?;
+            self.sync_unless_volatile(&map.file)?;
         }
         file.write_all_at(bytes, offset as u64)?;
         // Unlike an LSN, a hash does not show after a power loss whether a checkpoint has synced its page.
         if is_hashed {
-            file.sync_data()?;
+            self.sync_unless_volatile(file)?;
         }
         let complete_count = (offset + bytes.len()) / PAGE_BYTES - indexes.start;
         map.write_entries(indexes.start, &versions[..complete_count])
@@ -160,7 +170,7 @@ impl Segment {
             header.page_count = header.page_count.min(page_count);
             map.write_header(header)?;
             map.set_page_count(page_count)?;
-            map.file.sync_data()?;
+            self.sync_unless_volatile(&map.file)?;
         }
         truncate()
     }
@@ -204,6 +214,14 @@ impl Segment {
         };
         map.file.lock()?;
         Ok(Some(map))
+    }
+
+    fn sync_unless_volatile(&self, file: &File) -> io::Result<()> {
+        if self.is_volatile {
+            Ok(())
+        } else {
+            file.sync_data()
+        }
     }
 
     fn is_replaced(&self, file: &File) -> io::Result<bool> {

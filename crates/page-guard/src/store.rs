@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use crate::error::{Result, skip_missing};
-use crate::layout::{MAP_DIRECTORY, classify_file, is_guarded_directory};
+use crate::layout::{MAP_DIRECTORY, classify_file, is_guarded_directory, is_volatile_file};
 use crate::map::open_file;
 use crate::page::Versioning;
 use crate::segment::Segment;
@@ -71,6 +71,7 @@ impl Store {
             data_path: self.data_directory.join(path),
             map_path: self.map_directory.join(path.replace('/', "-")),
             versioning,
+            is_volatile: is_volatile_file(path),
             first_checksummed_block: is_checksummed.then_some(first_block),
         })
     }

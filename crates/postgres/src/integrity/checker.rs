@@ -9,7 +9,7 @@ use clonesafe_page_guard::{GuardError, Segment, Store};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::maps::{Inspection, has_valid_maps, is_unlogged, recover_maps, repair_damage};
+use super::maps::{Inspection, has_valid_maps, recover_maps, repair_damage};
 use crate::account::Account;
 use crate::error::Result;
 use crate::files::remove_path;
@@ -164,7 +164,7 @@ impl Checker {
         // After an error, the pass continues with the next segment.
         while let Some(segment) = pass.segments.pop() {
             let first_index = std::mem::take(&mut pass.next_index);
-            if is_unlogged(&segment) {
+            if segment.is_unlogged() {
                 continue;
             }
             let page_count = page_budget.min(segment.count_pages()?.saturating_sub(first_index));

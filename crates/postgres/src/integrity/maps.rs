@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use clonesafe_page_guard::{
-    GuardError, MAP_DIRECTORY, Segment, Store, VALIDITY_MARKER, skip_missing,
-};
+use clonesafe_page_guard::{GuardError, MAP_DIRECTORY, Store, VALIDITY_MARKER, skip_missing};
 use tokio_util::sync::CancellationToken;
 
 use crate::account::Account;
@@ -111,8 +109,7 @@ pub(super) fn recover_maps(
         if cancellation.is_cancelled() {
             return Ok(inspection);
         }
-        // No checkpoint syncs an unlogged relation, and a crash resets it.
-        if is_unlogged(&segment) {
+        if segment.is_unlogged() {
             remove_path(&segment.map_path)?;
             continue;
         }
@@ -156,14 +153,4 @@ pub(super) fn repair_damage(store: &Store, error: GuardError) -> Result<Option<S
     tracing::warn!("removing a visibility map: {description}");
     skip_missing(segment.remove_file()).with_path("remove", &segment.data_path)?;
     sync_parent(&segment.data_path).map(|()| None)
-}
-
-/// Returns whether `segment` belongs to an unlogged relation, and is not its initialization fork.
-pub(super) fn is_unlogged(segment: &Segment) -> bool {
-    let name = segment.path.rsplit('/').next().unwrap_or_default();
-    let file_number = name.split(['_', '.']).next().unwrap_or_default();
-    let fork_path = segment
-        .data_path
-        .with_file_name(format!("{file_number}_init"));
-    fork_path != segment.data_path && fork_path.exists()
 }

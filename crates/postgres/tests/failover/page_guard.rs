@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 
 use crate::auxiliary_files::assert_no_damage;
 use crate::cluster::POLLER;
-use crate::damaged_files::stop_members;
+use crate::damaged_files::{query_text, stop_members};
 use crate::damaged_pages::{Scenario, zero_first_page};
 
 const DAMAGE_FUNCTIONS: [fn(PathBuf); 3] = [zero_first_page, truncate_file, |path| {
@@ -115,6 +115,78 @@ async fn primary_extends_no_file_that_was_just_truncated() {
 #[should_panic(expected = "has another amount")]
 async fn rows_of_a_zeroed_page_are_lost_without_the_guard() {
     insert_into_lost_page("skip_page_guard", |path, _| zero_first_page(path)).await;
+}
+
+/// PostgreSQL takes a subtransaction without a recorded parent for an aborted one.
+async fn commit_after_lost_subtransaction_page(fault_names: &'static str) {
+    let (scenario, [primary, ..]) = Scenario::start_with_faults(fault_names).await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let observer = scenario.cluster.connect_member(primary).await;
+    let format_inserts = |table: &str, row_count: u32| {
+        format!(
+            "DO $$ BEGIN FOR i IN 1..{row_count} LOOP
+                BEGIN INSERT INTO {table} VALUES (1); EXCEPTION WHEN division_by_zero THEN END;
+            END LOOP; END $$"
+        )
+    };
+    // Shared memory holds 64 subtransactions of each backend, and the parents of the last 65,536.
+    let statement = format!("BEGIN; {}", format_inserts("balance", 100));
+    client.batch_execute(&statement).await.unwrap();
+    let statement = format!(
+        "CREATE TEMPORARY TABLE filler (id int); {}",
+        format_inserts("filler", 80_000)
+    );
+    observer.batch_execute(&statement).await.unwrap();
+    zero_first_page(
+        scenario
+            .cluster
+            .get_directory(primary)
+            .join("data/pg_subtrans/0000"),
+    );
+    let is_committed = observer.batch_execute("TABLE balance").await.is_ok()
+        && client.batch_execute("COMMIT").await.is_ok();
+    if !is_committed {
+        scenario.wait_for_log(primary, "PostgreSQL exited").await;
+    }
+    scenario
+        .assert_amount_on_all_members(if is_committed { "101" } else { "1" })
+        .await;
+    assert!(!scenario.cluster.read_log(primary).contains("is damaged"));
+}
+
+#[tokio::test]
+async fn zeroed_subtransaction_page_only_restarts_the_primary() {
+    commit_after_lost_subtransaction_page("").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "has another amount")]
+async fn rows_of_subtransactions_are_lost_without_the_guard() {
+    commit_after_lost_subtransaction_page("skip_page_guard").await;
+}
+
+#[tokio::test]
+async fn zeroed_page_of_a_temporary_table_is_not_used() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let statement = "SET temp_buffers = 100;
+        CREATE TEMPORARY TABLE batch (amount int); INSERT INTO batch SELECT 1 FROM generate_series(1, 200000)";
+    client.batch_execute(statement).await.unwrap();
+    let path = query_text(&client, "SELECT pg_relation_filepath('batch')").await;
+    zero_first_page(
+        scenario
+            .cluster
+            .get_directory(primary)
+            .join("data")
+            .join(path),
+    );
+    let result = client
+        .batch_execute("INSERT INTO balance SELECT sum(amount) FROM batch")
+        .await;
+    assert!(result.is_err(), "a sum without that page was committed");
+    scenario.wait_for_log(primary, "PostgreSQL exited").await;
+    scenario.assert_amount_on_all_members("1").await;
+    assert!(!scenario.cluster.read_log(primary).contains("is damaged"));
 }
 
 /// Damages the primary's table in each way, and asserts that `copy_files` then fails.
