@@ -121,9 +121,9 @@ impl Machine {
         let clock_file = File::create(format!("{directory}/clock-offset"))?;
         clock_file.set_len(8)?;
         // A database agent clears the environment of its children except for PATH, and starts them
-        // through setpriv. This wrapper gives them the machine's clock and disk too.
+        // through setpriv. This wrapper gives them the machine's clock and disk too, after the page guard.
         let wrapper = format!(
-            "#!/bin/sh\nexport LD_PRELOAD={RUN_DIRECTORY}/faults.so \
+            "#!/bin/sh\nexport LD_PRELOAD=$LD_PRELOAD:{RUN_DIRECTORY}/faults.so \
              HUNG_DISK_FILE={directory}/hung-disk \
              CLOCK_OFFSET_FILE={directory}/clock-offset\nexec {} \"$@\"\n",
             setpriv.trim()
