@@ -38,6 +38,11 @@ mount IDs whether it could erase images.
 
 Marker directories inside `--data-dir` are refused. A copied directory has its own, which prove only that the copy is as new as itself.
 
+## What an independent test found
+
+Markers prove the end of the WAL, and nothing about the files. A member's copy with a truncated table passed and lost 244 of 309 rows, so `restore` now compares it with its page maps.
+A backup without `backup_label` skipped its manifest and was corrupted, so a manifest on which no server has started now identifies a backup too.
+
 ## What stays
 
 A snapshot of a disk keeps birth times. So the comparisons of a host's `--join` addresses, `inherited_times` and the marker in the store's owner record stay, although

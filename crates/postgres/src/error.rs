@@ -32,6 +32,15 @@ pub enum PostgresError {
          --data-dir. If the original has not run since the copy and will not run again, run `clonesafe accept-move` instead"
     )]
     CopiedData(PathBuf),
+    #[error(
+        "the data has lost committed pages ({cause}); copy it again or restore another member's, or remove \
+         {marker_path} to accept that loss"
+    )]
+    DamagedCopy { marker_path: PathBuf, cause: String },
+    #[error(
+        "the base backup lacks {0}, without which a recovery corrupts it; copy the backup again"
+    )]
+    MissingLabel(PathBuf),
     #[error("PostgreSQL ended with {0}; its log above has the cause")]
     ServerExited(std::process::ExitStatus),
     #[error("cannot restore from the WAL archive: {0}")]

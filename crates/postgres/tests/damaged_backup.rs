@@ -7,7 +7,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use clonesafe_postgres::{RestoreServer, TemporaryServer, find_postgres_directory};
+use clonesafe_postgres::{
+    RestoreServer, TemporaryServer, check_data_origin, find_postgres_directory,
+};
 use tempfile::TempDir;
 use tokio_postgres::NoTls;
 
@@ -180,4 +182,24 @@ async fn backup_with_another_label_and_no_manifest_is_refused() {
     let table_path = restore_backup(&directory, &["--label=tool", "--no-manifest"], None).await;
     fs::write(table_path, "").unwrap();
     assert_refusal(&directory, "manifest").await;
+}
+
+#[tokio::test]
+async fn backup_that_loses_its_label_before_or_after_its_check_is_refused() {
+    let parent = create_parent_directory();
+    let directory = parent.path().join("postgres");
+    restore_backup(&directory, &["--wal-method=none"], None).await;
+    let label_path = directory.join("data/backup_label");
+    // The backup of a member has a file with this name.
+    let used_label_path = label_path.with_extension("old");
+    fs::rename(&label_path, &used_label_path).unwrap();
+    check_data_origin(&directory).expect_err("a server may start on the backup");
+    let expected_text = "backup_label, without which a recovery corrupts it";
+    assert_refusal(&directory, expected_text).await;
+
+    let mut command = Command::new("cp");
+    run_command(command.arg("-a").args([&used_label_path, &label_path]));
+    assert_refusal(&directory, "PostgreSQL ended with").await;
+    fs::remove_file(label_path).unwrap();
+    assert_refusal(&directory, expected_text).await;
 }

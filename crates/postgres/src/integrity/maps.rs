@@ -137,6 +137,20 @@ pub(super) fn recover_maps(
     Ok(inspection)
 }
 
+/// Compares every page with its map, if the data has valid maps, and describes the first lost one.
+pub(crate) fn find_lost_page(
+    store: &Store,
+    account: &Account,
+    redo_lsn: u64,
+) -> Result<Option<String>> {
+    if !has_valid_maps(store) {
+        return Ok(None);
+    }
+    // As after a crash of the kernel, no page is then taken on trust.
+    remove_path(&store.map_directory.join(BOOT_FILE))?;
+    Ok(recover_maps(store, account, redo_lsn, true, &CancellationToken::new())?.damage)
+}
+
 /// Returns the description of the damage in `error`, unless the stopped server can do without that file.
 pub(super) fn repair_damage(store: &Store, error: GuardError) -> Result<Option<String>> {
     let (path, description) = match error {

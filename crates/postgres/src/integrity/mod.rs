@@ -6,4 +6,4 @@ mod maps;
 
 pub(crate) use checker::{Checker, UnreadablePage};
 pub(crate) use library::GuardLibrary;
-pub(crate) use maps::{StagedMaps, invalidate_maps};
+pub(crate) use maps::{StagedMaps, find_lost_page, invalidate_maps};

@@ -14,7 +14,7 @@ pub(crate) struct ControlData {
     pub(super) is_shut_down_in_recovery: bool,
     /// Whether a server last used the data as a primary, and did not shut down.
     pub(super) is_crashed_primary: bool,
-    pub(super) has_checksums: bool,
+    pub(crate) has_checksums: bool,
     pub(crate) checkpoint_timeline: u32,
     pub(super) checkpoint_lsn: u64,
     pub(crate) redo_lsn: u64,

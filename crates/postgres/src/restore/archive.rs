@@ -10,7 +10,7 @@ use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path};
 use crate::initdb::DATA_DIRECTORY;
 use crate::installation::run_program;
-use crate::member::control_data::{ControlData, parse_control_data};
+use crate::member::control_data::ControlData;
 use crate::member::timeline::parse_history;
 
 /// The search ends after this many consecutive timelines without a history.
@@ -31,8 +31,7 @@ impl RestoredData {
         if template == NO_ARCHIVE_COMMAND {
             return Ok(None);
         }
-        let output = run_program("pg_controldata", &mut self.create_command("pg_controldata"))?;
-        let control_data = parse_control_data(&output)?;
+        let control_data = self.read_control_data()?;
         let later_timeline = match self.read_setting("recovery_target_timeline")?.as_str() {
             "latest" => self.find_later_timeline(&template, control_data.checkpoint_timeline)?,
             _ => None,

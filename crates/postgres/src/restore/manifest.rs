@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
-use super::settings::is_base_backup;
+use super::settings::{LABEL_FILE, USED_LABEL_FILE, is_base_backup};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
+use crate::files::remove_path;
 use crate::installation::{find_postgres_directory, run_program};
 
 /// The entries of a data directory that hold data. A restore may edit, add or delete the others.
@@ -52,9 +53,18 @@ pub(crate) fn verify_base_backup(directory: &Path) -> Result<()> {
     let data_directory = directory.join("data");
     let manifest_path = data_directory.join("backup_manifest");
     let marker_path = data_directory.join(ACCEPTANCE_MARKER);
-    if !is_base_backup(directory) {
-        return Ok(());
+    let [label_path, used_label_path] =
+        [LABEL_FILE, USED_LABEL_FILE].map(|name| data_directory.join(name));
+    if !label_path.exists() {
+        // After the check of a backup that lacks WAL, PostgreSQL's error suggests removing the label.
+        let is_removed = marker_path.exists() && !used_label_path.exists();
+        return match is_base_backup(directory) || is_removed {
+            true => Err(PostgresError::MissingLabel(label_path)),
+            false => Ok(()),
+        };
     }
+    // This one is from the start of the server that the backup came from.
+    remove_path(&used_label_path)?;
     if !manifest_path.exists() {
         if !marker_path.exists() {
             return Err(PostgresError::MissingManifest {

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use clonesafe_page_guard::{Store, VALIDITY_MARKER};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
@@ -29,7 +30,9 @@ use crate::files::{
     LockedDirectory, create_private_directory, remove_path, sync_parent, write_private_file,
 };
 use crate::initdb::DATA_DIRECTORY;
-use crate::installation::find_postgres_directory;
+use crate::installation::{find_postgres_directory, run_program};
+use crate::integrity::find_lost_page;
+use crate::member::control_data::{ControlData, parse_control_data};
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
 use crate::readiness::wait_for_connection;
@@ -142,6 +145,7 @@ impl RestoredData {
         let directory = &self.directory.path;
         kill_server_processes(&self.get_path(DATA_DIRECTORY))?;
         verify_base_backup(directory)?;
+        self.verify_pages()?;
         let standby_path = self.get_path("data/standby.signal");
         if !has_recovery_signal(directory) {
             self.check_absent_signal()?;
@@ -158,6 +162,25 @@ impl RestoredData {
         self.write_file(PENDING_FILE, RECOVERING_STATE)?;
         // With this file, the recovery would never end.
         remove_path(&standby_path).map(|()| timeline)
+    }
+
+    /// Refuses a copy of a member that contradicts its page maps. This server does not load the page guard,
+    /// so its start invalidates them.
+    fn verify_pages(&self) -> Result<()> {
+        let control_data = self.read_control_data()?;
+        let store = Store::new(self.get_path(DATA_DIRECTORY), control_data.has_checksums);
+        match find_lost_page(&store, &self.account, control_data.redo_lsn)? {
+            None => Ok(()),
+            Some(cause) => Err(PostgresError::DamagedCopy {
+                marker_path: store.data_directory.join(VALIDITY_MARKER),
+                cause,
+            }),
+        }
+    }
+
+    fn read_control_data(&self) -> Result<ControlData> {
+        let mut command = self.create_command("pg_controldata");
+        parse_control_data(&run_program("pg_controldata", &mut command)?)
     }
 
     /// Refuses data without `recovery.signal` that was meant to replay an archive.

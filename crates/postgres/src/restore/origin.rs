@@ -9,7 +9,7 @@ use std::path::Path;
 use clonesafe_transport::read_file_binding;
 
 use super::RestoredData;
-use super::settings::{has_recovery_signal, is_base_backup};
+use super::settings::{LABEL_FILE, has_recovery_signal, is_base_backup};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{persist_file, stage_file};
@@ -68,6 +68,6 @@ pub(crate) fn bind_data(data_directory: &Path, account: &Account) -> Result<()> 
 }
 
 fn is_member_copy(data_directory: &Path) -> bool {
-    let label = fs::read_to_string(data_directory.join("backup_label"));
+    let label = fs::read_to_string(data_directory.join(LABEL_FILE));
     label.is_ok_and(|text| text.lines().any(|line| MEMBER_COPY_LINES.contains(&line)))
 }

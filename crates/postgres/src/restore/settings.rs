@@ -12,11 +12,16 @@ const SETTINGS_FILE: &str = "data/postgresql.auto.conf";
 pub(super) const RECOVERY_SIGNAL: &str = "data/recovery.signal";
 /// The prefixes of the settings that only an archive recovery needs.
 pub(super) const RECOVERY_SETTINGS: [&str; 2] = ["restore_command", "recovery_target"];
+pub(super) const LABEL_FILE: &str = "backup_label";
+pub(super) const USED_LABEL_FILE: &str = "backup_label.old";
 const ARCHIVING_OFF: &str = "\narchive_mode = off\n";
 
 /// Returns whether the data in `directory` is a base backup on which no server has started.
 pub(crate) fn is_base_backup(directory: &Path) -> bool {
-    directory.join("data/backup_label").exists()
+    let has_file = |name| directory.join("data").join(name).exists();
+    // A server that starts on a backup keeps its manifest, creates `postmaster.opts` and renames the label.
+    let has_started = has_file("postmaster.opts") && has_file(USED_LABEL_FILE);
+    has_file(LABEL_FILE) || (has_file("backup_manifest") && !has_started)
 }
 
 /// Returns whether the data in `directory` is to be recovered from an archive.

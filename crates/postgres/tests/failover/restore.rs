@@ -42,6 +42,38 @@ async fn copies_of_all_members_elect_no_primary_until_their_move_is_accepted() {
 }
 
 #[tokio::test]
+async fn restore_refuses_a_members_data_that_has_lost_a_page() {
+    let mut cluster = Cluster::start("").await;
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    let client = cluster.connect_member(primary).await;
+    for statement in [
+        "CREATE TABLE payments AS SELECT generate_series(1, 1000)",
+        "CHECKPOINT",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let row = client
+        .query_one("SELECT pg_relation_filepath('payments')", &[])
+        .await
+        .unwrap();
+    cluster.kill_all_members();
+    let directory = cluster.get_directory(primary);
+    let table_path = directory.join("data").join(row.get::<_, &str>(0));
+    let content = fs::read(&table_path).unwrap();
+    for damaged_content in [&content[..8192], &vec![0; content.len()]] {
+        fs::write(&table_path, damaged_content).unwrap();
+        let error = RestoreServer::recover_data(&directory).await.err();
+        let message = error.expect("the damaged data was accepted").to_string();
+        assert!(
+            message.contains("has lost committed pages"),
+            "the error is wrong: {message}"
+        );
+    }
+    fs::write(table_path, content).unwrap();
+    restore_member(&directory).await;
+}
+
+#[tokio::test]
 async fn member_from_before_a_restore_neither_leads_nor_is_erased() {
     let mut cluster = Cluster::start("").await;
     let [primary, ..] = cluster.wait_until_healthy().await;
