@@ -1,5 +1,7 @@
 //! The sequences of a function's own tables after a restore.
 
+use std::time::Duration;
+
 use clonesafe_database::Database;
 
 use crate::harness::{Member, Sql, wait_until};
@@ -110,4 +112,36 @@ async fn no_sequence_continues_from_a_clock_that_is_behind() {
     for name in ADVANCED_NAMES {
         assert_eq!(get_next_value(&sql, name).await, 0, "{name} issued a value");
     }
+}
+
+#[tokio::test]
+async fn restore_names_the_grant_that_it_needs_for_the_sequence_of_another_role() {
+    let mut server = Member::prepare_directory(None);
+    let sql = server.start_server().await;
+    let script = "CREATE ROLE runner LOGIN CREATEROLE PASSWORD 'password';
+        GRANT CREATE ON DATABASE postgres TO runner";
+    sql.execute_script(script).await;
+    let url = format!(
+        "postgresql://runner:password@{}/postgres",
+        server.get_address()
+    );
+    let database = Database::connect(&url).await.unwrap();
+    let script = "CALL clonesafe.create_sql_function(NULL, 'pay', 'fn_pay', '', '', 'password');
+        CREATE SCHEMA shop; CREATE SEQUENCE shop.orders; GRANT USAGE ON shop.orders TO fn_pay";
+    sql.execute_script(script).await;
+    let accept_restore = || {
+        database.query_rows(
+            "CALL clonesafe.accept_restore(false)",
+            Vec::new(),
+            Duration::MAX,
+        )
+    };
+    let message = accept_restore().await.unwrap_err().to_string();
+    let statement = message
+        .split('"')
+        .nth(1)
+        .expect("the error has no statement");
+    sql.execute_script(statement).await;
+    accept_restore().await.unwrap();
+    assert_eq!(list_exhausted_sequences(&server).await, ["shop.orders"]);
 }
