@@ -69,6 +69,7 @@ mod separate_nodes;
 mod slot_failures;
 mod socket_memory;
 mod sql;
+mod sql_upgrade;
 mod store_safety;
 mod tokenize;
 mod tokenize_python;

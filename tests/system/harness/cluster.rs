@@ -40,6 +40,7 @@ pub struct Node {
 #[derive(Default)]
 pub struct ClusterBuilder {
     binary: Binary,
+    program_path: Option<PathBuf>,
     host_count: Option<usize>,
     arguments: Vec<String>,
     /// The value of `CLONESAFE_FAULTS`.
@@ -52,6 +53,12 @@ impl ClusterBuilder {
     /// Selects the version of `clonesafe up` and of the client commands.
     pub fn set_binary(mut self, binary: Binary) -> Self {
         self.binary = binary;
+        self
+    }
+
+    /// Runs `clonesafe up` from `path`. It restarts each node with the file that is then there.
+    pub fn set_program_path(mut self, path: &Path) -> Self {
+        self.program_path = Some(path.to_owned());
         self
     }
 
@@ -174,6 +181,8 @@ impl Cluster {
     pub fn create_up_command(&self) -> Command {
         let mut command = if self.options.is_unprivileged {
             create_unprivileged_command(self.get_path())
+        } else if let Some(path) = &self.options.program_path {
+            super::command::create_setpriv_command(&[], path)
         } else {
             self.options.binary.create_command()
         };

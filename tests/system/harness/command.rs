@@ -95,6 +95,25 @@ impl Binary {
         path
     }
 
+    /// Replaces the file at `path` with this version, as a package manager does.
+    pub fn install_program(self, path: &Path) {
+        let source_path = match self {
+            Self::Current => BINARY_PATH.into(),
+            _ => self.find_source_path("clonesafe"),
+        };
+        let temporary_path = path.with_extension("new");
+        // Another process copies, because a descriptor that this one's children inherit causes ETXTBSY.
+        let status = Command::new("cp")
+            .args([&source_path, &temporary_path])
+            .status();
+        assert!(
+            status.unwrap().success(),
+            "cannot copy {}",
+            source_path.display()
+        );
+        std::fs::rename(temporary_path, path).unwrap();
+    }
+
     /// Like [`create_command`], for this version.
     pub fn create_command(self) -> Command {
         match self {
@@ -140,7 +159,7 @@ pub(super) fn create_unprivileged_command(home_directory: &Path) -> Command {
     command
 }
 
-fn create_setpriv_command(options: &[String], binary_path: &Path) -> Command {
+pub(super) fn create_setpriv_command(options: &[String], binary_path: &Path) -> Command {
     let mut command = Command::new("setpriv");
     command.args(options).args(["--pdeathsig=TERM", "--"]);
     command.arg(binary_path).stdin(Stdio::null());
