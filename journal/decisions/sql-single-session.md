@@ -27,6 +27,8 @@ local settings whatever code has set them, and `finish_block`, which reads the l
   As a block, it would have made every table with a deferrable trigger unwritable.
 - **A block outside an invocation keeps its backend only if it cannot yield.** One transaction for each statement would lose a
   routine's local setting. One for each block would let a hook that leaves a query uncommitted hold a backend in each of 5,000 workers.
+- **Such a block cannot commit if a routine can change a session setting.** A pool's callback that sets the tenant through a routine would otherwise
+  succeed during initialization, and leave every request without that value.
 - **`WITH HOLD` wraps its query in a materialized CTE and scans it once.** Only sparing the cursor would evaluate its rows with a
   later block's settings, and never run the effects of rows that are not fetched.
 - **A host refuses a ledger node of 0.2.0, with a retry.** That node sends `RESET ALL` before the commit, so deferred triggers would see no settings.

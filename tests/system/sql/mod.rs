@@ -12,6 +12,7 @@ mod failures;
 mod hidden_effects;
 mod image_connections;
 mod indirect_settings;
+mod initialization;
 mod isolation;
 mod load;
 mod locks;

@@ -31,8 +31,9 @@ BEGIN
         SELECT pg_describe_object(catalog_id, object_id, 0) INTO cause FROM clonesafe_api.classify_code()
         WHERE class = 'session' LIMIT 1;
         IF FOUND THEN
-            RAISE SQLSTATE 'CS002' USING MESSAGE = format('SQL rule 4: a routine can change a session setting (%s), so an '
-                'invocation can have only one transaction block; use SET LOCAL or set_config(..., true) there', cause);
+            RAISE SQLSTATE 'CS002' USING MESSAGE = format('SQL rule 4: a routine can change a session setting (%s), so no '
+                'transaction block may follow a committed one, or commit outside an invocation; '
+                'use SET LOCAL or set_config(..., true) there', cause);
         END IF;
     END IF;
     PERFORM clonesafe_api.close_cursors();

@@ -50,6 +50,8 @@ pub(crate) struct Session {
     transaction: Option<SharedTransaction>,
     /// That transaction belongs to no invocation.
     is_standalone: bool,
+    /// The block has run a statement that is no known change of a setting.
+    may_have_run_code: bool,
     /// What the driver was last told.
     reported_settings: Settings,
     held_cursors: Vec<BackendPortal>,
@@ -69,6 +71,7 @@ impl Session {
             settings,
             transaction: None,
             is_standalone: false,
+            may_have_run_code: false,
             is_in_script: false,
             reported_settings: Settings::default(),
             held_cursors: Vec::new(),
@@ -144,6 +147,7 @@ impl Session {
                 Err(GuestError::new("25P01", message))
             }
             Command::Other(kind) | Command::BlockOnly(kind) => {
+                self.may_have_run_code = true;
                 self.worker.record_statement(&statement);
                 let statements = [statement]
                     .into_iter()
@@ -409,6 +413,16 @@ impl Session {
         (self.settings, self.is_read_only) = (level.settings.clone(), level.is_read_only);
     }
 
+    async fn commit_block(&mut self) -> Result<(), GuestError> {
+        if let Some(mut transaction) = self.lock_own_block().await? {
+            transaction.commit_block()?;
+            if self.is_standalone && self.may_have_run_code {
+                transaction.finish_standalone_block().await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn roll_back_block(&mut self) {
         if let Ok(Some(mut transaction)) = self.lock_own_block().await {
             transaction.roll_back_block();
@@ -419,12 +433,12 @@ impl Session {
     pub(crate) async fn end_block(&mut self, is_commit: bool) -> Result<(), GuestError> {
         let mut result = Ok(());
         if is_commit {
-            let transaction = self.lock_own_block().await;
-            result = transaction.and_then(|own| own.map_or(Ok(()), |mut own| own.commit_block()));
+            result = self.commit_block().await;
         } else {
             self.roll_back_block().await;
         }
         self.levels.truncate(1);
+        self.may_have_run_code = false;
         if is_commit && result.is_ok() {
             self.settings.remove_settings(Scope::Block, None);
             self.levels[0].settings.clone_from(&self.settings);

@@ -222,6 +222,14 @@ impl Transaction {
         self.check_failure()
     }
 
+    /// Fails if the committed block of this standalone transaction may have left a session setting, on
+    /// which the connection's later blocks would rely. A pool's callback for new connections is such a block.
+    pub(crate) async fn finish_standalone_block(&mut self) -> Result<(), GuestError> {
+        self.queue_settings_reset();
+        self.queue_command("SELECT clonesafe_api.finish_block(true)");
+        self.send_pending_commands().await
+    }
+
     pub(crate) fn roll_back_block(&mut self) {
         self.pending_commands.extend(self.create_constraint_check());
         self.queue_rollback(0);
