@@ -35,6 +35,16 @@ pub enum Routines {
     SessionSettings,
 }
 
+/// The endpoint finds a deferred violation only after the block's `COMMIT` has succeeded. Until then
+/// it runs statements that the server has skipped, and can find another broken rule first.
+const VIOLATION_REFUSALS: [Refusal; 5] = [
+    Refusal::DeferredViolation,
+    Refusal::TemporaryObject,
+    Refusal::SessionLock,
+    Refusal::DeferrableTrigger,
+    Refusal::SessionSetting,
+];
+
 #[derive(Default)]
 pub struct Contract {
     pub routines: Routines,
@@ -107,13 +117,11 @@ impl Contract {
             }
         }
         if answer.transaction_status == 'I' {
+            self.end_block(connection_index, answer.error.is_none());
             // The name of each deferrable constraint has this prefix.
-            let has_violation =
-                (answer.error.as_ref()).is_some_and(|error| error.contains(" deferrable_"));
-            self.allowed_refusals
-                .extend(has_violation.then_some(Refusal::DeferredViolation));
-            // The endpoint finds a violation only after the block's COMMIT has succeeded.
-            self.end_block(connection_index, answer.error.is_none() || has_violation);
+            if (answer.error.as_ref()).is_some_and(|error| error.contains(" deferrable_")) {
+                self.allowed_refusals.extend(VIOLATION_REFUSALS);
+            }
         }
     }
 }

@@ -116,10 +116,15 @@ async fn statement_beside_an_idle_block_that_cannot_yield_commits_nothing() {
         ("DECLARE rows CURSOR FOR SELECT 1", "FETCH rows"),
         ("SELECT open_cursor('rows')", "FETCH rows"),
         ("SAVEPOINT s; SELECT 1", update),
+        (
+            "SELECT run_text('SET LOCAL app.tenant = 1')",
+            "SELECT 1\na SELECT get_tenant()",
+        ),
+        ("SELECT run_text('NOTIFY events')", "SELECT 1"),
         ("SELECT stage_amount(1)", "SELECT stage_amount(2)"),
     ]
     .map(|(first, second)| {
-        format!("b INSERT INTO items VALUES ('b')\na BEGIN; {first}\nb {second}\na COMMIT")
+        format!("a BEGIN; {first}\nb {second}\na COMMIT")
     });
     comparison
         .assert_programs_fail(&programs, Refusal::IdleBlock)

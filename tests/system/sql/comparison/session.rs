@@ -22,7 +22,7 @@ pub enum Protocol {
     Unnamed,
     /// A named statement, which is described and closed.
     Named,
-    /// A `SELECT` is fetched with two Execute messages.
+    /// A final `SELECT` is fetched with two Execute messages.
     Suspended,
 }
 
@@ -36,7 +36,7 @@ pub fn encode_request(protocol: Protocol, statements: &[&str]) -> BytesMut {
         return request;
     }
     let name = if protocol == Protocol::Named { "s" } else { "" };
-    for text in statements {
+    for (index, text) in statements.iter().enumerate() {
         frontend::close(b'S', name, &mut request).unwrap();
         frontend::parse(name, text, empty(), &mut request).unwrap();
         if protocol == Protocol::Named {
@@ -50,7 +50,8 @@ pub fn encode_request(protocol: Protocol, statements: &[&str]) -> BytesMut {
         let result = frontend::bind("", name, [], values, encode_value, [], &mut request);
         assert!(result.is_ok());
         frontend::describe(b'P', "", &mut request).unwrap();
-        if protocol == Protocol::Suspended && text.starts_with("SELECT") {
+        let is_last = index + 1 == statements.len();
+        if protocol == Protocol::Suspended && is_last && text.starts_with("SELECT") {
             frontend::execute("", 1, &mut request).unwrap();
         }
         frontend::execute("", 0, &mut request).unwrap();
