@@ -14,6 +14,12 @@ use crate::image_sessions::SavedSetting;
 use crate::literals::quote_text;
 
 const MAX_SETTING_COUNT: usize = 512;
+/// The first only labels a backend, and the runner changes the others itself.
+const UNCHECKED_NAMES: [&str; 3] = [
+    "application_name",
+    "idle_in_transaction_session_timeout",
+    "statement_timeout",
+];
 
 /// The settings whose changes a server reports, with the values with which every backend starts.
 pub(crate) const REPORTED_SETTINGS: [(&str, &str); 5] = [
@@ -156,9 +162,8 @@ impl Settings {
 
     /// Returns the statement that fails if code has reset a setting of the handshake.
     pub(crate) fn create_startup_check(&self) -> Option<SqlStatement> {
-        // Many drivers send an application's name, which only labels a backend.
         let settings = (self.0.iter()).filter(|setting| {
-            setting.scope == Scope::Startup && setting.name != "application_name"
+            setting.scope == Scope::Startup && !UNCHECKED_NAMES.contains(&setting.name.as_str())
         });
         create_select(settings.filter_map(|setting| {
             let (name, value) = (

@@ -25,19 +25,19 @@ const SESSION_SOURCES: [&str; 14] = [
     "SELECT set_config('a.b', set_config('a.c', '', false), true)",
     "UPDATE pg_catalog.pg_settings SET setting = '1' WHERE name = a",
 ];
-const BLOCK_SOURCES: [&str; 6] = [
+const BLOCK_SOURCES: [&str; 8] = [
     "BEGIN SET LOCAL app.tenant = 1; END",
     "BEGIN EXECUTE 'SET LOCAL ' || a; END",
     "SELECT pg_catalog.set_config('a.' || lower(b), coalesce((SELECT max(c) FROM d), ''), TRUE)",
     "SET CONSTRAINTS a DEFERRED",
     "BEGIN PERFORM pg_notify(a, b); END",
     "NOTIFY a",
-];
-const PLAIN_SOURCES: [&str; 6] = [
-    "UPDATE t\nSET a = 1",
-    "INSERT INTO t VALUES (1) ON CONFLICT (a) DO UPDATE SET b = 2",
     "BEGIN EXECUTE 'UPDATE t SET port = 1'; EXECUTE 'UPDATE ' || t || ' SET a = 1'; END",
     "BEGIN EXECUTE format('UPDATE %I '\n'SET a = 1', t); END",
+];
+const PLAIN_SOURCES: [&str; 4] = [
+    "UPDATE t\nSET a = 1",
+    "INSERT INTO t VALUES (1) ON CONFLICT (a) DO UPDATE SET b = 2",
     "BEGIN RAISE EXCEPTION 'Set amount to zero'; RAISE USING HINT = 'Reset the card first'; END",
     "SELECT 1; -- then set a = 1 with set_config(a, b, false)",
 ];

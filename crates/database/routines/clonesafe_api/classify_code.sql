@@ -11,7 +11,10 @@ DECLARE
 BEGIN
     RETURN QUERY
     SELECT clonesafe_api.classify_source(source), code.tableoid, code.oid, is_trigger, can_lock FROM (
-        SELECT tableoid, oid, coalesce(pg_get_function_sqlbody(oid), prosrc COLLATE "default"),
+        -- All SQL of another language is dynamic.
+        SELECT tableoid, oid, concat(coalesce(pg_get_function_sqlbody(oid), prosrc COLLATE "default"), CASE
+                WHEN prolang <> ALL (ARRAY(SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql', 'internal')))
+                THEN E'\n EXECUTE' END),
             prorettype = 'trigger'::regtype, provolatile = 'v' AND prokind <> 'p'
         FROM pg_proc WHERE oid >= 16384 AND CASE
             WHEN pronamespace IN ('clonesafe'::regnamespace::oid, 'clonesafe_api'::regnamespace::oid)

@@ -1,5 +1,6 @@
 -- Returns 'session' if the source shows a change of a session setting. Returns 'block' if it shows an
 -- effect that no catalog reveals and that ends with a transaction block: a local setting or a notification.
+-- Dynamic SQL can have any effect, so it counts as the latter.
 CREATE OR REPLACE FUNCTION clonesafe_api.classify_source(source text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
@@ -14,6 +15,6 @@ BEGIN
             OR code ~ (command_start || 'reset\s+(([\w."%]+|time\s+zone)\s*([;''$]|$)|'')')
             OR code ~ ('\mset_config"?\s*\((?!' || local_arguments || ')')
             OR code ~ '\mupdate\s[\w\s."]*\mpg_settings\M' THEN 'session'
-        WHEN code ~ '\m(set_config|set\s+(local|constraints|transaction)|(pg_)?notify)\M' THEN 'block' END;
+        WHEN code ~ '\m(execute|set_config|set\s+(local|constraints|transaction)|(pg_)?notify)\M' THEN 'block' END;
 END $$;
 GRANT EXECUTE ON FUNCTION clonesafe_api.classify_source TO PUBLIC;

@@ -276,6 +276,7 @@ impl Session {
                 self.end_block(is_commit).await?;
                 if *is_chained {
                     (self.state, self.is_read_only) = (BlockState::Explicit, was_read_only);
+                    self.levels[0].is_read_only = was_read_only;
                 }
                 if is_commit { "COMMIT" } else { "ROLLBACK" }
             }
@@ -438,7 +439,7 @@ impl Session {
             self.roll_back_block().await;
         }
         self.levels.truncate(1);
-        self.may_have_run_code = false;
+        (self.levels[0].is_read_only, self.may_have_run_code) = (false, false);
         if is_commit && result.is_ok() {
             self.settings.remove_settings(Scope::Block, None);
             self.levels[0].settings.clone_from(&self.settings);

@@ -180,6 +180,8 @@ impl Transaction {
     fn queue_settings_reset(&mut self) {
         self.queue_command("RESET ALL");
         self.queue_command("RESET ROLE");
+        // The backend's default would limit a long handler's statements.
+        self.queue_command("SET LOCAL statement_timeout = 0");
         self.pending_commands.push(self.create_timeout_limit());
     }
 

@@ -123,9 +123,7 @@ async fn statement_beside_an_idle_block_that_cannot_yield_commits_nothing() {
         ("SELECT run_text('NOTIFY events')", "SELECT 1"),
         ("SELECT stage_amount(1)", "SELECT stage_amount(2)"),
     ]
-    .map(|(first, second)| {
-        format!("a BEGIN; {first}\nb {second}\na COMMIT")
-    });
+    .map(|(first, second)| format!("a BEGIN; {first}\nb {second}\na COMMIT"));
     comparison
         .assert_programs_fail(&programs, Refusal::IdleBlock)
         .await;
