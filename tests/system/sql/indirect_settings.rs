@@ -55,6 +55,7 @@ async fn local_value_of_indirect_code_ends_with_its_block_which_does_not_yield()
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let script = SCHEMA_SQL.replace("CALL", "set_config('app.' || 'flag', 'x', true)");
     let mut comparison = Comparison::new(&cluster, &script).await;
+    comparison.extend_schemas(DYNAMIC_ROUTINES_SQL).await;
     let programs = format_programs(&format!("; COMMIT\na {READ_SQL}\nb {READ_SQL}"));
     comparison.assert_programs_match(&programs).await;
     let programs = format_programs(&format!("\nb {READ_SQL}\na {READ_SQL}"));
@@ -68,6 +69,7 @@ async fn session_value_of_indirect_code_limits_an_invocation_to_one_block() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
     let script = SCHEMA_SQL.replace("CALL", "set_config('app.flag', 'x', false)");
     let mut comparison = Comparison::new(&cluster, &script).await;
+    comparison.extend_schemas(DYNAMIC_ROUTINES_SQL).await;
     comparison
         .assert_programs_match(&format_programs("; COMMIT"))
         .await;

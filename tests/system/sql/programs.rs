@@ -7,8 +7,13 @@ pub(super) const PROGRAM_DIRECTORY: &str = "tests/functions/sql-programs";
 /// Without volatile routines and locking views, a block yields the session even after earlier writes.
 pub(super) const STABLE_ROUTINES_SQL: &str =
     "DROP VIEW locked_accounts; DROP TRIGGER booked ON deposits;
-    DROP FUNCTION add_amount, stage_amount, lock_keys, set_port, get_fee, run_text, open_cursor,
+    DROP FUNCTION add_amount, stage_amount, lock_keys, get_fee, open_cursor,
         take_lock, release_lock CASCADE";
+/// With these routines, no block yields the session.
+pub(super) const DYNAMIC_ROUTINES_SQL: &str = "
+    CREATE FUNCTION run_text(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE command; END$$;
+    CREATE FUNCTION set_port(name text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+        EXECUTE 'UPDATE ' || name || ' SET port = 443'; END$$";
 /// With this routine, no block yields the session.
 pub(super) const LOCAL_ROUTINES_SQL: &str =
     "CREATE FUNCTION set_local_context(key text, value text)

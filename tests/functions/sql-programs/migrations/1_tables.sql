@@ -76,11 +76,6 @@ BEGIN
 END $$;
 CREATE TRIGGER stamp BEFORE UPDATE ON servers FOR EACH ROW EXECUTE FUNCTION stamp_row();
 
-CREATE FUNCTION set_port(table_name text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    EXECUTE 'UPDATE ' || table_name || ' SET port = 443';
-END $$;
-
 -- No statement's text shows this write.
 CREATE OPERATOR ### (LEFTARG = integer, RIGHTARG = integer, FUNCTION = add_amount);
 
@@ -92,8 +87,6 @@ END $$;
 
 CREATE TABLE cards (id integer PRIMARY KEY, credit integer, is_empty boolean GENERATED ALWAYS AS (credit = 0) STORED);
 INSERT INTO cards VALUES (1, 100);
-
-CREATE FUNCTION run_text(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE command; END$$;
 
 CREATE FUNCTION open_cursor(name refcursor) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

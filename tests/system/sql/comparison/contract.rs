@@ -31,6 +31,7 @@ pub enum Routines {
     #[default]
     Stable,
     Volatile,
+    Dynamic,
     LocalSettings,
     SessionSettings,
 }

@@ -116,11 +116,6 @@ async fn statement_beside_an_idle_block_that_cannot_yield_commits_nothing() {
         ("DECLARE rows CURSOR FOR SELECT 1", "FETCH rows"),
         ("SELECT open_cursor('rows')", "FETCH rows"),
         ("SAVEPOINT s; SELECT 1", update),
-        (
-            "SELECT run_text('SET LOCAL app.tenant = 1')",
-            "SELECT 1\na SELECT get_tenant()",
-        ),
-        ("SELECT run_text('NOTIFY events')", "SELECT 1"),
         ("SELECT stage_amount(1)", "SELECT stage_amount(2)"),
     ]
     .map(|(first, second)| format!("a BEGIN; {first}\nb {second}\na COMMIT"));
@@ -132,7 +127,7 @@ async fn statement_beside_an_idle_block_that_cannot_yield_commits_nothing() {
 #[tokio::test]
 async fn block_after_one_that_must_be_the_last_commits_nothing() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let mut comparison = Comparison::new(&cluster, "").await;
+    let mut comparison = Comparison::new(&cluster, DYNAMIC_ROUTINES_SQL).await;
     for (block, refusal) in [
         (
             "CREATE TABLE pg_temp.batch () ON COMMIT DELETE ROWS",
@@ -218,17 +213,75 @@ async fn committed_blocks_share_the_time_and_the_id_of_one_transaction() {
 #[tokio::test]
 async fn block_that_locks_a_row_of_an_earlier_block_does_not_yield() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let programs = [
-        "SELECT balance FROM accounts FOR UPDATE",
-        "SELECT count(*) FROM locked_accounts",
-        "SELECT run_text(concat('TABLE accounts FOR', ' UPDATE'))",
-        "SELECT run_text('INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 1 WHERE false')",
-    ]
-    .map(|lock| format!("a {lock}\na BEGIN; {lock}\nb SELECT id FROM accounts FOR UPDATE SKIP LOCKED"));
+    let mut comparison = Comparison::new(&cluster, STABLE_ROUTINES_SQL).await;
+    for (script, lock) in [
+        ("", "SELECT balance FROM accounts FOR UPDATE"),
+        (
+            "",
+            "WITH added AS (INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 1 WHERE false) SELECT 1",
+        ),
+        (
+            "CREATE VIEW added AS TABLE accounts FOR UPDATE",
+            "SELECT count(*) FROM added",
+        ),
+        (
+            "DROP VIEW added; CREATE FUNCTION added() RETURNS void LANGUAGE sql AS 'TABLE accounts FOR UPDATE'",
+            "SELECT added()",
+        ),
+    ] {
+        comparison.extend_schemas(script).await;
+        let program =
+            format!("a {lock}\na BEGIN; {lock}\nb SELECT id FROM accounts FOR UPDATE SKIP LOCKED");
+        comparison
+            .assert_programs_fail(&[program], Refusal::IdleBlock)
+            .await;
+    }
+}
+
+/// Each definition is the only reason in its schema why the block cannot yield.
+#[tokio::test]
+async fn block_whose_query_may_have_left_a_setting_or_a_notification_does_not_yield() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
     let mut comparison = Comparison::new(&cluster, "").await;
-    comparison
-        .assert_programs_fail(&programs, Refusal::IdleBlock)
-        .await;
+    let call = "SELECT added('SET LOCAL app.tenant = 1')";
+    for (kind, definition, query) in [
+        (
+            "VIEW",
+            "AS SELECT set_config('app.tenant', '1', true)",
+            "TABLE added",
+        ),
+        (
+            "FUNCTION",
+            "(text) RETURNS text RETURN set_config('app.tenant', '1', true)",
+            call,
+        ),
+        (
+            "FUNCTION",
+            "(text) RETURNS void LANGUAGE sql AS 'NOTIFY events'",
+            call,
+        ),
+        (
+            "FUNCTION",
+            "(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END'",
+            call,
+        ),
+    ] {
+        comparison
+            .assert_programs_match(&["a BEGIN; SELECT 1\nb SELECT 1"])
+            .await;
+        comparison
+            .extend_schemas(&format!("CREATE {kind} added {definition}"))
+            .await;
+        let programs = [format!(
+            "a BEGIN; {query} -- {definition}\nb SELECT 1\na SELECT get_tenant()"
+        )];
+        comparison
+            .assert_programs_fail(&programs, Refusal::IdleBlock)
+            .await;
+        comparison
+            .extend_schemas(&format!("DROP {kind} added"))
+            .await;
+    }
 }
 
 /// The runner's statements between the blocks and in the commit run with these settings too.
@@ -270,7 +323,7 @@ async fn unusual_settings_affect_only_the_statements_of_their_connection() {
 #[tokio::test]
 async fn later_block_with_a_constraint_whose_mode_cannot_be_restored_commits_nothing() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let mut comparison = Comparison::new(&cluster, "").await;
+    let mut comparison = Comparison::new(&cluster, DYNAMIC_ROUTINES_SQL).await;
     let creation =
         "CREATE TEMP TABLE batch (id integer UNIQUE DEFERRABLE); INSERT INTO batch VALUES (1), (1)";
     let programs = [

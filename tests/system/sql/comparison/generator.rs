@@ -5,7 +5,7 @@ use fastrand::Rng;
 use super::contract::Effect::{self, *};
 use super::contract::{Contract, Routines};
 use super::session::Protocol;
-use super::{CONNECTIONS, Comparison, Refusal, STABLE_ROUTINES_SQL};
+use super::{CONNECTIONS, Comparison, DYNAMIC_ROUTINES_SQL, Refusal, STABLE_ROUTINES_SQL};
 
 /// In the text, `{a|b}` is one of the alternatives, and `@` is a number from 1 to 3.
 type Template = (Effect, &'static str);
@@ -269,6 +269,13 @@ fn expand_template(random: &mut Rng, templates: &[Template]) -> (Effect, String)
     (effect, text.chars().map(expand_character).collect())
 }
 
+fn is_absent_routine(routines: Routines, name: &str) -> bool {
+    let has_dynamic_sql = matches!(routines, Routines::Dynamic | Routines::SessionSettings);
+    name.contains('_')
+        && (routines == Routines::Stable && STABLE_ROUTINES_SQL.contains(name)
+            || !has_dynamic_sql && DYNAMIC_ROUTINES_SQL.contains(name))
+}
+
 impl Generator<'_, '_> {
     fn draw_event(&mut self, percent: u8) -> bool {
         self.random.u8(..100) < percent
@@ -286,9 +293,8 @@ impl Generator<'_, '_> {
         };
         let (effect, text) = expand_template(&mut self.random, templates);
         let mut words = text.split([' ', '(']);
-        let is_dropped = self.contract.routines == Routines::Stable
-            && words.any(|word| word.contains('_') && STABLE_ROUTINES_SQL.contains(word));
-        if is_dropped
+        let is_absent = words.any(|word| is_absent_routine(self.contract.routines, word));
+        if is_absent
             || text.contains("sequence_value") && self.has_lost_sequences[self.connection_index]
         {
             return self.draw_statement();

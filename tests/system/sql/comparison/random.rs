@@ -17,7 +17,7 @@ const SCHEMAS: [Routines; 6] = [
     Routines::Stable,
     Routines::Volatile,
     Routines::Stable,
-    Routines::Volatile,
+    Routines::Dynamic,
     Routines::LocalSettings,
     Routines::SessionSettings,
 ];
@@ -44,9 +44,12 @@ async fn run_programs(
         cluster.deploy_directory(PROGRAM_DIRECTORY, &options).await;
         let script = match routines {
             Routines::Stable => STABLE_ROUTINES_SQL.to_owned(),
+            Routines::Dynamic => DYNAMIC_ROUTINES_SQL.to_owned(),
             Routines::Volatile => String::new(),
             Routines::LocalSettings => LOCAL_ROUTINES_SQL.to_owned(),
-            Routines::SessionSettings => format!("{LOCAL_ROUTINES_SQL}; {SESSION_ROUTINES_SQL}"),
+            Routines::SessionSettings => {
+                format!("{DYNAMIC_ROUTINES_SQL}; {LOCAL_ROUTINES_SQL}; {SESSION_ROUTINES_SQL}")
+            }
         };
         let mut comparison = Comparison::attach_function(cluster, &name, &script).await;
         for seed in (seeds.clone()).filter(|seed| seed % SCHEMAS.len() as u64 == index as u64) {
