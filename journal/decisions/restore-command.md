@@ -42,6 +42,7 @@ Marker directories inside `--data-dir` are refused. A copied directory has its o
 
 Markers prove the end of the WAL, and nothing about the files. A member's copy with a truncated table passed and lost 244 of 309 rows, so `restore` now compares it with its page maps.
 A backup without `backup_label` skipped its manifest and was corrupted, so a manifest on which no server has started now identifies a backup too.
+Nothing synced the operator's copy, so a power loss soon after a restore emptied the root key. Both commands now call `syncfs`; `sync` could hang on the failed disk.
 
 ## What stays
 

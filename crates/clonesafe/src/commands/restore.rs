@@ -1,11 +1,15 @@
 //! `clonesafe restore` and `clonesafe accept-move`
 
+use std::collections::HashSet;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clonesafe_database::{ExpectedEnd, ExpectedMarkers, RestoreOptions, accept_restore};
 use clonesafe_membership::accept_moved_identity;
 use clonesafe_postgres::{RestoreServer, accept_moved_data};
+use walkdir::WalkDir;
 
 use super::IDENTITY_FILE_NAME;
 use crate::local::database::{EARLIER_RESTORE_MARKER, SERVER_DIRECTORY, find_database_directories};
@@ -86,6 +90,7 @@ async fn restore_directory(
             path.display()
         );
     }
+    sync_filesystems(directory)?;
     let mut server = RestoreServer::recover_data(database_directory).await?;
     let result = accept_restore(&server.format_url(), options).await;
     server.stop_server().await?;
@@ -104,8 +109,23 @@ pub async fn accept_move(path: &Path) -> Result<()> {
     if let Some(path) = identity_paths.iter().find(|path| path.is_file()) {
         return Ok(accept_moved_identity(path).await?);
     }
+    sync_filesystems(path)?;
     for directory in require_database_directories(path)? {
         accept_moved_data(&directory)?;
+    }
+    Ok(())
+}
+
+/// Makes the files that the operator has copied durable, before a commit depends on them.
+fn sync_filesystems(directory: &Path) -> Result<()> {
+    // The deepest link to another filesystem is `postgres/data/pg_tblspc/ID`.
+    let entries = WalkDir::new(directory).follow_links(true).max_depth(4);
+    let mut synced_devices = HashSet::new();
+    for entry in entries.into_iter().flatten() {
+        if entry.file_type().is_dir() && synced_devices.insert(entry.metadata()?.dev()) {
+            let result = File::open(entry.path()).and_then(|file| Ok(rustix::fs::syncfs(file)?));
+            result.with_context(|| format!("cannot sync {}", entry.path().display()))?;
+        }
     }
     Ok(())
 }
