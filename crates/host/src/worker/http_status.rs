@@ -39,8 +39,14 @@ pub fn find_error_status(
     event: &[u8],
     response: &[u8],
 ) -> Option<u32> {
-    let status = (STATUS_MEMBERS.iter()).find_map(|path| find_value(response, path))?;
-    let status = parse_status(status)?;
+    let status = match serde_json::from_slice::<IgnoredAny>(response) {
+        Ok(_) => find_status(response),
+        // Python's encoders write these words, at which the search would end.
+        Err(_) => {
+            let text = String::from_utf8_lossy(response);
+            find_status(text.replace("NaN", "0").replace("Infinity", "0").as_bytes())
+        }
+    }?;
     let is_error = match config {
         Some(config) => (400..600).contains(&status) && !config.commit_statuses.contains(&status),
         None => (500..600).contains(&status),
@@ -61,6 +67,10 @@ pub fn encode_status_error(status: u32, response: &[u8]) -> Bytes {
     format!(r#"{{"errorType":"Function.HttpErrorStatus",{fields}}}"#).into()
 }
 
+fn find_status(response: &[u8]) -> Option<u32> {
+    parse_status((STATUS_MEMBERS.iter()).find_map(|path| find_value(response, path))?)
+}
+
 /// Adapters write `500`, `500.0`, `"500"` or `"500 Internal Server Error"`.
 fn parse_status(json: &[u8]) -> Option<u32> {
     let text = str::from_utf8(json).ok()?.trim_matches('"');
@@ -75,7 +85,7 @@ fn find_value<'a>(json: &'a [u8], path: &str) -> Option<&'a [u8]> {
             return json.strip_prefix(b"[");
         }
         let mut finder = MemberFinder { name, value: None };
-        // Text after the member may be invalid: Python's `NaN`, or the body of a streamed response.
+        // Text after the member may be invalid, as the body of a streamed response is.
         let _ = serde_json::Deserializer::from_slice(json).deserialize_map(&mut finder);
         Some(finder.value?.get().as_bytes())
     })
@@ -121,6 +131,7 @@ mod tests {
             (r#"{"statusCode": 200, "statusCode": 500}"#, Some(500)),
             (r#"{"response": {"httpStatusCode": 500}}"#, Some(500)),
             (r#"{"status": "500"}"#, Some(500)),
+            (r#"{"a": [NaN, -Infinity], "statusCode": 500}"#, Some(500)),
             (r#"{"statusCode": 200, "status": 500}"#, None),
             (r#"{"body": {"statusCode": 500}}"#, None),
             (r#"{"statusCode": 5000}"#, None),
