@@ -1,10 +1,12 @@
 //! The endpoint of one generation.
 
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use clonesafe_protocol::outbound::SQL_ENDPOINT_PORT;
 use clonesafe_protocol::rpc::SqlStatement;
 use parking_lot::Mutex;
@@ -13,7 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, MemoryPermit};
 use crate::connection::{serve_connection, serve_replaced_connection};
 use crate::image_sessions::ImageSessions;
 use crate::invocation_boundary::ConnectionId;
@@ -53,6 +55,8 @@ pub(crate) struct WorkerState {
     invocation: Mutex<Option<Invocation>>,
     /// See [`SqlEndpoint::is_worker_inconsistent`].
     pub(crate) is_inconsistent: AtomicBool,
+    /// The statements that have failed because a migration changed their results, and have not run since.
+    pub(crate) outdated_statements: Mutex<HashMap<(ConnectionId, Bytes), MemoryPermit>>,
     /// Set in a clone under test.
     recording: Mutex<Option<Vec<u8>>>,
 }
@@ -127,6 +131,7 @@ impl SqlEndpoint {
             session_requests: SessionRequests::default(),
             invocation: Mutex::new(None),
             is_inconsistent: AtomicBool::new(false),
+            outdated_statements: Mutex::default(),
             recording: Mutex::new(None),
         });
         let mut acceptor = JoinSet::new();

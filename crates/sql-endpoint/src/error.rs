@@ -1,7 +1,7 @@
 //! The errors that a guest's driver receives.
 
 use bytes::{Bytes, BytesMut};
-use clonesafe_protocol::postgres::{HEADER_BYTES, split_messages, write_report};
+use clonesafe_protocol::postgres::{HEADER_BYTES, split_messages, write_message, write_report};
 
 pub(crate) const FEATURE_NOT_SUPPORTED: &str = "0A000";
 pub(crate) const QUERY_CANCELED: &str = "57014";
@@ -24,6 +24,14 @@ impl GuestError {
 
     pub(crate) fn create_cancelled() -> Self {
         Self::new(QUERY_CANCELED, "canceling statement due to user request")
+    }
+
+    /// asyncpg and the JDBC driver recognize this error by the name of the server's routine.
+    pub(crate) fn create_outdated() -> Self {
+        let fields = b"SERROR\0VERROR\0C0A000\0Mcached plan must not change result type\0RRevalidateCachedQuery\0\0";
+        let mut output = BytesMut::new();
+        write_message(&mut output, b'E', &[fields]);
+        Self(output.freeze())
     }
 
     pub(crate) fn create_malformed() -> Self {

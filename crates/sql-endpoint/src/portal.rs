@@ -95,12 +95,6 @@ impl PreparedStatement {
         }
     }
 
-    /// Returns the error for a result that no longer has the columns that the driver knows.
-    async fn reject_outdated(&self, session: &mut Session) -> GuestError {
-        session.worker.image_sessions.mark_outdated(&self.text);
-        session.reject_outdated_statement().await
-    }
-
     pub(crate) fn new(
         parsed: ParsedStatement,
         declared_types: Vec<u32>,
@@ -339,7 +333,9 @@ impl Portal {
         let description = self.statement.run_command(session, describe).await?;
         let column_count = list_columns(find_description(&description)).len();
         if column_count < known_count {
-            return Err(self.statement.reject_outdated(session).await);
+            return Err(session
+                .reject_outdated_statement(&self.statement.text)
+                .await);
         }
         let mut formats = binding.result_formats.to_vec();
         formats.resize(column_count, TEXT_FORMAT);
@@ -391,12 +387,15 @@ impl Portal {
             if !columns.starts_with(&known_columns)
                 && !clonesafe_faults::is_injected("skip_result_type_check")
             {
-                return Err(self.statement.reject_outdated(session).await);
+                return Err(session
+                    .reject_outdated_statement(&self.statement.text)
+                    .await);
             }
             if columns.len() > known_columns.len() {
                 known_column_count = u16::try_from(known_columns.len()).ok();
             }
         }
+        session.record_current_statement(&self.statement.text);
         Ok(self.result.insert(PortalResult {
             description: messages.slice_ref(description),
             known_column_count,

@@ -27,3 +27,28 @@ async fn block_that_may_lose_a_session_setting_fails_the_deployment() {
         );
     }
 }
+
+/// asyncpg's pool does not check a connection, so it would fail in each worker after a reset.
+#[tokio::test]
+async fn default_asyncpg_pool_survives_a_migration_that_changes_a_type() {
+    let source = "import asyncio, asyncpg
+loop = asyncio.new_event_loop()
+pool = loop.run_until_complete(asyncpg.create_pool(loop=loop))
+def handler(event, context):
+    return loop.run_until_complete(pool.fetchval('TABLE public.totals'))
+handler(None, None)";
+    let cluster = Cluster::start_default().await;
+    let script =
+        "CREATE TABLE public.totals AS SELECT 1 AS total; GRANT SELECT ON public.totals TO PUBLIC";
+    execute_script(&cluster, script).await;
+    let settings = "max_invocations_per_worker = 2\nclone_check.enabled = false\n[sql]";
+    let directory = cluster.write_python_function("totals", source, settings);
+    std::fs::write(directory.join("requirements.txt"), "asyncpg==0.32.0").unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    let script = "ALTER TABLE public.totals ALTER total TYPE bigint USING 5000000000";
+    execute_script(&cluster, script).await;
+    for _ in 0..4 {
+        let response = invoke_until_answered(&cluster, "totals", json!({})).await;
+        assert_eq!(response.body, "5000000000", "{response:?}");
+    }
+}

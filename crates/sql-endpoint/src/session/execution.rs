@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{BlockState, Session};
 use crate::command::StatementKind;
-use crate::error::{FEATURE_NOT_SUPPORTED, GuestError, find_error_code, find_error_field};
+use crate::error::{GuestError, find_error_code, find_error_field};
 use crate::transaction::{BackendPortal, Caller, Transaction};
 
 const EARLY_BLOCK_MESSAGE: &str = "SQL rule 2: a block was open when the invocation began, and cannot \
@@ -102,17 +102,27 @@ impl Session {
         }
     }
 
-    /// Returns the error for a statement whose result no longer has its described columns. A new
-    /// worker serves the request, and its driver prepares the statement again.
-    pub(crate) async fn reject_outdated_statement(&mut self) -> GuestError {
-        if let Ok(mut transaction) = self.join_transaction().await {
-            let message = "a migration has changed the result of a prepared statement";
-            transaction.fail_invocation(message, false);
+    /// Returns a server's error for the statement `text`, whose result no longer has its described columns.
+    /// Unless the driver then prepares and runs it again, a new worker serves the request.
+    pub(crate) async fn reject_outdated_statement(&mut self, text: &Bytes) -> GuestError {
+        let worker = self.worker.clone();
+        match worker.budget.reserve_bytes(text.len()) {
+            Ok(permit) if worker.boundary.is_in_invocation(self.id) => {
+                (worker.outdated_statements.lock()).insert((self.id, text.clone()), permit);
+            }
+            _ => {
+                if let Ok(mut transaction) = self.join_transaction().await {
+                    transaction.reject_outdated_worker(&worker, text);
+                }
+            }
         }
-        GuestError::new(
-            FEATURE_NOT_SUPPORTED,
-            "cached plan must not change result type",
-        )
+        GuestError::create_outdated()
+    }
+
+    /// Records that the statement `text` has run with the columns that the driver expects.
+    pub(crate) fn record_current_statement(&self, text: &Bytes) {
+        let mut statements = self.worker.outdated_statements.lock();
+        statements.retain(|(id, outdated_text), _| *id != self.id || outdated_text != text);
     }
 
     /// Outside an invocation, an open block keeps a backend only if it cannot yield.

@@ -53,6 +53,9 @@ impl UsedTransaction {
 
     async fn finish_transaction(self, end: End) -> TransactionOutcome {
         let mut transaction = self.transaction.lock().await;
+        for ((_, text), _) in self.worker.outdated_statements.lock().drain() {
+            transaction.reject_outdated_worker(&self.worker, &text);
+        }
         let has_lost_statement = transaction.discard_open_block(&self.worker).await;
         if (has_lost_statement || self.pending.has_lost_message) && matches!(end, End::Commit(_)) {
             let message = "the handler returned before its driver had sent a whole statement and \
@@ -65,6 +68,13 @@ impl UsedTransaction {
 }
 
 impl Transaction {
+    /// Has a new worker serve the request. That finds each connection reset that had prepared `text` in the image.
+    pub(crate) fn reject_outdated_worker(&mut self, worker: &WorkerState, text: &[u8]) {
+        worker.image_sessions.mark_outdated(text);
+        let message = "a migration has changed the result of a prepared statement";
+        self.fail_invocation(message, false);
+    }
+
     async fn send_end(&mut self, end: End) -> TransactionOutcome {
         self.pending_commands.extend(self.create_constraint_check());
         let mut failure = self.failure.clone();
