@@ -60,3 +60,13 @@ PostgreSQL 15, on a shared 32-core machine with a load average of 90. It include
 | | Six blocks | 7.9 ms | 8.8 ms |
 | 150 tables, each with a view and a trigger | One insert | 10.8 ms | 2.5 ms |
 | | Two blocks | 12.7 ms | 11.1 ms |
+
+With eight clients and 1,500 requests, three alternating runs of one insert gave 3.3, 2.8 and 3.0 ms for 0.2.0, and 1.5, 1.6 and 1.8 ms now.
+That misses the target of 1 ms. What remains is the fence: in the serial run, the commit procedure took 0.45 ms, the guard's insert and three rounds 0.3 ms,
+the authorization 0.2 ms and the request lock 0.1 ms. The endpoint's own commands took 0.2 ms, and the backend's reset 0.1 ms.
+
+## Outdated statements
+
+After a migration changed a column's type, the host used to abort the invocation and reset the image's connection in later workers. asyncpg's pool does not check
+connections, so it then failed in every worker. The statement now fails as on a server, and the invocation commits only if the driver has run it again.
+Inside a block asyncpg does not do that. Keeping the failed worker would let its leftover work commit, so that case still needs a deploy.
