@@ -46,3 +46,6 @@ It takes the value from `pg_control` instead. Only an untrusted winner restarts 
 
 The reader first took the end of a continued record for the start of the next. After a switch record that spans two segments, only padding follows, so
 the reader saw no further WAL. The property test found that with its fifteenth seed.
+
+It also took the timeline from page headers, which no checksum covers. One inverted byte there gave a position on timeline 253, which wins any election, and only
+the check of the fork would have stopped it. A page now counts only if the history allows its timeline.

@@ -11,9 +11,11 @@ use super::wal_files::{
 };
 use crate::election::WalEnd;
 
-/// The offset of `xlp_info`, and its flag `XLP_FIRST_IS_CONTRECORD`.
+/// The offset of `xlp_info`, its flags `XLP_FIRST_IS_CONTRECORD` and `XLP_LONG_HEADER`, and all flags.
 const PAGE_FLAGS_OFFSET: u64 = 2;
 const CONTINUATION_FLAG: u16 = 1;
+const LONG_HEADER_FLAG: u16 = 2;
+const ALL_FLAGS: u16 = 0xf;
 const RECORD_ALIGNMENT: u64 = 8;
 /// The size of `XLogRecord`, and the offsets of `xl_prev`, `xl_info` with `xl_rmid`, and `xl_crc`.
 const RECORD_HEADER_BYTES: usize = 24;
@@ -32,6 +34,8 @@ pub(super) struct WalReader<'a> {
     timelines: &'a [(u32, u64)],
     /// The open segment's number and file.
     segment: Option<(u64, File)>,
+    /// The `xlp_magic` of the first valid page. Each major version has its own.
+    magic: Option<[u8; 2]>,
     page: Vec<u8>,
     record: Vec<u8>,
 }
@@ -42,6 +46,7 @@ impl<'a> WalReader<'a> {
             files,
             timelines,
             segment: None,
+            magic: None,
             page: vec![0; convert_size(PAGE_BYTES)],
             record: Vec::new(),
         }
@@ -133,7 +138,7 @@ impl<'a> WalReader<'a> {
     }
 
     /// Loads a page, and returns how many bytes of an earlier record remain at its start. Returns
-    /// `None` if the page is missing, has another address, or is of a timeline before `min_timeline`.
+    /// `None` if the page is missing, has an invalid header, or is of a timeline before `min_timeline`.
     fn load_page(&mut self, page_lsn: u64, min_timeline: u32) -> io::Result<Option<u64>> {
         let segment_bytes = self.files.segment_bytes;
         let number = page_lsn / segment_bytes;
@@ -148,13 +153,28 @@ impl<'a> WalReader<'a> {
             result => result?,
         }
         let get_number = |offset| u32::from_ne_bytes(get_field(&self.page, offset));
-        let is_valid = u64::from_ne_bytes(get_field(&self.page, PAGE_ADDRESS_OFFSET)) == page_lsn
-            && get_number(PAGE_TIMELINE_OFFSET) >= min_timeline;
+        let timeline = get_number(PAGE_TIMELINE_OFFSET);
         let flags = u16::from_ne_bytes(get_field(&self.page, PAGE_FLAGS_OFFSET));
+        let magic = get_field(&self.page, 0);
+        // No checksum covers the header, and a higher timeline would win any election.
+        let is_valid = u64::from_ne_bytes(get_field(&self.page, PAGE_ADDRESS_OFFSET)) == page_lsn
+            && (min_timeline..=self.find_timeline(page_lsn)).contains(&timeline)
+            && flags <= ALL_FLAGS
+            && (flags & LONG_HEADER_FLAG != 0) == page_lsn.is_multiple_of(segment_bytes)
+            && *self.magic.get_or_insert(magic) == magic;
         Ok(is_valid.then(|| match flags & CONTINUATION_FLAG {
             0 => 0,
             _ => get_number(REMAINING_LENGTH_OFFSET).into(),
         }))
+    }
+
+    /// Returns the newest timeline that has begun at `lsn`.
+    fn find_timeline(&self, lsn: u64) -> u32 {
+        let entry = self
+            .timelines
+            .iter()
+            .find(|(_, begin_lsn)| *begin_lsn <= lsn);
+        entry.map_or(0, |entry| entry.0)
     }
 
     /// Like the server, takes the newest timeline that has begun by that segment and has its file.

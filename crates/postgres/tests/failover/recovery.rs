@@ -82,3 +82,22 @@ async fn paused_server_ends_with_its_agent() {
         .wait_until("the member's processes to exit", async || !is_any_running())
         .await;
 }
+
+/// `pg_basebackup --write-recovery-conf` leaves the first two in a backup.
+#[tokio::test]
+async fn recovery_settings_in_the_data_neither_redirect_nor_promote_a_standby() {
+    let (mut cluster, writer, [_, standby, _]) = start_writing("").await;
+    cluster.kill_member(standby);
+    let settings = "primary_conninfo = ''\nprimary_slot_name = missing\n\
+        recovery_target = immediate\nrecovery_target_action = promote\n";
+    let directory = cluster.get_directory(standby);
+    std::fs::write(directory.join("data/postgresql.auto.conf"), settings).unwrap();
+    let log_offset = cluster.read_log(standby).len();
+    cluster.start_member(standby);
+    writer.assert_recovery(&cluster).await;
+    let log = cluster.read_log(standby).split_off(log_offset);
+    assert!(
+        !log.contains("ing the data"),
+        "the standby was rebuilt: {log}"
+    );
+}

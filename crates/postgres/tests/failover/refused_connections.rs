@@ -6,7 +6,7 @@ use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
-use crate::cluster::{Cluster, POLLER, Statuses};
+use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
 use crate::damaged_files::query_text;
 use crate::missing_position::{assert_election, wait_for_server};
 use crate::writer::start_writing;
@@ -163,12 +163,10 @@ async fn members_restart_with_fewer_worker_processes() {
     assert_eq!(read_primarys_limit(&cluster).await, "4");
 }
 
-/// `VACUUM FULL` takes this lock. Only further WAL or a promotion releases it on a standby.
-#[tokio::test]
-async fn failed_primarys_lock_on_a_catalog_blocks_no_election() {
-    let (mut cluster, writer, [primary, ..]) = start_writing("").await;
+/// `VACUUM FULL` takes this lock. Only further WAL or a promotion releases it on a standby. The agents
+/// must be stopped, and those of the standbys continue afterwards.
+async fn kill_primary_with_catalog_lock(cluster: &mut Cluster, primary: usize) {
     let client = cluster.connect_member(primary).await;
-    (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
     client.batch_execute("BEGIN; LOCK pg_authid").await.unwrap();
     let lsn = query_text(&client, "SELECT pg_switch_wal()::text").await;
     let query =
@@ -179,8 +177,37 @@ async fn failed_primarys_lock_on_a_catalog_blocks_no_election() {
     for offset in 1..MEMBER_COUNT {
         cluster.signal_agent((primary + offset) % MEMBER_COUNT, Signal::CONT);
     }
+}
+
+#[tokio::test]
+async fn failed_primarys_lock_on_a_catalog_blocks_no_election() {
+    let (mut cluster, writer, [primary, ..]) = start_writing("").await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
+    kill_primary_with_catalog_lock(&mut cluster, primary).await;
     assert_election(&cluster).await;
     writer.wait_for_writes().await;
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+}
+
+#[tokio::test]
+async fn standby_that_does_not_tell_its_flushed_lsn_votes_only_among_all_three() {
+    let (mut cluster, writer, [primary, standby, _]) = start_writing("").await;
+    let client = cluster.connect_member(standby).await;
+    let query = "SELECT count(*)::text FROM pg_stat_replication";
+    let has_session = async || query_text(&client, query).await == "1";
+    POLLER
+        .wait_until("the replication session", has_session)
+        .await;
+    (0..MEMBER_COUNT).for_each(|index| cluster.signal_agent(index, Signal::STOP));
+    cluster.signal_child(standby, "replication=true", Signal::KILL);
+    kill_primary_with_catalog_lock(&mut cluster, primary).await;
+    cluster.wait_for_reason(standby, "does not tell").await;
+    let is_unelected = |statuses: &Statuses| Some(find_primary(statuses).is_none());
+    assert!(
+        cluster.wait_for_statuses("the roles", is_unelected).await,
+        "a vote had no bound"
+    );
     cluster.start_member(primary);
     writer.assert_recovery(&cluster).await;
 }

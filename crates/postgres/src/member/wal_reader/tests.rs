@@ -197,3 +197,21 @@ fn reader_follows_a_fork_instead_of_the_abandoned_records() {
         assert_eq!(read_end(files, &timelines, 0), wal.get_end());
     });
 }
+
+#[test]
+fn wal_ends_before_a_page_with_a_damaged_header() {
+    check_with_seeds(|random, mut wal, prefix, files| {
+        let page_lsn = prefix.bytes.len().next_multiple_of(PAGE);
+        let record_count = wal.records.partition_point(|record| record.1 <= page_lsn);
+        // The page can be beyond the end, or be the padding of a switch record.
+        if wal
+            .bytes
+            .get(page_lsn + 4)
+            .is_some_and(|timeline| *timeline != 0)
+        {
+            let expected = wal.keep_records(record_count).get_end();
+            wal.bytes[page_lsn + random.usize(..16)] ^= 0xff;
+            assert_eq!(write_and_read(&wal, files), expected);
+        }
+    });
+}
