@@ -23,8 +23,6 @@ use crate::writeback::TableWriteback;
 const HBA_FILE: &str = "data/pg_hba.conf";
 const PROMOTION_FILE: &str = "data/promote";
 pub(super) const SETTINGS_FILE: &str = "data/postgresql.conf";
-/// A restore recognizes a member's backup by this file.
-const BASE_SETTINGS_FILE: &str = "data/postgresql.base.conf";
 /// Prefixes of the settings in a backup or from `ALTER SYSTEM` that would name another upstream or a
 /// missing slot, or would end the recovery without an election.
 const RESERVED_SETTINGS: [&str; 3] = ["primary_", "promote_trigger_file", "recovery_target"];
@@ -73,7 +71,7 @@ impl Postmaster {
         trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
         // Copied data has the source's `primary_conninfo`, which names the source's fence.
-        for path in [SETTINGS_FILE, BASE_SETTINGS_FILE, "data/standby.signal"] {
+        for path in [SETTINGS_FILE, "data/standby.signal"] {
             context.write_file(path, "")?;
         }
         remove_settings(&context.get_path(""), &context.account, &RESERVED_SETTINGS)?;

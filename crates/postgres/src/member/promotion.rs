@@ -9,7 +9,7 @@ use super::flush_record::read_lsn_record;
 use super::timeline::{format_lsn, read_history, reserve_timelines_before};
 use super::wal_files::WalFiles;
 use crate::error::Result;
-use crate::files::{remove_path, sync_parent, write_private_file};
+use crate::files::{remove_path, write_private_file};
 
 /// Has the term, and the least LSN at which its timeline may fork. Because of its name's prefix,
 /// `pg_basebackup` omits it and `pg_rewind` removes it.
@@ -42,11 +42,7 @@ pub(super) fn remove_early_fork(context: &Context, wal_files: &WalFiles) -> Resu
             required_lsn,
             "removing a timeline that forked too early"
         );
-        for name in wal_files.list_segments()?.remove(&term).unwrap_or_default() {
-            let path = wal_files.get_path(&name);
-            remove_path(&path)?;
-            sync_parent(&path)?;
-        }
+        wal_files.remove_later_timelines(term - 1)?;
     }
     remove_path(&record_path)
 }

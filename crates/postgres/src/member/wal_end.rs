@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use clonesafe_faults::is_injected;
+
 use super::context::Context;
 use super::control_data::ControlData;
 use super::flush_record::read_flushed_lsn;
@@ -12,38 +14,44 @@ use super::wal_reader::WalReader;
 use crate::election::{Position, WalEnd};
 use crate::error::{IoContext, Result};
 
-/// Returns where replay of the member's WAL will end. `replayed_lsn` is a lower bound for the replay of
-/// a running server. No WAL receiver may be running, and the data must not be a backup.
+/// The end of the WAL that a member can replay.
+pub(super) struct ReplayEnd {
+    pub(super) end: WalEnd,
+    /// The newest timeline whose files replay needs to get there.
+    pub(super) file_timeline: u32,
+}
+
+/// `replayed_lsn` is a lower bound for the replay of a running server, or 0. No WAL receiver may be
+/// running, and the data must not be a backup.
+///
+/// A new timeline is streamed from the start of the segment in which it forks. Until that file is
+/// complete, a server that reads it misses the acknowledged records in the previous timeline's file.
 pub(super) async fn find_replay_end(
     context: &Context,
     control_data: ControlData,
-    replayed_lsn: Option<u64>,
-) -> Result<WalEnd> {
+    replayed_lsn: u64,
+) -> Result<ReplayEnd> {
     let wal_files = WalFiles::new(context, &control_data);
-    let timelines = list_replayed_timelines(context, &wal_files, control_data.checkpoint_timeline)?;
+    let timeline = control_data.checkpoint_timeline;
+    let timelines = list_replayed_timelines(context, &wal_files, timeline)?;
     let find_end = move |files: &WalFiles| {
-        let read_timelines = |timelines: &[(u32, u64)]| {
-            let mut reader = WalReader::new(files, timelines);
-            let lsn = find_start(
-                &mut reader,
-                control_data.redo_lsn,
-                replayed_lsn.unwrap_or(0),
-            )?;
-            let timeline = control_data.checkpoint_timeline;
-            reader.find_end(WalEnd { timeline, lsn })
-        };
-        let mut end = read_timelines(&timelines)?;
-        let Some(replayed_lsn) = replayed_lsn else {
-            return Ok(end);
-        };
-        // A new timeline is streamed from the start of its first segment, and that file hides the
-        // records that the server has replayed from the previous one.
-        let unreached_count = timelines.partition_point(|entry| entry.0 > end.timeline);
-        if unreached_count > 0 {
-            end = end.max(read_timelines(&timelines[unreached_count..])?);
+        let mut ends = Vec::new();
+        for (index, &(file_timeline, _)) in timelines.iter().enumerate() {
+            let mut reader = WalReader::new(files, &timelines[index..]);
+            let lsn = find_start(&mut reader, control_data.redo_lsn, replayed_lsn)?;
+            let end = reader.find_end(WalEnd { timeline, lsn })?;
+            ends.push(ReplayEnd { end, file_timeline });
+            if end.timeline == file_timeline || is_injected("keep_unreached_timeline") {
+                break;
+            }
         }
-        end.lsn = end.lsn.max(replayed_lsn);
-        Ok(end)
+        // Among equal ends this is the last one, which needs the fewest timelines.
+        let mut longest = ends
+            .into_iter()
+            .max_by_key(|entry| entry.end)
+            .expect("a timeline");
+        longest.end.lsn = longest.end.lsn.max(replayed_lsn);
+        Ok(longest)
     };
     wal_files.read_files(find_end).await
 }

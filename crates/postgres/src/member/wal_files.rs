@@ -10,6 +10,7 @@ use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::ControlData;
 use crate::election::Position;
 use crate::error::{IoContext, Result};
+use crate::files::{remove_path, sync_parent};
 
 pub(super) const PAGE_BYTES: u64 = 8192;
 /// The offsets of `xlp_tli`, `xlp_pageaddr` and `xlp_rem_len` in a page's header.
@@ -132,6 +133,21 @@ impl WalFiles {
             Ok(timelines.collect())
         };
         self.read_files(list_lsns).await
+    }
+
+    /// Removes the segments of all timelines after `timeline`. No server may be running.
+    pub(super) fn remove_later_timelines(&self, timeline: u32) -> Result<()> {
+        let later_timelines = self.list_segments()?.split_off(&(timeline + 1));
+        for name in later_timelines.into_values().flatten() {
+            tracing::warn!(
+                name,
+                "removing a segment of a timeline that this member does not continue"
+            );
+            let path = self.get_path(&name);
+            remove_path(&path)?;
+            sync_parent(&path)?;
+        }
+        Ok(())
     }
 
     /// Returns the segments' names by timeline.

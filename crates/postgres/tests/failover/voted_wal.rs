@@ -1,6 +1,8 @@
-//! A disk that damages a WAL record of the standby that an election needs. Each scenario returns the
+//! A standby that an election needs, and whose WAL files hide commits. Each scenario returns the
 //! number of lost rows, and runs once more as a negative control without its protection.
 
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::PathBuf;
 
 use clonesafe_postgres::Role;
@@ -112,4 +114,63 @@ async fn timeline_that_forks_before_the_voted_end_is_removed() {
 #[tokio::test]
 async fn timeline_that_forks_before_the_voted_end_loses_rows_when_accepted() {
     assert!(damage_voted_record("accept_early_fork").await > 0);
+}
+
+/// The only standby with the last commits has received one page of the next timeline's first segment
+/// when the primary of both timelines loses its disk.
+async fn receive_partial_timeline(fault_names: &'static str, restarts_standby: bool) -> i64 {
+    let (mut cluster, writer, [primary, standby, behind]) = start_writing(fault_names).await;
+    cluster.kill_member(behind);
+    let client = cluster.connect_member(primary).await;
+    client
+        .batch_execute("SELECT pg_switch_wal()")
+        .await
+        .unwrap();
+    writer.wait_for_writes().await;
+    writer.set_paused(true);
+    let query = "SELECT (pg_current_wal_insert_lsn() + 100000)::text";
+    let fork_lsn = query_text(&client, query).await;
+    let path = cluster
+        .get_directory(standby)
+        .join(locate_lsn(&client, &fork_lsn).await.0);
+    cluster.kill_member(primary);
+    let (timeline, number) = path.file_name().unwrap().to_str().unwrap().split_at(8);
+    let timeline = u32::from_str_radix(timeline, 16).unwrap();
+    let mut segment = fs::read(&path).unwrap();
+    segment[8192..].fill(0);
+    let history = fs::read_to_string(path.with_file_name(format!("{timeline:08X}.history")));
+    let history = format!("{}{timeline}\t{fork_lsn}\n", history.unwrap());
+    for (suffix, contents) in [(".history", history.into_bytes()), (number, segment)] {
+        let staged_path = path.with_file_name("staged");
+        fs::write(&staged_path, contents).unwrap();
+        chown(&staged_path, Some(path.metadata().unwrap().uid()), None).unwrap();
+        let name = format!("{:08X}{suffix}", timeline + 1);
+        fs::rename(staged_path, path.with_file_name(name)).unwrap();
+    }
+    let has_target = async || {
+        cluster
+            .read_log(standby)
+            .contains(&format!("new target timeline is {}", timeline + 1))
+    };
+    POLLER.wait_until("the new target", has_target).await;
+    if restarts_standby {
+        cluster.kill_member(standby);
+        cluster.start_member(standby);
+    }
+    cluster.replace_disk(primary);
+    cluster.start_member(behind);
+    cluster.wait_until_healthy().await;
+    writer.count_lost_rows(&cluster).await
+}
+
+#[tokio::test]
+async fn partial_first_segment_of_a_timeline_hides_no_commit() {
+    for restarts_standby in [false, true] {
+        assert_eq!(receive_partial_timeline("", restarts_standby).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn partial_first_segment_of_a_timeline_loses_rows_when_kept() {
+    assert!(receive_partial_timeline("keep_unreached_timeline", true).await > 0);
 }

@@ -17,6 +17,7 @@ use crate::member::page_lsns::has_orphaned_pages;
 use crate::member::postmaster::Postmaster;
 use crate::member::probe::{Probe, Problem};
 use crate::member::promotion::{complete_promotion, prepare_promotion};
+use crate::member::timeline::read_history;
 use crate::member::wal_files::WalFiles;
 use crate::orphans::escalate_shutdown;
 
@@ -48,7 +49,7 @@ impl Agent<'_> {
         mut probe: Probe<'_>,
         is_hot_standby: bool,
     ) -> Result<Action> {
-        let mut pending_upstream = None;
+        let (mut pending_upstream, mut has_followed) = (None, false);
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
                 tracing::warn!("PostgreSQL exited");
@@ -114,6 +115,7 @@ impl Agent<'_> {
                 Some(Action::Follow { .. }) if !is_hot_standby => break,
                 Some(Action::Follow { primary_index }) => {
                     probe.discard_position();
+                    has_followed = true;
                     remove_path(&self.context.get_path(SEED_MARKER))?;
                     pending_upstream =
                         Some(self.describe_upstream(&state, primary_index, wal_files));
@@ -121,6 +123,12 @@ impl Agent<'_> {
                 Some(Action::Promote { .. }) if can_lower_limits => {
                     tracing::info!("restarting, to be promoted with the configured limits");
                     self.is_lowering_limits = true;
+                    break;
+                }
+                Some(Action::Promote { .. })
+                    if has_followed && self.has_unreached_timeline(&state)? =>
+                {
+                    tracing::info!("restarting, to be promoted without an unreached timeline");
                     break;
                 }
                 Some(Action::Promote { term, required_lsn }) => {
@@ -180,6 +188,13 @@ impl Agent<'_> {
         };
         self.condition = DataCondition::Impaired(description.to_owned());
         needs_restart
+    }
+
+    /// Returns whether the server has fetched the history of a timeline after its position. It would take
+    /// that timeline for the parent of its own, and read its incomplete files. A start removes them.
+    fn has_unreached_timeline(&self, state: &ServerState) -> Result<bool> {
+        let timeline = state.get_position().map_or(0, |position| position.timeline);
+        Ok(read_history(self.context, timeline + 1)?.is_some())
     }
 
     /// Returns the primary whose WAL `action` would replay onto orphaned pages.

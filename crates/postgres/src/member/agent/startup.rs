@@ -16,7 +16,7 @@ use crate::member::identity::{
 };
 use crate::member::promotion::remove_early_fork;
 use crate::member::retained_wal::find_retained_wal;
-use crate::member::wal_end::{describe_lost_wal, find_replay_end, find_wal_end};
+use crate::member::wal_end::{ReplayEnd, describe_lost_wal, find_replay_end, find_wal_end};
 use crate::member::wal_files::WalFiles;
 
 /// How long a member whose server fails postpones the next start for an election that it can join.
@@ -97,18 +97,22 @@ impl Agent<'_> {
         control_data: ControlData,
     ) -> Result<Option<WalEnd>> {
         let context = self.context;
-        let mut damage = self
+        let (mut replay_end, mut wal_damage) = (None, None);
+        if !wal_files.is_backup(&control_data) {
+            let ReplayEnd { end, file_timeline } =
+                find_replay_end(context, control_data, 0).await?;
+            (replay_end, wal_damage) = (Some(end), describe_lost_wal(context, &control_data, end)?);
+            if wal_damage.is_none() {
+                wal_files.remove_later_timelines(file_timeline)?;
+            }
+        }
+        let page_damage = self
             .integrity
             .check_stopped_server(context, control_data)
             .await?;
         // A copy's maps describe what the source sent, so another copy does help.
-        self.has_new_data &= damage.is_none();
-        let mut replay_end = None;
-        if damage.is_none() && !wal_files.is_backup(&control_data) {
-            let end = replay_end.insert(find_replay_end(context, control_data, None).await?);
-            damage = describe_lost_wal(context, &control_data, *end)?;
-        }
-        if let Some(description) = damage {
+        self.has_new_data &= page_damage.is_none();
+        if let Some(description) = page_damage.or(wal_damage) {
             self.condition = DataCondition::Damaged(description);
         }
         Ok(replay_end)

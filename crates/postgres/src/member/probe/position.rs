@@ -98,7 +98,9 @@ impl Probe<'_> {
                 .then_some(Problem::UnknownFlushedLsn);
             return Ok(None);
         }
-        let end = find_replay_end(self.context, control_data, Some(self.replayed_lsn)).await?;
+        let end = find_replay_end(self.context, control_data, self.replayed_lsn)
+            .await?
+            .end;
         // A restartpoint may have removed segments before they were read.
         if read_control_data(self.context).await?.redo_lsn != control_data.redo_lsn {
             return Ok(None);

@@ -65,7 +65,9 @@ impl Wal {
         for (byte, remaining_bytes) in record.into_iter().zip((1..=length).rev()) {
             let lsn = self.bytes.len();
             if lsn.is_multiple_of(PAGE) {
-                self.bytes.extend([0, 0, start_lsn.is_some().into(), 0]);
+                let flags =
+                    u8::from(start_lsn.is_some()) | u8::from(lsn.is_multiple_of(SEGMENT)) << 1;
+                self.bytes.extend([0, 0, flags, 0]);
                 self.bytes.extend(self.timeline.to_ne_bytes());
                 self.bytes.extend(lsn.to_ne_bytes());
                 self.bytes.extend(remaining_bytes.to_ne_bytes());
