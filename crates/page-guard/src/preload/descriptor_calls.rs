@@ -5,6 +5,7 @@ use std::io::{Seek, SeekFrom};
 use std::{ptr, slice};
 
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
+use super::replayed_wal::skip_protected_bytes;
 use super::{EIO, check_result, run_guarded};
 use crate::error::Result;
 use crate::map::Map;
@@ -41,6 +42,7 @@ replace_function!([pread, pread64](number: c_int, start: *mut u8, length: usize,
 
 replace_function!([pwrite, pwrite64](number: c_int, start: *mut u8, length: usize, offset: usize) -> isize, |original| {
     transfer_bytes(number, &[Buffer { start, length }], Some(offset), write_buffers)
+        .or_else(|| skip_protected_bytes(number, length, offset))
         .unwrap_or_else(|| original(number, start, length, offset))
 });
 

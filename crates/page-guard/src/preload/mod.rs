@@ -48,6 +48,7 @@ macro_rules! replace_function {
 pub mod descriptor_calls;
 mod descriptors;
 pub mod path_calls;
+mod replayed_wal;
 pub mod stream_calls;
 
 /// If this variable is set, the library prints its value once it is active.

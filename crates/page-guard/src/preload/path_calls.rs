@@ -5,6 +5,7 @@ use std::io;
 use std::ptr::{NonNull, null_mut};
 
 use super::descriptors::set_descriptor;
+use super::replayed_wal::register_file;
 use super::{check_result, get_guard, locate_segment, make_path_relative, run_guarded};
 use crate::layout::{VALIDITY_MARKER, is_guarded_directory};
 
@@ -13,7 +14,7 @@ const O_TRUNC: c_int = 0o1000;
 // On x86-64, the variadic `mode` is passed like a fixed parameter.
 replace_function!([open, open64](path: *const c_char, flags: c_int, mode: c_uint) -> c_int, |original| {
     let Some(segment) = locate_segment(path) else {
-        return original(path, flags, mode);
+        return register_file(path, original(path, flags, mode));
     };
     run_guarded(-1, |_| {
         // PostgreSQL takes a missing segment for the end of its relation, or creates it again.

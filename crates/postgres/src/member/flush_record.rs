@@ -37,26 +37,30 @@ pub(super) fn read_lsn_record(path: &Path) -> Option<(u32, u64)> {
 
 /// Keeps the record current while this member is the primary. Never returns.
 pub(super) async fn record_flushed_lsn(context: &Context, reports: watch::Receiver<Report>) {
-    let mut recorded_text = String::new();
+    let mut recorded_end = None;
     loop {
         tokio::time::sleep(RECORD_INTERVAL).await;
         let status = reports.borrow().status.clone();
         let Role::Primary { flushed_lsn, .. } = status.role else {
             continue;
         };
-        let text = format!("{:010} {flushed_lsn:020}", status.term);
-        if text != recorded_text {
-            if let Err(error) = write_record(context, text.clone()).await {
-                tracing::warn!(%error, "cannot record the end of the WAL");
-            }
-            recorded_text = text;
+        let end = (status.term, flushed_lsn);
+        if recorded_end.replace(end) != Some(end)
+            && let Err(error) = write_record(context, RECORD_FILE, end).await
+        {
+            tracing::warn!(%error, "cannot record the end of the WAL");
         }
     }
 }
 
 /// Overwriting allocates nothing, so the sync forces no journal commit on the WAL's disk.
-async fn write_record(context: &Context, text: String) -> Result<()> {
-    let (path, account) = (context.get_path(RECORD_FILE), context.account.clone());
+pub(super) async fn write_record(
+    context: &Context,
+    name: &str,
+    (term, value): (u32, u64),
+) -> Result<()> {
+    let text = format!("{term:010} {value:020}");
+    let (path, account) = (context.get_path(name), context.account.clone());
     let write = move || match File::options()
         .write(true)
         .custom_flags(NO_FOLLOW)
@@ -74,5 +78,5 @@ async fn write_record(context: &Context, text: String) -> Result<()> {
     };
     tokio::task::spawn_blocking(write)
         .await
-        .with_path("write", RECORD_FILE)?
+        .with_path("write", name)?
 }

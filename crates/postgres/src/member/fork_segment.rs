@@ -12,6 +12,7 @@ use clonesafe_faults::is_injected;
 
 use super::context::Context;
 use super::process_group::ProcessGroup;
+use super::retained_wal::{merge_segments, read_file};
 use super::wal_files::WalFiles;
 use crate::election::{History, Position, Role, Status};
 use crate::error::{IoContext, Result};
@@ -85,7 +86,18 @@ async fn fetch_missing_segments(
         }
         let timeline = find_timeline_before(end_lsn, primary.term, history);
         let name = wal_files.format_name(timeline, end_lsn - 1);
-        copy_segment(context, primary.incarnation.member_index, &name, wal_files).await?;
+        let mut contents = fetch_segment(context, primary.incarnation.member_index, &name).await?;
+        // Replay will not verify the primary's version of the records that this member has.
+        let own_path = wal_files.get_path(&wal_files.format_name(position.timeline, end_lsn - 1));
+        let own_bytes = (position.record_end_lsn).saturating_sub(end_lsn - wal_files.segment_bytes);
+        let own_contents = read_file(&own_path).with_path("read", &own_path)?;
+        merge_segments(
+            &mut contents,
+            &own_contents,
+            own_bytes,
+            wal_files.segment_bytes,
+        );
+        write_private_file(&wal_files.get_path(&name), contents, &context.account)?;
         tracing::info!(name, "copied the segment in which the timeline forks");
     }
     Ok(())
@@ -97,12 +109,7 @@ fn find_timeline_before(end_lsn: u64, term: u32, history: &History) -> u32 {
     later_forks.map(|entry| entry.0).min().unwrap_or(term)
 }
 
-async fn copy_segment(
-    context: &Context,
-    primary_index: usize,
-    name: &str,
-    wal_files: &WalFiles,
-) -> Result<()> {
+async fn fetch_segment(context: &Context, primary_index: usize, name: &str) -> Result<Vec<u8>> {
     let mut command = context.create_client_command("psql", primary_index);
     if is_injected("fail_fork_segment_copy") {
         command.arg("--command=SELECT 1 / 0");
@@ -114,11 +121,9 @@ async fn copy_segment(
     ));
     command.arg("--set=ON_ERROR_STOP=1");
     let output = ProcessGroup::run_command("psql", command).await?;
-    let path = wal_files.get_path(name);
-    let contents = hex::decode(output.trim())
+    hex::decode(output.trim())
         .map_err(io::Error::other)
-        .with_path("decode", &path)?;
-    write_private_file(&path, contents, &context.account)
+        .with_path("decode", name)
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ mod process_group;
 mod promotion;
 mod replay_stall;
 mod retained_wal;
+mod term_record;
 pub(crate) mod timeline;
 mod wal_end;
 mod wal_files;

@@ -135,15 +135,20 @@ async fn find_last_segment(wal_files: &WalFiles) -> Result<Option<(u32, u64)>> {
     Ok(segments.max())
 }
 
-fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+pub(super) fn read_file(path: &Path) -> io::Result<Vec<u8>> {
     let (mut bytes, mut options) = (Vec::new(), File::options());
     (options.read(true).custom_flags(NO_FOLLOW).open(path)?).read_to_end(&mut bytes)?;
     Ok(bytes)
 }
 
 /// Overwrites the start of `contents` with the first `shared_bytes` of `staged`, without its trailing
-/// zeros. The copy needs that WAL to become consistent, and the member's own may be damaged there.
-fn merge_segments(contents: &mut Vec<u8>, staged: &[u8], shared_bytes: u64, segment_bytes: u64) {
+/// zeros. Those bytes were verified, and `contents` may be damaged there.
+pub(super) fn merge_segments(
+    contents: &mut Vec<u8>,
+    staged: &[u8],
+    shared_bytes: u64,
+    segment_bytes: u64,
+) {
     let last_index = staged.iter().rposition(|byte| *byte != 0);
     let length = last_index.map_or(0, |index| index + 1);
     let length = length.min(convert_size(shared_bytes.min(segment_bytes)));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, find_primary};
+use crate::missing_position::wait_for_server;
 use crate::writer::{Writer, start_writing};
 
 /// How long a test keeps offering writes that must not be acknowledged.
@@ -187,4 +188,61 @@ async fn new_primary_acknowledges_nothing_alone() {
 #[tokio::test]
 async fn new_primary_loses_rows_without_quorum_commit() {
     assert!(lose_primary_without_standbys("skip_quorum_commit").await > 0);
+}
+
+/// A primary writes WAL in a term in which no standby streams. The others restart and elect a primary
+/// while its disk is away, and later that disk returns.
+async fn return_with_an_unknown_term(fault_names: &'static str) -> i64 {
+    let (mut cluster, writer, indexes @ [former, first, second]) = start_writing(fault_names).await;
+    let write_locally = "SET synchronous_commit = local;
+        SELECT pg_switch_wal(), pg_logical_emit_message(true, '', '') FROM generate_series(1, 5)";
+    let client = cluster.connect_member(former).await;
+    writer.set_paused(true);
+    for index in [first, second] {
+        cluster.kill_member(index);
+    }
+    client.batch_execute(write_locally).await.unwrap();
+    cluster.kill_member(former);
+    for index in [first, second] {
+        cluster.start_member(index);
+        wait_for_server(&cluster, index).await;
+        // No WAL receiver starts without the startup process.
+        cluster.signal_child(index, ": startup", Signal::STOP);
+    }
+    cluster.start_member(former);
+    assert_eq!(
+        cluster.wait_for_statuses("a primary", find_primary).await,
+        former
+    );
+    cluster
+        .connect_member(former)
+        .await
+        .batch_execute(write_locally)
+        .await
+        .unwrap();
+    cluster.take_snapshot(former);
+    cluster.kill_all_members();
+
+    let directory = cluster.get_directory(former);
+    std::fs::remove_dir_all(&directory).unwrap();
+    indexes
+        .into_iter()
+        .for_each(|index| cluster.start_member(index));
+    writer.set_paused(false);
+    writer.assert_recovery(&cluster).await;
+    cluster.kill_all_members();
+    cluster.replace_disk(former);
+    cluster.start_member(first);
+    cluster.start_member(second);
+    writer.count_lost_rows(&cluster).await
+}
+
+#[tokio::test]
+async fn term_that_no_standby_has_streamed_is_not_used_again() {
+    assert_eq!(return_with_an_unknown_term("").await, 0);
+}
+
+#[tokio::test]
+async fn old_disk_loses_rows_when_the_voters_forget_its_term() {
+    assert!(return_with_an_unknown_term("forget_voted_term").await > 0);
 }

@@ -174,3 +174,45 @@ async fn partial_first_segment_of_a_timeline_hides_no_commit() {
 async fn partial_first_segment_of_a_timeline_loses_rows_when_kept() {
     assert!(receive_partial_timeline("keep_unreached_timeline", true).await > 0);
 }
+
+/// Each stream begins at the start of a segment.
+#[tokio::test]
+async fn corrupt_record_replaces_no_intact_copy_after_a_reconnection_or_a_failover() {
+    let (mut cluster, writer, [primary, successor, intact]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    client
+        .batch_execute("SELECT pg_switch_wal()")
+        .await
+        .unwrap();
+    let (path, offset) = write_record(&cluster, primary, intact).await;
+    let name = path.file_name().unwrap().to_str().unwrap();
+    let read_byte = |path: PathBuf| fs::read(path).unwrap()[usize::try_from(offset).unwrap()];
+    // A server writes its last page again from memory.
+    write_record(&cluster, primary, intact).await;
+    writer.assert_recovery(&cluster).await;
+    let expected = read_byte(path.clone());
+    for index in [primary, successor] {
+        invert_byte(
+            cluster.get_directory(index).join("data/pg_wal").join(name),
+            offset,
+        );
+    }
+    cluster.isolate_standby(intact, primary).await;
+    cluster.signal_member(intact, Signal::CONT);
+    writer.assert_recovery(&cluster).await;
+    assert_eq!(read_byte(path.clone()), expected, "after a reconnection");
+
+    cluster.isolate_standby(intact, primary).await;
+    writer.wait_for_writes().await;
+    cluster.kill_member(primary);
+    cluster.signal_member(intact, Signal::CONT);
+    writer.wait_for_writes().await;
+    let get_term = |statuses: &Statuses| Some(statuses[successor].as_ref()?.term);
+    let term = cluster.wait_for_statuses("the term", get_term).await;
+    let new_path = path.with_file_name(format!("{term:08X}{}", &name[8..]));
+    assert_eq!(
+        [path.clone(), new_path].map(read_byte),
+        [expected; 2],
+        "after a failover"
+    );
+}

@@ -73,17 +73,13 @@ pub(crate) struct Elector {
 }
 
 impl Elector {
-    /// Starts in the term of the newest timeline on disk, with that term's vote already spent.
-    pub(crate) fn new(
-        incarnation: Incarnation,
-        newest_timeline: u32,
-        safeguards: Safeguards,
-    ) -> Self {
+    /// Starts in the newest term that the disk shows, with that term's vote already spent.
+    pub(crate) fn new(incarnation: Incarnation, newest_term: u32, safeguards: Safeguards) -> Self {
         let mut has_heard_from = [!safeguards.distrusts_restarted_member; MEMBER_COUNT];
         has_heard_from[incarnation.member_index] = true;
         Self {
             status: Status {
-                term: newest_timeline,
+                term: newest_term,
                 role: Role::Unavailable,
                 is_trusted: !safeguards.distrusts_restarted_member,
                 disk_state: DiskState::Healthy,

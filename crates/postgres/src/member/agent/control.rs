@@ -97,7 +97,7 @@ impl Agent<'_> {
                 break;
             }
             let was_elected = self.elector.get_status().role == Role::Elected;
-            let action = self.run_step(&state);
+            let action = self.run_step(&state).await?;
             if let Some(source) = self.find_required_copy(action) {
                 tracing::warn!("replacing the data, which has pages of an interrupted build");
                 return Ok(Action::Copy { source });

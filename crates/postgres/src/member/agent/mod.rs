@@ -22,6 +22,7 @@ use super::disk::DiskMonitor;
 use super::heartbeat::{Heartbeat, Report};
 use super::identity::{Contents, read_identity};
 use super::postmaster::Postmaster;
+use super::term_record::read_voted_term;
 use super::timeline;
 use crate::election::{Action, Elector, Incarnation, Safeguards, Statuses};
 use crate::error::Result;
@@ -42,6 +43,8 @@ pub(super) struct Agent<'a> {
     /// `None` if the data is not recognized.
     contents: Option<Contents>,
     database_id: Option<u64>,
+    /// The database ID and the term that this agent has last recorded.
+    recorded_vote: Option<(u64, u32)>,
     condition: DataCondition,
     start_failure_count: u32,
     /// Whether the server has not run since its data was replaced, so another copy would not help.
@@ -73,7 +76,7 @@ impl<'a> Agent<'a> {
         // Peers adopt a reported term unless the report shows that it is another database's.
         let (contents, database_id) = read_identity(&context.get_path(""))?;
         let term = match database_id {
-            Some(_) => timeline::trim_history_files(context)?,
+            Some(id) => timeline::trim_history_files(context)?.max(read_voted_term(context, id)),
             None => 1,
         };
         let elector = Elector::new(incarnation, term, safeguards);
@@ -93,6 +96,7 @@ impl<'a> Agent<'a> {
             integrity: Integrity::default(),
             contents,
             database_id,
+            recorded_vote: None,
             condition: DataCondition::Usable,
             start_failure_count: 0,
             has_new_data: false,

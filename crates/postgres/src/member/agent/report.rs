@@ -5,11 +5,13 @@ use tokio::time::Instant;
 
 use super::Agent;
 use crate::election::{Action, ServerState};
+use crate::error::Result;
 use crate::member::heartbeat::Report;
 use crate::member::legacy_peers::compute_etcd_epoch;
+use crate::member::term_record::record_voted_term;
 
 impl Agent<'_> {
-    pub(super) fn run_step(&mut self, state: &ServerState) -> Option<Action> {
+    pub(super) async fn run_step(&mut self, state: &ServerState) -> Result<Option<Action>> {
         let reports = self.heartbeat.get_reports(self.incarnation_start);
         let mut peer_ids = reports
             .iter()
@@ -35,8 +37,19 @@ impl Agent<'_> {
             self.elector.set_disk_state(self.disk_monitor.get_state());
         }
         let previous_time = std::mem::replace(&mut self.step_time, Instant::now());
-        self.elector
-            .run_step(state, &self.peers, self.step_time - previous_time)
+        let action = self
+            .elector
+            .run_step(state, &self.peers, self.step_time - previous_time);
+        let status = self.elector.get_status();
+        if let Some(database_id) = self.database_id
+            && status.vote.is_some()
+            && self.recorded_vote != Some((database_id, status.term))
+            && !is_injected("forget_voted_term")
+        {
+            record_voted_term(self.context, database_id, status.term).await?;
+            self.recorded_vote = Some((database_id, status.term));
+        }
+        Ok(action)
     }
 
     pub(super) fn publish_report(&self) {

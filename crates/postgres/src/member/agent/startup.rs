@@ -164,7 +164,7 @@ impl Agent<'_> {
             if self.apply_consent()? {
                 break;
             }
-            match self.run_step(&state) {
+            match self.run_step(&state).await? {
                 Some(Action::Initialize) if self.has_any_member_had_data() => {
                     self.condition = DataCondition::Missing;
                 }
