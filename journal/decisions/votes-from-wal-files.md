@@ -47,5 +47,5 @@ It takes the value from `pg_control` instead. Only an untrusted winner restarts 
 The reader first took the end of a continued record for the start of the next. After a switch record that spans two segments, only padding follows, so
 the reader saw no further WAL. The property test found that with its fifteenth seed.
 
-It also took the timeline from page headers, which no checksum covers. One inverted byte there gave a position on timeline 253, which wins any election, and only
-the check of the fork would have stopped it. A page now counts only if the history allows its timeline.
+It also took the timeline from page headers, which no checksum covers. With one flipped bit there, a member that was behind won the election, and an independent test lost 195 rows.
+A page now counts only if the history allows its timeline. PostgreSQL 15 does not stop at such a page but skips records, 63 in that test, so the preloaded library makes the page invalid for it too.

@@ -5,7 +5,7 @@ use std::io::{Seek, SeekFrom};
 use std::{ptr, slice};
 
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
-use super::replayed_wal::skip_protected_bytes;
+use super::wal::{check_page_timeline, skip_protected_bytes};
 use super::{EIO, check_result, run_guarded};
 use crate::error::Result;
 use crate::map::Map;
@@ -37,7 +37,7 @@ replace_function!([write](number: c_int, start: *mut u8, length: usize) -> isize
 
 replace_function!([pread, pread64](number: c_int, start: *mut u8, length: usize, offset: usize) -> isize, |original| {
     transfer_bytes(number, &[Buffer { start, length }], Some(offset), read_buffers)
-        .unwrap_or_else(|| original(number, start, length, offset))
+        .unwrap_or_else(|| check_page_timeline(number, start, original(number, start, length, offset), offset))
 });
 
 replace_function!([pwrite, pwrite64](number: c_int, start: *mut u8, length: usize, offset: usize) -> isize, |original| {

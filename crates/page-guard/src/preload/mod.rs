@@ -48,8 +48,8 @@ macro_rules! replace_function {
 pub mod descriptor_calls;
 mod descriptors;
 pub mod path_calls;
-mod replayed_wal;
 pub mod stream_calls;
+mod wal;
 
 /// If this variable is set, the library prints its value once it is active.
 pub const PROBE_VARIABLE: &str = "CLONESAFE_GUARD_PROBE";

@@ -5,7 +5,7 @@ use std::io;
 use std::ptr::{NonNull, null_mut};
 
 use super::descriptors::set_descriptor;
-use super::replayed_wal::register_file;
+use super::wal::register_file;
 use super::{check_result, get_guard, locate_segment, make_path_relative, run_guarded};
 use crate::layout::{VALIDITY_MARKER, is_guarded_directory};
 

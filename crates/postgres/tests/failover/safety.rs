@@ -220,11 +220,10 @@ async fn return_with_an_unknown_term(fault_names: &'static str) -> i64 {
         .batch_execute(write_locally)
         .await
         .unwrap();
-    cluster.take_snapshot(former);
     cluster.kill_all_members();
 
     let directory = cluster.get_directory(former);
-    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(&directory, directory.with_extension("old")).unwrap();
     indexes
         .into_iter()
         .for_each(|index| cluster.start_member(index));

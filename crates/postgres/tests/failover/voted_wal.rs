@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::PathBuf;
 
-use clonesafe_postgres::Role;
+use clonesafe_postgres::{MEMBER_COUNT, Role};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
@@ -128,7 +128,8 @@ async fn receive_partial_timeline(fault_names: &'static str, restarts_standby: b
         .unwrap();
     writer.wait_for_writes().await;
     writer.set_paused(true);
-    let query = "SELECT (pg_current_wal_insert_lsn() + 100000)::text";
+    let query = "SELECT (lsn - (lsn - '0/0') % (2 << 20) + 2000000)::text
+        FROM pg_current_wal_insert_lsn() AS lsn";
     let fork_lsn = query_text(&client, query).await;
     let path = cluster
         .get_directory(standby)
@@ -214,5 +215,24 @@ async fn corrupt_record_replaces_no_intact_copy_after_a_reconnection_or_a_failov
         [path.clone(), new_path].map(read_byte),
         [expected; 2],
         "after a failover"
+    );
+}
+
+#[tokio::test]
+async fn page_with_a_corrupt_timeline_wins_no_election_and_hides_no_record_from_replay() {
+    let (mut cluster, writer, [primary, damaged, _]) = start_writing("").await;
+    let (path, offset) = write_record(&cluster, primary, damaged).await;
+    writer.assert_recovery(&cluster).await;
+    cluster.kill_member(damaged);
+    writer.wait_for_writes().await;
+    cluster.kill_all_members();
+    // The second byte of `xlp_tli`.
+    invert_byte(path, offset - offset % 8192 + 5);
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    writer.assert_recovery(&cluster).await;
+    let log = cluster.read_log(damaged);
+    assert!(
+        !log.contains("unexpected timeline ID"),
+        "replay skipped a record: {log}"
     );
 }

@@ -1,7 +1,8 @@
-//! Keeps a WAL receiver from replacing WAL that its server has replayed.
+//! Guards a standby's WAL where PostgreSQL verifies too little.
 //!
-//! Each stream begins at the start of a segment, and nothing verifies the records that arrive a second
-//! time. One that the primary's disk has corrupted since would replace the intact copies on both standbys.
+//! - Each stream begins at the start of a segment, and nothing verifies the records that arrive a second
+//!   time. One that the primary's disk has corrupted since would replace the copies on both standbys.
+//! - No checksum covers a page's timeline. If it is unknown, replay skips records instead of stopping.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -15,39 +16,73 @@ use crate::error::skip_missing;
 
 const RTLD_DEFAULT: isize = 0;
 const WAL_PAGE_BYTES: usize = 8192;
-/// The offset of `xlp_pageaddr` in a page.
+/// The offsets of `xlp_tli` and `xlp_pageaddr` in a page.
+const PAGE_TIMELINE_OFFSET: usize = 4;
 const PAGE_ADDRESS_OFFSET: usize = 8;
 
 thread_local! {
-    /// The descriptor of the receiver's segment, and how many bytes at its start must not change.
-    static PROTECTED_PREFIX: Cell<(c_int, usize)> = const { Cell::new((-1, 0)) };
+    /// The descriptor and the timeline of the segment that this process has opened last.
+    static OPEN_SEGMENT: Cell<(c_int, u32)> = const { Cell::new((-1, 0)) };
+    /// How many bytes at the start of that segment must not change.
+    static PROTECTED_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Takes the result `number` of opening `path`, and returns it, or -1 after an I/O error.
 pub(super) unsafe fn register_file(path: *const c_char, number: c_int) -> c_int {
-    if PROTECTED_PREFIX.get().0 == number {
-        PROTECTED_PREFIX.set((-1, 0));
+    if OPEN_SEGMENT.get().0 == number {
+        OPEN_SEGMENT.set((-1, 0));
     }
     // SAFETY: The caller passes a C string.
     let name = unsafe { make_path_relative(path) }.and_then(|path| path.strip_prefix("pg_wal/"));
     let Some(name) = name.filter(|name| number >= 0 && name.len() == 24) else {
         return number;
     };
-    let (Ok(name), Some(replayed_end)) = (u128::from_str_radix(name, 16), get_replayed_end())
-    else {
+    let Ok(name) = u128::from_str_radix(name, 16) else {
+        return number;
+    };
+    OPEN_SEGMENT.set((number, u32::try_from(name >> 64).expect("24 digits")));
+    let Some(replayed_end) = get_replayed_end() else {
         return number;
     };
     run_guarded(-1, |_| {
-        PROTECTED_PREFIX.set((number, complete_prefix(name, replayed_end)?));
+        PROTECTED_BYTES.set(complete_prefix(name, replayed_end)?);
         Ok(number)
     })
 }
 
 /// Returns how many bytes at the start of a write count as written, if there are any.
 pub(super) fn skip_protected_bytes(number: c_int, length: usize, offset: usize) -> Option<isize> {
-    let (protected_number, prefix_bytes) = PROTECTED_PREFIX.get();
-    (number == protected_number && offset < prefix_bytes)
+    let prefix_bytes = PROTECTED_BYTES.get();
+    (number == OPEN_SEGMENT.get().0 && offset < prefix_bytes)
         .then(|| length.min(prefix_bytes - offset).cast_signed())
+}
+
+/// Takes the result `byte_count` of a read into `start`, and returns it. If that has read one WAL page of a
+/// later timeline than its file's, it clears the page's `xlp_magic`, so that the server stops there.
+pub(super) unsafe fn check_page_timeline(
+    number: c_int,
+    start: *mut u8,
+    byte_count: isize,
+    offset: usize,
+) -> isize {
+    let (segment_number, timeline) = OPEN_SEGMENT.get();
+    if number == segment_number
+        && byte_count == WAL_PAGE_BYTES.cast_signed()
+        && offset.is_multiple_of(WAL_PAGE_BYTES)
+    {
+        // SAFETY: The read has written a page at `start`.
+        unsafe {
+            if start
+                .add(PAGE_TIMELINE_OFFSET)
+                .cast::<u32>()
+                .read_unaligned()
+                > timeline
+            {
+                start.write_bytes(0, size_of::<u16>());
+            }
+        }
+    }
+    byte_count
 }
 
 /// Returns the timeline and the LSN that replay has reached, if this process is a WAL receiver.
