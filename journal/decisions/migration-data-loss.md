@@ -11,8 +11,10 @@ before anything runs, and also where a section only undoes its own file.
 - A new database replays old destructive migrations, so those need the comment too. That would have changed their checksums in production, so the checksum omits that line.
 - `SELECT EXISTS` sees nothing under forced row security, and a file's size counts dead rows, so a type change on a drained queue looked like a truncation.
   A table has rows if both say so, or by its size where the role cannot read it whole.
+- The model tester destroyed rows in tables that the role may change but does not own, and truncated a table that got its first row while the script ran.
+  Both are refused now, and so is a dropped sequence. A row that moves between partitions counts as deleted, and needs the comment.
 - Deferred triggers run before the comparison.
 
-**Boundary.** An `UPDATE`, and a table that is truncated and filled again, cannot be told from a conversion.
+**Boundary.** An `UPDATE`, a type change that rounds, and a table that is truncated and filled again, cannot be told from a conversion.
 
 **Tests.** `crates/sql/tests/data_loss.rs`.

@@ -19,6 +19,7 @@ const SCHEMA: &str = "
     CREATE TABLE events (id integer) PARTITION BY RANGE (id);
     CREATE TABLE all_events PARTITION OF events DEFAULT;
     INSERT INTO events VALUES (1);
+    CREATE SEQUENCE numbers;
     CREATE TABLE queue AS SELECT 1 AS id;
     DELETE FROM queue";
 
@@ -88,6 +89,8 @@ async fn migration_that_destroys_data_is_rolled_back() {
             "SET search_path = ''; TRUNCATE fn_pay.payments",
             "truncates table payments",
         ),
+        ("TRUNCATE queue", "truncates table queue"),
+        ("DROP SEQUENCE numbers", "drops sequence numbers"),
         ("TRUNCATE hidden", "truncates table hidden"),
         ("TRUNCATE events", "truncates table all_events"),
         (
@@ -107,6 +110,24 @@ async fn migration_that_destroys_data_is_rolled_back() {
         assert!(message.contains(expected), "{script}: {message}");
         assert!(message.contains("allow-data-loss"), "{message}");
         assert_eq!(runner.count_payments().await, 2, "{script}");
+    }
+}
+
+#[tokio::test]
+async fn tables_of_another_owner_are_checked_too() {
+    let runner = Runner::start_database().await;
+    runner.apply_script("SELECT 1 / 0").await.unwrap_err();
+    let sql = "DO 'BEGIN
+        CREATE TABLE fn_pay.imported AS SELECT 1;
+        CREATE TABLE public.orders AS SELECT 1;
+        GRANT DELETE ON public.orders TO fn_pay; END'";
+    let query = runner
+        .database
+        .query_rows(sql, parameters![], Duration::MAX);
+    query.await.unwrap();
+    for script in ["DROP TABLE imported", "DELETE FROM public.orders"] {
+        let message = runner.apply_script(script).await.expect_err(script);
+        assert!(message.contains("allow-data-loss"), "{message}");
     }
 }
 
