@@ -89,7 +89,7 @@ on time:
 | 11 | 13 attempts without a response for up to 12 s | Those examined were open during a `restart-cluster`, in which the injector stops a gateway before it kills it. That time is now exempt. |
 | 15 | 53 commits by workers that started in a lease outage | Those examined are of one worker. It got its grant 40 ms before the outage, and started 2.6 s later. |
 
-[The second long run](../../docs/evaluating/guarantees.md#the-long-run) used seeds 1 to 15 on later code, with the
+[The second long run](../runs/history-checker.md#the-long-run) used seeds 1 to 15 on later code, with the
 same limits and the exemption above, and had no report.
 
 ## The recorder at 20,000 open requests
@@ -296,7 +296,7 @@ The power loss on all members stopped commits for 33.7 and 21.7 s. In the first 
 
 ## The runs at b037cdc
 
-[Guarantees](../../docs/evaluating/guarantees.md#the-latest-runs) has the totals. Since a81f529, routing has a deadline, delayed attempts have a wider
+[Guarantees](../runs/history-checker.md#the-latest-runs) has the totals. Since a81f529, routing has a deadline, delayed attempts have a wider
 response margin, and a checkpoint may keep blocked threads stopped. No limit, seed or workload of the one-machine run was changed, and
 no run was repeated. No rule fired, and no log has a panic.
 
