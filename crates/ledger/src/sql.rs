@@ -15,7 +15,7 @@ use clonesafe_protocol::rpc::{
     CommitItem, CommitResult, CommitStatus, RequestKey, SqlBegin, SqlCall, SqlFailure, SqlReply,
     SqlRequest, SqlResponse, SqlStatement,
 };
-use clonesafe_sql::{BackendPool, CommitVerdict, SqlError, Transaction};
+use clonesafe_sql::{BackendPool, CommitAttempt, SqlError, Transaction};
 use clonesafe_transport::{Role, authorize_peer, serve_calls};
 use futures::future::ready;
 use futures::stream::{BoxStream, StreamExt};
@@ -201,32 +201,32 @@ impl SqlService {
         let row = CommitRow::build_row(&keys, commit.clone());
         let (function_name, byte_count) = (&commit.key.function_name, row.count_bytes());
         let primary = transaction.watch_primary();
-        let verdict = transaction.commit_request(statements, build_parameters(vec![row]));
-        let verdict = commit_transaction_in_share(
+        let attempt = transaction.commit_request(statements, build_parameters(vec![row]));
+        let attempt = commit_transaction_in_share(
             &self.commits.shares,
             &self.commits.database,
             function_name,
             byte_count,
             deadline,
-            verdict,
+            attempt,
         );
-        let outcome = match verdict
+        let outcome = match attempt
             .await
-            .unwrap_or(CommitVerdict::Failed(SqlError::Deadline))
+            .unwrap_or(CommitAttempt::Failed(SqlError::Deadline))
         {
-            CommitVerdict::Unconfirmed if is_injected("skip_sql_confirmation") => {
+            CommitAttempt::Unconfirmed if is_injected("skip_sql_confirmation") => {
                 return report_result(build_result(CommitStatus::Committed));
             }
             // Like a duplicate, it is decided by the stored row, which may be its own.
-            CommitVerdict::Unconfirmed => Outcome::Duplicate,
+            CommitAttempt::Unconfirmed => Outcome::Duplicate,
             // A function's trigger can raise the fence's error with any text.
-            CommitVerdict::Rejected { outcome, error } => {
+            CommitAttempt::Rejected { outcome, error } => {
                 match Outcome::parse_outcome(&outcome, Some(error)) {
                     Some(Outcome::LeaseExpired | Outcome::Committed) | None => Outcome::Fenced,
                     Some(outcome) => outcome,
                 }
             }
-            CommitVerdict::Failed(error) => {
+            CommitAttempt::Failed(error) => {
                 let key = Some(commit.key.clone());
                 return self
                     .add_stored_result(report_failure(error), key, Some(primary))

@@ -19,4 +19,4 @@ pub use error::SqlError;
 pub use migrate::{MigrationError, apply_migrations};
 pub use pool::BackendPool;
 pub use server_error::ServerError;
-pub use transaction::{CommitVerdict, Transaction};
+pub use transaction::{CommitAttempt, Transaction};

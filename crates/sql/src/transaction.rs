@@ -68,7 +68,7 @@ const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request_v2(\
     $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, \
     $21)";
 
-pub enum CommitVerdict {
+pub enum CommitAttempt {
     /// The transaction has committed, or may have. A function can cancel the replication wait of
     /// its role's other backends, so only a lookup on the runner's own connection is proof.
     Unconfirmed,
@@ -224,7 +224,7 @@ impl Transaction {
         mut self,
         statements: &[SqlStatement],
         arguments: Parameters,
-    ) -> CommitVerdict {
+    ) -> CommitAttempt {
         let mut request = BytesMut::new();
         let mut checked = self.write_prologue(&mut request);
         checked.extend_from_slice(statements);
@@ -236,7 +236,7 @@ impl Transaction {
         ));
         match create_authorization(&self.get_backend().login.commit_secret, &arguments) {
             Ok(authorization) => checked.push(authorization),
-            Err(error) => return CommitVerdict::Failed(error.into()),
+            Err(error) => return CommitAttempt::Failed(error.into()),
         }
         for statement in &checked {
             write_checked_statement(&mut request, statement);
@@ -246,16 +246,16 @@ impl Transaction {
         let mut collector = Collector::new(checked.iter().chain([&commit]));
         let result = self.exchange_messages(request, &mut collector).await;
         match (result, collector.error) {
-            (_, Some(error)) if error.code == REJECTION_CODE => CommitVerdict::Rejected {
+            (_, Some(error)) if error.code == REJECTION_CODE => CommitAttempt::Rejected {
                 outcome: error.message,
                 error: error.detail,
             },
             (_, Some(error)) if error.code == GUARD_REFUSAL_CODE => {
-                CommitVerdict::Failed(SqlError::NestedTriggers)
+                CommitAttempt::Failed(SqlError::NestedTriggers)
             }
             // An error of this severity is never raised after the commit record.
-            (_, Some(error)) => CommitVerdict::Failed(SqlError::Server(error)),
-            (_, None) => CommitVerdict::Unconfirmed,
+            (_, Some(error)) => CommitAttempt::Failed(SqlError::Server(error)),
+            (_, None) => CommitAttempt::Unconfirmed,
         }
     }
 

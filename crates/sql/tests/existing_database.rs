@@ -10,7 +10,7 @@ use clonesafe_postgres::TemporaryServer;
 use clonesafe_protocol::api::Migration;
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::postgres::create_command;
-use clonesafe_sql::{BackendPool, CommitVerdict, SqlError, apply_migrations};
+use clonesafe_sql::{BackendPool, CommitAttempt, SqlError, apply_migrations};
 use tokio::time::Instant;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
@@ -32,7 +32,7 @@ const SLOT_SQL: &str = "
     INSERT INTO clonesafe.slots (host_id, slot_index, epoch, sequence, generation, version_id)
     VALUES ('host', 0, 1, 1, 1, 1)";
 
-async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) -> CommitVerdict {
+async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) -> CommitAttempt {
     let deadline = Instant::now() + Duration::from_secs(60);
     let transaction = pool
         .begin_transaction(function_name, deadline, Duration::MAX)
@@ -59,6 +59,7 @@ async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) ->
         bytes(),
         Vec::<i32>::new(),
         Vec::<uuid::Uuid>::new(),
+        texts("caller"),
     ];
     transaction
         .commit_request(&[create_command("INSERT INTO items VALUES (1)")], arguments)
@@ -165,11 +166,11 @@ async fn functions_commit_and_are_terminated_without_a_superuser() {
 
         assert!(matches!(
             commit_item(&pool, name).await,
-            CommitVerdict::Unconfirmed
+            CommitAttempt::Unconfirmed
         ));
-        let verdict = commit_item(&pool, name).await;
+        let attempt = commit_item(&pool, name).await;
         assert!(
-            matches!(verdict, CommitVerdict::Rejected { outcome, .. } if outcome == "duplicate")
+            matches!(attempt, CommitAttempt::Rejected { outcome, .. } if outcome == "duplicate")
         );
         let query = format!("SELECT count(*) FROM {schema_name}.items");
         let row = administrator.query_one(&query, &[]).await.unwrap();
