@@ -47,3 +47,21 @@ primary still reads every page if the kernel's boot ID has changed. A flag for e
 because clearing it needs a lock on every write.
 
 The agent no longer syncs a running server's files, so it cannot [consume a write error](../bugs/consumed-write-error.md).
+
+## Cost
+
+pgbench at scale 10 with 8 clients, on PostgreSQL 15 and four cores of a machine with a load average of 70 to 110. A server with the guard and one without ran at the same time, three times for 8 s.
+
+| Workload | Transactions a second | The server's CPU time for each |
+|---|---|---|
+| TPC-B, all data in buffers | −4, −2, −3% | +8, +6, +8% |
+| TPC-B, 16 MB of buffers | −6, −2, −6% | +15, +6, +11% |
+| Point reads, 16 MB of buffers | −6, −8, −8% | +25, +24, +27%, or 9 to 11 µs |
+
+Alternating runs were too noisy: the first row ranged from −25% to +412%, the second from −12 to 0%, and the third from −30 to +1%. A prototype with shared mappings measured −3 to +6%.
+Each read now opens, reads and closes its map. Keeping some maps open would save two of those calls, and was not tried.
+
+## False reports
+
+Three members on ext4 loop devices ran pgbench, DDL, checkpoints and base backups. A power loss synced a random subset of the data files and maps, and then shut the filesystem down without
+flushing its journal. 77 such losses and 12 kills on PostgreSQL 15 and 18, with 9 rewinds, gave no report. The guard's tests pass on versions 15 to 19.
