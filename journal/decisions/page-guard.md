@@ -42,6 +42,16 @@ Each segment has a map with one word for each page. The map never claims more th
 | Hash the caller's buffer | Other backends change a commit log page during its write. | The hash and the write use one copy. |
 | Write the library into the member's directory | That can be a `noexec` mount, or the faulty disk. | A sealed `memfd` |
 
+A model tester then found five more:
+
+| Fault | Now |
+|---|---|
+| A running primary's disk lost every write of an interval, so pages and entries agreed, and an update removed 10 rows from all members. The scans had kept their versions in memory. | A table of 64 MiB in memory has the server's recent entries. A map that is behind it is damage. |
+| `nextval` changes a page 32 times under one LSN, so a lost write repeated IDs 6 to 10. | A sequence's version includes its count of reserved values. |
+| The background scan restored a lost map's entries without its header. Rule 4 then took them for unsynced, and accepted a zeroed page: 81 of 1,000 rows were lost. | The agent writes no map beside a server. Lost entries restart the member, which reads that file. |
+| A base backup reads a tablespace by its absolute path, unchecked. | The guard resolves the links in `pg_tblspc`. |
+| A page with its first 4 KiB zeroed passed as unreadable, but a base backup takes it for a new one. | It counts as zeroed. |
+
 After a power loss, a page can be on disk without its entry. If the disk has also lost the end of a primary's WAL, that page is the only evidence, so a crashed
 primary still reads every page if the kernel's boot ID has changed. A flag for each segment, synced before its first write after a checkpoint, would limit that to the changed files. It was left out,
 because clearing it needs a lock on every write.

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 #[derive(Debug)]
 pub enum GuardError {
     /// The file at `path`, relative to the data directory, has lost something that was written to it.
+    /// If that is [`crate::MAP_DIRECTORY`], no later check can tell which other files are affected.
     Damage {
         path: String,
         description: String,

@@ -13,6 +13,7 @@ mod map;
 mod page;
 #[doc(hidden)]
 pub mod preload;
+mod recent_writes;
 mod recovery;
 mod scan;
 mod segment;

@@ -36,7 +36,7 @@ impl Header {
     }
 }
 
-/// The lock of `file` excludes truncations, syncs and lowered entries. Reads and raised entries take none.
+/// The lock of `file` excludes truncations, syncs, hashed writes and lowered entries. Reads take none.
 pub(crate) struct Map {
     pub(crate) file: File,
 }

@@ -28,8 +28,11 @@ impl Versioning {
         let version = match self {
             // A hash index writes an unused page at its new end before it flushes that WAL record.
             Self::Lsn if is_unused_hash_page(page) => 0,
-            // The upper half comes first.
-            Self::Lsn => u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32),
+            Self::Lsn => {
+                // The upper half comes first.
+                let lsn = u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32);
+                lsn.saturating_sub(2 * count_reserved_values(page))
+            }
             Self::Hash => hash_words(mix_lanes(page).map(u64::from)) | 2,
         };
         version & !SUSPENDED_FLAG
@@ -59,12 +62,12 @@ pub(crate) fn hash_words(words: impl IntoIterator<Item = u64>) -> u64 {
     words.into_iter().fold(0xCBF2_9CE4_8422_2325, add_word)
 }
 
-/// Returns whether a server with data checksums accepts `page` as its relation's `block`.
+/// Returns whether `page` has the checksum for its relation's `block`.
 pub(crate) fn has_valid_checksum(page: &Page, block: u64) -> bool {
     let mut bytes = *page;
     bytes[8..10].fill(0);
     let sum = (mix_lanes(&bytes).iter()).fold(block, |sum, lane| sum ^ u64::from(*lane));
-    sum % 65_535 + 1 == u64::from(read_word(page, 8)) || *page == [0; PAGE_BYTES]
+    sum % 65_535 + 1 == u64::from(read_word(page, 8))
 }
 
 fn mix_lanes(page: &Page) -> [u32; 32] {
@@ -82,6 +85,22 @@ fn mix_lanes(page: &Page) -> [u32; 32] {
 fn is_unused_hash_page(page: &Page) -> bool {
     // `pd_special`, and the special space's `hasho_flag` and `hasho_page_id`.
     [16, 8188, 8190].map(|offset| read_word(page, offset)) == [8176, 0, HASH_PAGE_ID]
+}
+
+/// Returns `log_cnt` for a sequence's page, and 0 for any other. `nextval` lowers it from at most 32
+/// without a new LSN. That WAL record has over 64 bytes, so the page's version lies inside it.
+fn count_reserved_values(page: &Page) -> u64 {
+    // `pd_lower`, `pd_upper`, `pd_special`, the only row's `lp_len` after one bit, and `SEQ_MAGIC`.
+    let words = [12, 14, 16, 26, 8184].map(|offset| read_word(page, offset));
+    match words == [28, 8136, 8184, 41 << 1, 0x1717] {
+        true => u64::from(read_word(page, 8168)),
+        false => 0,
+    }
+}
+
+/// Returns whether `pd_upper` is 0. A base backup verifies no checksum of such a page.
+pub(crate) fn is_marked_as_new(page: &Page) -> bool {
+    read_word(page, 14) == 0
 }
 
 fn read_word(page: &Page, offset: usize) -> u16 {

@@ -23,6 +23,8 @@ impl Segment {
         let header = map.read_header()?;
         let old_entries = map.read_entries(0..page_count.max(map.count_pages()?))?;
         self.require_pages(header.page_count)?;
+        // The file is newer than the last checkpoint, or its map is lost.
+        reads_pages |= header.page_count == 0;
         let mut entries = old_entries[..page_count].to_vec();
         if self.versioning == Versioning::Hash {
             let last_index = old_entries.iter().rposition(|entry| *entry != 0);

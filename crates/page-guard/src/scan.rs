@@ -2,44 +2,54 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::thread;
+use std::time::Duration;
 
 use crate::error::{GuardError, Result, skip_missing};
-use crate::map::Map;
 use crate::page::{PAGE_BYTES, Versioning};
 use crate::segment::Segment;
 
 const PAGES_PER_READ: usize = 32;
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 /// `EIO`, `EBADMSG` and `EUCLEAN`, with which filesystems report a bad block or a failed checksum.
 const UNREADABLE_ERROR_CODES: [Option<i32>; 3] = [Some(5), Some(74), Some(117)];
 
 impl Segment {
     /// Checks the pages at `indexes` beside a running server, and returns the index of one that
     /// PostgreSQL would refuse. A checkpoint that began at `redo_lsn` must have completed.
+    ///
+    /// It also fails if the map has lost entries, which [`Self::recover_map`] then restores.
     pub fn scan_pages(&self, indexes: Range<usize>, redo_lsn: u64) -> Result<Option<usize>> {
-        let Some(map) = skip_missing(Map::open(&self.map_path, false))? else {
-            return Ok(None);
-        };
-        let mut is_locked = false;
-        while let Some(file) = skip_missing(File::open(&self.data_path))? {
-            let (entries, mut lost_entries) = (map.read_entries(indexes.clone())?, Vec::new());
+        let mut lock = None;
+        for is_confirmation in [false, true] {
+            if is_confirmation {
+                // An entry follows its page's write, and a truncation follows the removal of its entries.
+                thread::sleep(CONFIRMATION_DELAY);
+                lock = self.lock_map()?;
+            }
+            let Some(file) = skip_missing(File::open(&self.data_path))? else {
+                return Ok(None);
+            };
+            let mut pages = Vec::new();
             let unreadable_index =
-                self.visit_pages(&file, indexes.clone(), &mut |index, lsn| {
-                    let is_durable = self.versioning == Versioning::Lsn && lsn <= redo_lsn;
-                    if is_durable && lsn > entries[index - indexes.start] {
-                        lost_entries.push((index, lsn));
-                    }
+                self.visit_pages(&file, indexes.clone(), &mut |index, version| {
+                    pages.push((index, version))
                 })?;
-            if is_locked || lost_entries.is_empty() {
-                for (index, lsn) in lost_entries {
-                    map.write_entries(index, &[lsn])?;
+            let entries = self.read_entries(indexes.clone())?;
+            let empty_version = self.versioning.compute_version(&[0; PAGE_BYTES]);
+            let is_recorded = |(index, version): (usize, u64)| {
+                let entry = entries[index - indexes.start];
+                match self.versioning {
+                    Versioning::Lsn => version <= entry || version > redo_lsn,
+                    Versioning::Hash => entry != 0 || version == empty_version,
                 }
+            };
+            if pages.into_iter().all(is_recorded) {
                 return Ok(unreadable_index);
             }
-            // The disk has lost entries. Their pages are read again, while no truncation can run.
-            map.file.lock()?;
-            is_locked = true;
         }
-        Ok(None)
+        drop(lock);
+        Err(self.describe_damage(format!("the map of {} has lost entries", self.path)))
     }
 
     /// Checks the pages at `indexes`, as far as they exist, and passes each readable one's index and

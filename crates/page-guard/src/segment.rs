@@ -1,16 +1,22 @@
 //! The operations on one guarded file, each with its effect on the map.
 //!
 //! The map never claims more than the file has: an entry is raised after its page's write, and is
-//! lowered or removed, durably, before the write or the truncation.
+//! lowered or removed, durably, before the write or the truncation. The recent writes relate to the
+//! map in the same way.
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use crate::error::{GuardError, Result, skip_missing};
+use crate::layout::MAP_DIRECTORY;
 use crate::map::{Header, Map, fill_buffer, measure_file};
-use crate::page::{PAGE_BYTES, Page, Versioning, get_enforced_version, has_valid_checksum};
+use crate::page::{
+    PAGE_BYTES, Page, Versioning, get_enforced_version, has_valid_checksum, is_marked_as_new,
+};
+use crate::recent_writes::RecentWrites;
 
 /// A file of a relation, of the commit log or of the multixacts. It need not exist.
 #[derive(Clone, Debug)]
@@ -20,6 +26,7 @@ pub struct Segment {
     pub data_path: PathBuf,
     pub map_path: PathBuf,
     pub(crate) versioning: Versioning,
+    pub(crate) recent_writes: RecentWrites,
     /// Whether the map ends with the server's run, and so needs no sync.
     pub(crate) is_volatile: bool,
     /// The relation's block at which the file starts, if PostgreSQL refuses a page with a wrong checksum.
@@ -30,6 +37,7 @@ impl Segment {
     /// Fails if the file lacks a page that it was given.
     pub fn check_size(&self) -> Result<()> {
         let earlier_count = Map::count_pages_at(&self.map_path)?;
+        self.check_entries(earlier_count..earlier_count + 1, &[0])?;
         let size = measure_file(&self.data_path)?;
         if size / PAGE_BYTES >= earlier_count {
             return Ok(());
@@ -63,8 +71,8 @@ impl Segment {
     /// Removes the file and its map.
     pub fn remove_file(&self) -> io::Result<()> {
         self.truncate_file(0, || {
-            skip_missing(fs::remove_file(&self.map_path))?;
-            fs::remove_file(&self.data_path)
+            fs::remove_file(&self.data_path)?;
+            skip_missing(fs::remove_file(&self.map_path)).map(drop)
         })
     }
 
@@ -75,12 +83,10 @@ impl Segment {
         buffer: &mut [u8],
         offset: usize,
     ) -> Result<usize> {
-        let Some(map) = skip_missing(Map::open(&self.map_path, false))? else {
-            return Ok(fill_buffer(file, buffer, offset)?);
-        };
         let indexes = offset.div_ceil(PAGE_BYTES)..(offset + buffer.len()) / PAGE_BYTES;
         loop {
-            let entries = map.read_entries(indexes.clone())?;
+            let entries = self.read_entries(indexes.clone())?;
+            self.check_entries(indexes.clone(), &entries)?;
             let byte_count = fill_buffer(file, buffer, offset)?;
             if byte_count < buffer.len() {
                 self.check_size()?;
@@ -98,7 +104,7 @@ impl Segment {
                 // The map belongs to a later file with the same path.
                 Some(_) if self.is_replaced(file)? => return Ok(byte_count),
                 // A base backup and the agent read without buffer locks.
-                Some(_) if map.read_entries(indexes.clone())? != entries => {}
+                Some(_) if self.read_entries(indexes.clone())? != entries => {}
                 Some((index, _)) => {
                     return Err(self.describe_damage(format!(
                         "page {index} of {} is zeroed, or older than it was",
@@ -110,7 +116,7 @@ impl Segment {
     }
 
     /// Writes `bytes` to `file` at `offset`. A page that it covers only in part gets no version.
-    pub(crate) fn write_pages(&self, file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
+    pub(crate) fn write_pages(&self, file: &File, bytes: &[u8], offset: usize) -> Result<()> {
         let map = Map::open(&self.map_path, true)?;
         let is_hashed = self.versioning == Versioning::Hash;
         let indexes = offset / PAGE_BYTES..(offset + bytes.len()).div_ceil(PAGE_BYTES);
@@ -123,11 +129,16 @@ impl Segment {
             .map(|index| compute_version(index).unwrap_or(0));
         let versions: Vec<u64> = versions.collect();
         let entries = map.read_entries(indexes.clone())?;
+        self.check_entries(indexes.clone(), &entries)?;
         let last_conflict = (entries.iter().zip(&versions))
             .rposition(|(entry, version)| !self.versioning.is_acceptable(*entry, *version));
-        if let Some(position) = last_conflict {
+        if is_hashed || last_conflict.is_some() {
             map.file.lock()?;
-            map.write_entries(indexes.start, &vec![0; position + 1])?;
+        }
+        if let Some(position) = last_conflict {
+            let zeros = vec![0; position + 1];
+            self.recent_writes.write_versions(indexes.start, &zeros)?;
+            map.write_entries(indexes.start, &zeros)?;
             self.sync_unless_volatile(&map.file)?;
         }
         file.write_all_at(bytes, offset as u64)?;
@@ -136,7 +147,9 @@ impl Segment {
             self.sync_unless_volatile(file)?;
         }
         let complete_count = (offset + bytes.len()) / PAGE_BYTES - indexes.start;
-        map.write_entries(indexes.start, &versions[..complete_count])
+        let versions = &versions[..complete_count];
+        map.write_entries(indexes.start, versions)?;
+        Ok(self.recent_writes.write_versions(indexes.start, versions)?)
     }
 
     /// Records `pages` of a new file that is discarded unless it is completed and synced.
@@ -147,9 +160,14 @@ impl Segment {
         Map::open(&self.map_path, true)?.write_entries(first_index, &Vec::from_iter(versions))
     }
 
-    /// Records that the file was extended with zeros to `size` bytes, under the relation's extension lock.
-    pub(crate) fn record_extension(&self, size: usize) -> io::Result<()> {
+    /// Calls `extend`, which fills the file with zeros up to `size` bytes, under the relation's extension lock.
+    pub(crate) fn extend_file(
+        &self,
+        size: usize,
+        extend: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
         let map = Map::open(&self.map_path, true)?;
+        extend()?;
         if map.count_pages()? < size / PAGE_BYTES {
             map.set_page_count(size / PAGE_BYTES)?;
         }
@@ -166,6 +184,8 @@ impl Segment {
         if let Some(map) = &map
             && map.count_pages()? > page_count
         {
+            let zeros = vec![0; map.count_pages()?.saturating_sub(page_count)];
+            self.recent_writes.write_versions(page_count, &zeros)?;
             let mut header = map.read_header()?;
             header.page_count = header.page_count.min(page_count);
             map.write_header(header)?;
@@ -192,10 +212,39 @@ impl Segment {
         Ok(())
     }
 
-    /// Returns whether PostgreSQL would use `page` as the file's page `index`.
+    /// Returns whether PostgreSQL would use or copy `page` as the file's page `index`.
     pub(crate) fn is_readable(&self, page: &Page, index: usize) -> bool {
-        (self.first_checksummed_block)
-            .is_none_or(|block| has_valid_checksum(page, block + index as u64))
+        (self.first_checksummed_block).is_none_or(|block| {
+            is_marked_as_new(page) || has_valid_checksum(page, block + index as u64)
+        })
+    }
+
+    /// A missing map has only zeros.
+    pub(crate) fn read_entries(&self, indexes: Range<usize>) -> io::Result<Vec<u64>> {
+        match skip_missing(Map::open(&self.map_path, false))? {
+            Some(map) => map.read_entries(indexes),
+            None => Ok(vec![0; indexes.len()]),
+        }
+    }
+
+    /// Fails if the map, from which `entries` were read at `indexes`, has lost a recent write.
+    pub(crate) fn check_entries(&self, indexes: Range<usize>, entries: &[u64]) -> Result<()> {
+        let versions = self.recent_writes.read_versions(indexes.clone())?;
+        let is_current = |entries: &[u64]| {
+            (versions.iter().zip(entries))
+                .all(|(version, entry)| self.versioning.is_acceptable(*version, *entry))
+        };
+        // Only entries that were read between two equal reads of the versions are evidence.
+        if is_current(entries)
+            || is_current(&self.read_entries(indexes.clone())?)
+            || self.recent_writes.read_versions(indexes)? != versions
+        {
+            return Ok(());
+        }
+        Err(GuardError::Damage {
+            path: MAP_DIRECTORY.to_owned(),
+            description: format!("the map of {} is zeroed, or older than it was", self.path),
+        })
     }
 
     pub(crate) fn require_pages(&self, page_count: usize) -> Result<()> {
@@ -228,7 +277,7 @@ impl Segment {
         Ok(file.metadata()?.nlink() == 0 && self.data_path.try_exists()?)
     }
 
-    fn describe_damage(&self, description: String) -> GuardError {
+    pub(crate) fn describe_damage(&self, description: String) -> GuardError {
         let path = self.path.clone();
         GuardError::Damage { path, description }
     }

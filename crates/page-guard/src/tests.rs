@@ -60,6 +60,8 @@ impl Fixture {
 fn build_page(lsn: u64) -> Page {
     let mut page = [0; PAGE_BYTES];
     page[..8].copy_from_slice(&lsn.rotate_left(32).to_le_bytes());
+    // `pd_upper` is 0 only in a new page.
+    page[14] = u8::from(lsn != 0);
     page
 }
 
@@ -110,13 +112,22 @@ fn page_whose_entry_a_power_loss_has_lost_shows_its_lsn_when_pages_are_read() {
 }
 
 #[test]
-fn scan_restores_the_entries_of_a_zeroed_map() {
-    let fixture = Fixture::new(TABLE_PATH, &[8, 16]);
-    fs::write(&fixture.segment.map_path, "").unwrap();
-    fixture.segment.scan_pages(0..2, 16).unwrap();
-    fixture.segment.recover_map(16, false).unwrap();
-    fixture.damage_page(1, 8);
-    assert_damage(fixture.segment.recover_map(16, true), "page 1 of");
+fn lost_map_is_found_by_the_scan_and_restored_at_the_next_start() {
+    for (path, is_removed) in [TABLE_PATH, COMMIT_LOG_PATH]
+        .into_iter()
+        .flat_map(|path| [(path, false), (path, true)])
+    {
+        let fixture = Fixture::new(path, &[8, 16]);
+        fs::write(&fixture.segment.map_path, [0; 40]).unwrap();
+        if is_removed {
+            fs::remove_file(&fixture.segment.map_path).unwrap();
+        }
+        assert_damage(fixture.segment.scan_pages(0..2, 16), "lost entries");
+        fixture.segment.recover_map(16, false).unwrap();
+        fixture.segment.scan_pages(0..2, 16).unwrap();
+        fixture.damage_page(1, 8);
+        assert_damage(fixture.segment.recover_map(16, true), "page 1 of");
+    }
 }
 
 #[test]

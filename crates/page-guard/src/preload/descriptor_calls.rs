@@ -1,7 +1,7 @@
 //! The functions that take a descriptor. PostgreSQL passes no negative offset or size for a data file.
 
 use std::ffi::c_int;
-use std::io::{Seek, SeekFrom};
+use std::io::{self, Seek, SeekFrom};
 use std::{ptr, slice};
 
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
@@ -63,6 +63,7 @@ replace_function!([lseek, lseek64](number: c_int, offset: isize, origin: c_int) 
     };
     run_guarded(-1, |_| {
         let expected_count = Map::count_pages_at(&descriptor.segment.map_path)?;
+        descriptor.segment.check_entries(expected_count..expected_count + 1, &[0])?;
         let position = check_result(original(number, offset, origin))?;
         if position.cast_unsigned() / PAGE_BYTES < expected_count {
             descriptor.segment.check_size()?;
@@ -80,12 +81,15 @@ replace_function!([ftruncate, ftruncate64](number: c_int, size: usize) -> c_int,
 
 // It returns its error code instead of setting `errno`.
 replace_function!([posix_fallocate, posix_fallocate64](number: c_int, offset: usize, length: usize) -> c_int, |original| {
-    let code = original(number, offset, length);
-    let Some(descriptor) = find_descriptor(number).filter(|_| code == 0) else {
-        return code;
+    let Some(descriptor) = find_descriptor(number) else {
+        return original(number, offset, length);
+    };
+    let extend = || match original(number, offset, length) {
+        0 => Ok(()),
+        code => Err(io::Error::from_raw_os_error(code)),
     };
     run_guarded(EIO, |_| {
-        let error = descriptor.segment.record_extension(offset + length).err();
+        let error = descriptor.segment.extend_file(offset + length, extend).err();
         Ok(error.map_or(0, |error| error.raw_os_error().unwrap_or(EIO)))
     })
 });

@@ -7,6 +7,7 @@
 
 #![allow(unsafe_code, clippy::missing_safety_doc)]
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::env;
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
@@ -105,22 +106,33 @@ fn get_guard() -> Option<&'static Guard> {
 }
 
 /// Returns `path` relative to the data directory, which is the server's working directory.
-unsafe fn make_path_relative<'a>(path: *const c_char) -> Option<&'a str> {
+unsafe fn make_path_relative<'a>(path: *const c_char) -> Option<Cow<'a, str>> {
     let guard = get_guard()?;
     // SAFETY: The caller passes a C string.
     let path = Path::new(OsStr::from_bytes(
         unsafe { CStr::from_ptr(path) }.to_bytes(),
     ));
-    let relative_path = match path.is_relative() && guard.is_server {
+    let relative_path = match path.is_relative() {
         true => path.strip_prefix(".").unwrap_or(path),
-        false => path.strip_prefix(&guard.store.data_directory).ok()?,
+        false => path
+            .strip_prefix(&guard.store.data_directory)
+            .unwrap_or(path),
     };
-    relative_path.to_str()
+    let text = relative_path.to_str()?;
+    if relative_path.is_relative() {
+        return Some(text.into());
+    }
+    // A base backup reads a tablespace by the target of its link.
+    let (location, suffix) = text.rsplit_once("/PG_")?;
+    let link = run_guarded(None, |guard| {
+        Ok(guard.store.find_tablespace_link(Path::new(location))?)
+    })?;
+    Some(format!("{link}/PG_{suffix}").into())
 }
 
 unsafe fn locate_segment(path: *const c_char) -> Option<Segment> {
     // SAFETY: The caller passes a C string.
-    (get_guard()?.store).locate_segment(unsafe { make_path_relative(path) }?)
+    (get_guard()?.store).locate_segment(&unsafe { make_path_relative(path) }?)
 }
 
 /// Runs `operation` with libc's own functions. After an I/O error, it sets `errno` and returns `failure_value`.

@@ -45,7 +45,7 @@ replace_function!([unlink](path: *const c_char) -> c_int, |original| {
 
 replace_function!([rmdir](path: *const c_char) -> c_int, |original| {
     let is_server = get_guard().is_some_and(|guard| guard.is_server);
-    match is_server && make_path_relative(path) == Some(VALIDITY_MARKER) {
+    match is_server && make_path_relative(path).as_deref() == Some(VALIDITY_MARKER) {
         true => 0,
         false => original(path),
     }

@@ -33,7 +33,10 @@ pub(super) unsafe fn register_file(path: *const c_char, number: c_int) -> c_int 
         OPEN_SEGMENT.set((-1, 0));
     }
     // SAFETY: The caller passes a C string.
-    let name = unsafe { make_path_relative(path) }.and_then(|path| path.strip_prefix("pg_wal/"));
+    let path = unsafe { make_path_relative(path) };
+    let name = path
+        .as_deref()
+        .and_then(|path| path.strip_prefix("pg_wal/"));
     let Some(name) = name.filter(|name| number >= 0 && name.len() == 24) else {
         return number;
     };

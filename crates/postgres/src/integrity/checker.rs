@@ -9,9 +9,10 @@ use clonesafe_page_guard::{GuardError, Segment, Store};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::maps::{Inspection, has_valid_maps, recover_maps, repair_damage};
+use super::library::create_inherited_file;
+use super::maps::{Inspection, has_valid_maps, recover_maps};
 use crate::account::Account;
-use crate::error::Result;
+use crate::error::{IoContext, Result};
 use crate::files::remove_path;
 
 /// Each round reads at most 16 MiB.
@@ -40,8 +41,8 @@ struct Pass {
 #[derive(Clone)]
 pub(crate) struct Checker {
     pub(crate) store: Store,
-    /// Where the server's replay began.
-    redo_lsn: u64,
+    /// The start of a completed checkpoint.
+    pub(crate) redo_lsn: u64,
     pass: Arc<Mutex<Pass>>,
     unreadable_page: Arc<Mutex<Option<UnreadablePage>>>,
 }
@@ -80,33 +81,50 @@ impl Checker {
         let check = move |checker: &Self| {
             // The lock awaits the last round of the previous server.
             let (store, mut pass) = (&checker.store, checker.pass.lock());
-            let mut inspection = recover_maps(
-                store,
-                &account,
-                checker.redo_lsn,
-                has_crashed,
-                &cancellation,
-            )?;
             pass.start_time = pass.start_time.min(Instant::now());
-            while inspection.damage.is_none()
-                && !cancellation.is_cancelled()
-                && let Err(error) = checker.scan_pages(&mut pass)
-            {
-                report_damage(store, &error);
-                inspection.damage = repair_damage(store, error)?;
+            loop {
+                let inspection = recover_maps(
+                    store,
+                    &account,
+                    checker.redo_lsn,
+                    has_crashed,
+                    &cancellation,
+                )?;
+                if inspection.damage.is_some() || cancellation.is_cancelled() {
+                    return Ok(inspection);
+                }
+                match checker.scan_pages(&mut pass) {
+                    Ok(()) => return remove_path(&store.get_report_path()).map(|()| inspection),
+                    Err(GuardError::Io(cause)) => {
+                        return Err(cause).with_path("check", &store.data_directory);
+                    }
+                    // The next iteration judges that file.
+                    Err(GuardError::Damage { path, .. }) => {
+                        store
+                            .write_report(&path)
+                            .with_path("write", store.get_report_path())?;
+                    }
+                }
             }
-            if inspection.damage.is_none() && !cancellation.is_cancelled() {
-                remove_path(&store.get_report_path())?;
-            }
-            Ok(inspection)
         };
         self.run_blocking(check).await
+    }
+
+    /// Gives `store` an empty table for the next server's writes.
+    pub(crate) fn track_recent_writes(&mut self) -> Result<()> {
+        let name = "clonesafe-recent-writes";
+        self.store.recent_writes = Some(Arc::new(
+            create_inherited_file(name).with_path("create", name)?,
+        ));
+        Ok(())
     }
 
     /// Checks the size of every file of a running server and, if `reads_pages`, the next pages. Returns
     /// whether the server must stop. Only [`Self::check_stopped_server`] then declares the data damaged,
     /// because replay may restore the page.
     pub(crate) async fn find_damage(&self, reads_pages: bool) -> bool {
+        let cancellation = CancellationToken::new();
+        let _cancellation_guard = cancellation.clone().drop_guard();
         let check = move |checker: &Self| {
             if is_injected("skip_page_guard") {
                 return false;
@@ -122,7 +140,10 @@ impl Checker {
                     true => checker.scan_pages(&mut checker.pass.lock()),
                     false => Ok(()),
                 });
-            result.is_err_and(|error| report_damage(&checker.store, &error))
+            // Once the server has stopped, the agent may be changing the maps or replacing the data.
+            result.is_err_and(|error| {
+                !cancellation.is_cancelled() && report_damage(&checker.store, &error)
+            })
         };
         self.run_blocking(check).await
     }
@@ -157,7 +178,7 @@ impl Checker {
             return Ok(());
         }
         if pass.segments.is_empty() {
-            pass.segments = self.store.list_mapped_segments()?;
+            pass.segments = self.store.list_all_segments()?;
             (pass.segments).sort_by_cached_key(|segment| Reverse(segment.count_pages().ok()));
         }
         let mut page_budget = PAGES_PER_ROUND;

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::process::Command;
 
@@ -31,7 +31,7 @@ const REQUIRED_SETTINGS: [(u32, &str); 3] = [
 /// The library as a sealed file in memory, which child processes inherit. On the member's disk it
 /// could be damaged itself, or be on a `noexec` mount.
 pub(crate) struct GuardLibrary {
-    descriptor: OwnedFd,
+    descriptor: File,
     major_version: u32,
 }
 
@@ -81,17 +81,22 @@ impl GuardLibrary {
     }
 }
 
-fn write_library() -> io::Result<OwnedFd> {
-    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
-    let mut file = File::from(memfd_create("clonesafe-page-guard", flags)?);
+fn write_library() -> io::Result<File> {
+    let mut file = create_inherited_file("clonesafe-page-guard")?;
     file.write_all(LIBRARY_BYTES)?;
     fcntl_add_seals(
         &file,
         SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW,
     )?;
-    let descriptor = fcntl_dupfd_cloexec(&file, MIN_DESCRIPTOR)?;
+    Ok(file)
+}
+
+/// Returns an empty file in memory, which child processes inherit.
+pub(super) fn create_inherited_file(name: &str) -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let descriptor = fcntl_dupfd_cloexec(memfd_create(name, flags)?, MIN_DESCRIPTOR)?;
     fcntl_setfd(&descriptor, FdFlags::empty())?;
-    Ok(descriptor)
+    Ok(descriptor.into())
 }
 
 #[cfg(test)]

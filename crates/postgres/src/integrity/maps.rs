@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use clonesafe_page_guard::{GuardError, MAP_DIRECTORY, Store, VALIDITY_MARKER, skip_missing};
+use clonesafe_page_guard::{
+    GuardError, MAP_DIRECTORY, Segment, Store, VALIDITY_MARKER, skip_missing,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::account::Account;
@@ -80,7 +82,7 @@ fn validate_maps(data_directory: &Path, account: &Account) -> Result<()> {
 }
 
 /// Checks each file's size, and prepares its map for a replay from `redo_lsn`. It reads the pages only of
-/// a reported file, of data without maps, and of a primary that `has_crashed` with its kernel.
+/// a reported or new file, of data without maps, and of a primary that `has_crashed` with its kernel.
 pub(super) fn recover_maps(
     store: &Store,
     account: &Account,
@@ -105,6 +107,9 @@ pub(super) fn recover_maps(
     let reported_path = fs::read_to_string(&report_path).unwrap_or_default();
 
     let mut inspection = Inspection::default();
+    if reported_path.trim_end() == MAP_DIRECTORY {
+        inspection.damage = Some("the disk has lost writes to the page maps".to_owned());
+    }
     for segment in (store.list_all_segments()).with_path("list", &store.data_directory)? {
         if cancellation.is_cancelled() {
             return Ok(inspection);
@@ -122,8 +127,7 @@ pub(super) fn recover_maps(
         }
         match result {
             Ok(lsn) => (inspection.page_lsns).extend(lsn.map(|lsn| (segment.path, lsn))),
-            Err(GuardError::Io(cause)) => return Err(cause).with_path("check", segment.data_path),
-            Err(error) => inspection.damage = inspection.damage.or(repair_damage(store, error)?),
+            Err(error) => inspection.damage = inspection.damage.or(repair_damage(&segment, error)?),
         }
     }
     if inspection.damage.is_none() {
@@ -152,17 +156,14 @@ pub(crate) fn find_lost_page(
 }
 
 /// Returns the description of the damage in `error`, unless the stopped server can do without that file.
-pub(super) fn repair_damage(store: &Store, error: GuardError) -> Result<Option<String>> {
-    let (path, description) = match error {
-        GuardError::Damage { path, description } => (path, description),
-        GuardError::Io(cause) => return Err(cause).with_path("check", &store.data_directory),
+fn repair_damage(segment: &Segment, error: GuardError) -> Result<Option<String>> {
+    let description = match error {
+        GuardError::Damage { description, .. } => description,
+        GuardError::Io(cause) => return Err(cause).with_path("check", &segment.data_path),
     };
-    let Some(segment) = store
-        .locate_segment(&path)
-        .filter(|_| path.ends_with("_vm"))
-    else {
+    if !segment.path.ends_with("_vm") {
         return Ok(Some(description));
-    };
+    }
     // A table without a visibility map has no all-visible page, until a vacuum creates another.
     tracing::warn!("removing a visibility map: {description}");
     skip_missing(segment.remove_file()).with_path("remove", &segment.data_path)?;

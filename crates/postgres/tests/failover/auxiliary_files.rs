@@ -20,9 +20,14 @@ async fn wait_for_version(scenario: &Scenario, path: &str) {
 
 pub fn assert_no_damage(cluster: &Cluster) {
     for log in (0..MEMBER_COUNT).map(|index| cluster.read_log(index)) {
-        let is_damaged = ["is damaged", "is zeroed", "bytes instead of"]
-            .iter()
-            .any(|text| log.contains(text));
+        let is_damaged = [
+            "is damaged",
+            "is zeroed",
+            "bytes instead of",
+            "lost entries",
+        ]
+        .iter()
+        .any(|text| log.contains(text));
         assert!(!is_damaged, "a file counted as damaged: {log}");
     }
 }

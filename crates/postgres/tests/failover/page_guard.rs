@@ -1,11 +1,12 @@
 //! Damage that a server meets before its agent does, and the life cycle of the page maps.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use clonesafe_page_guard::Store;
 use clonesafe_postgres::{MEMBER_COUNT, find_postgres_directory};
 use rustix::process::Signal;
 use tokio_postgres::Client;
@@ -15,9 +16,12 @@ use crate::cluster::POLLER;
 use crate::damaged_files::{query_text, stop_members};
 use crate::damaged_pages::{Scenario, zero_first_page};
 
-const DAMAGE_FUNCTIONS: [fn(PathBuf); 3] = [zero_first_page, truncate_file, |path| {
-    fs::remove_file(path).unwrap()
-}];
+const DAMAGE_FUNCTIONS: [fn(PathBuf); 4] = [
+    zero_first_page,
+    |path| overwrite_file(&path, &[0; 4096]),
+    truncate_file,
+    |path| fs::remove_file(path).unwrap(),
+];
 
 fn truncate_file(path: PathBuf) {
     fs::write(path, "").unwrap();
@@ -60,11 +64,13 @@ pub async fn prepare_eviction(scenario: &Scenario, client: &Client) {
     scenario.assert_amount_on_all_members("1").await;
 }
 
-pub async fn evict_table(client: &Client) {
-    let statement = "DO $$ BEGIN
-        WHILE EXISTS (SELECT FROM pg_buffercache WHERE relfilenode = pg_relation_filenode('balance'))
+pub async fn evict_relation(client: &Client, name: &str) {
+    let statement = &format!(
+        "DO $$ BEGIN
+        WHILE EXISTS (SELECT FROM pg_buffercache WHERE relfilenode = pg_relation_filenode('{name}'))
         LOOP PERFORM pg_prewarm('filler'); END LOOP;
-    END $$";
+    END $$"
+    );
     client.batch_execute(statement).await.unwrap();
 }
 
@@ -81,7 +87,7 @@ async fn insert_into_lost_page(fault_names: &'static str, damage_file: fn(PathBu
     for statement in ["INSERT INTO balance VALUES (100)", "CHECKPOINT"] {
         client.batch_execute(statement).await.unwrap();
     }
-    evict_table(&client).await;
+    evict_relation(&client, "balance").await;
     damage_file(scenario.get_table_file(primary), &old_contents);
     let statement = "INSERT INTO balance VALUES (10)";
     let result = client.batch_execute(statement).await;
@@ -111,10 +117,83 @@ async fn primary_extends_no_file_that_was_just_truncated() {
     insert_into_lost_page("", |path, _| truncate_file(path)).await;
 }
 
+/// Only the server's memory then has the page's version.
+#[tokio::test]
+async fn primary_uses_no_file_that_has_reverted_together_with_its_map() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    prepare_eviction(&scenario, &scenario.cluster.connect_member(primary).await).await;
+    // The second insertion extends the file.
+    for (row_count, expected_amount) in [(1, "2"), (1000, "1002")] {
+        let [primary, ..] = scenario.cluster.wait_until_healthy().await;
+        let client = scenario.cluster.connect_member(primary).await;
+        let store = Store::new(scenario.cluster.get_directory(primary).join("data"), true);
+        let segment = store.locate_segment(&scenario.table_path).unwrap();
+        let old_files =
+            [segment.data_path, segment.map_path].map(|path| (fs::read(&path).unwrap(), path));
+        let log_offset = scenario.cluster.read_log(primary).len();
+        signal_agents(&scenario, Signal::STOP);
+        let statement = format!(
+            "INSERT INTO balance SELECT 1 FROM generate_series(1, {row_count}); CHECKPOINT"
+        );
+        client.batch_execute(&statement).await.unwrap();
+        evict_relation(&client, "balance").await;
+        for (contents, path) in old_files {
+            fs::write(path, contents).unwrap();
+        }
+        let result = client.batch_execute("UPDATE balance SET amount = 1").await;
+        assert!(result.is_err(), "the old file was used");
+        signal_agents(&scenario, Signal::CONT);
+        wait_for_damage(&scenario, primary, log_offset).await;
+        scenario.assert_amount_on_all_members(expected_amount).await;
+    }
+}
+
+async fn wait_for_damage(scenario: &Scenario, index: usize, log_offset: usize) {
+    let is_damaged = async || scenario.cluster.read_log(index)[log_offset..].contains("is damaged");
+    POLLER.wait_until("the report of damage", is_damaged).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "has another amount")]
 async fn rows_of_a_zeroed_page_are_lost_without_the_guard() {
     insert_into_lost_page("skip_page_guard", |path, _| zero_first_page(path)).await;
+}
+
+/// `nextval` changes the page up to 32 times under one LSN.
+#[tokio::test]
+async fn reverted_sequence_repeats_no_value() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    prepare_eviction(&scenario, &client).await;
+    let statement = "INSERT INTO balance VALUES (nextval('ids'))";
+    client
+        .batch_execute(&format!("CREATE SEQUENCE ids; {statement}"))
+        .await
+        .unwrap();
+    let path = query_text(&client, "SELECT pg_relation_filepath('ids')").await;
+    let path = scenario
+        .cluster
+        .get_directory(primary)
+        .join("data")
+        .join(path);
+    evict_relation(&client, "ids").await;
+    let old_contents = fs::read(&path).unwrap();
+    client.batch_execute(statement).await.unwrap();
+    evict_relation(&client, "ids").await;
+    assert_eq!(
+        fs::read(&path).unwrap()[..8],
+        old_contents[..8],
+        "the LSN has changed"
+    );
+    overwrite_file(&path, &old_contents);
+    assert!(
+        client.batch_execute(statement).await.is_err(),
+        "a value was repeated"
+    );
+    scenario
+        .wait_for_log(primary, "database system is shut down")
+        .await;
+    scenario.assert_amount_on_all_members("4").await;
 }
 
 /// PostgreSQL takes a subtransaction without a recorded parent for an aborted one.
@@ -206,9 +285,7 @@ async fn assert_refused_copy(copy_files: impl AsyncFn(&Scenario, usize) -> bool)
             "a damaged file was copied"
         );
         signal_agents(&scenario, Signal::CONT);
-        let is_damaged =
-            async || scenario.cluster.read_log(primary)[log_offset..].contains("is damaged");
-        POLLER.wait_until("the report of damage", is_damaged).await;
+        wait_for_damage(&scenario, primary, log_offset).await;
         scenario.assert_amount_on_all_members("1").await;
     }
 }
@@ -216,6 +293,39 @@ async fn assert_refused_copy(copy_files: impl AsyncFn(&Scenario, usize) -> bool)
 #[tokio::test]
 async fn base_backup_copies_no_damaged_file() {
     assert_refused_copy(async |scenario, primary| run_base_backup(scenario, primary)).await;
+}
+
+/// A base backup reads a tablespace by its absolute path.
+#[tokio::test]
+async fn base_backup_copies_no_damaged_file_of_a_tablespace() {
+    let (mut scenario, [primary, first, second]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    // Members on one machine cannot share a tablespace's directory.
+    signal_agents(&scenario, Signal::STOP);
+    scenario.cluster.kill_member(first);
+    scenario.cluster.kill_member(second);
+    let location = scenario.cluster.get_directory(primary).join("tablespace");
+    fs::create_dir(&location).unwrap();
+    chown(
+        &location,
+        Some(scenario.get_table_file(primary).metadata().unwrap().uid()),
+        None,
+    )
+    .unwrap();
+    for statement in [
+        "SET synchronous_commit = local",
+        &format!("CREATE TABLESPACE other LOCATION '{}'", location.display()),
+        "ALTER TABLE balance SET TABLESPACE other",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    scenario.table_path = query_text(&client, "SELECT pg_relation_filepath('balance')").await;
+    assert!(run_base_backup(&scenario, primary));
+    zero_first_page(scenario.get_table_file(primary));
+    assert!(
+        !run_base_backup(&scenario, primary),
+        "a damaged file was copied"
+    );
 }
 
 /// `pg_rewind` lists and reads its source's files with these functions.

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::cluster::POLLER;
 use crate::damaged_pages::Scenario;
-use crate::page_guard::{evict_table, overwrite_file, prepare_eviction};
+use crate::page_guard::{evict_relation, overwrite_file, prepare_eviction};
 
 #[tokio::test]
 async fn lost_write_stops_the_server_and_is_damage_only_after_a_checkpoint() {
@@ -17,7 +17,7 @@ async fn lost_write_stops_the_server_and_is_damage_only_after_a_checkpoint() {
         let statement = format!("UPDATE balance SET amount = {amount}");
         client.batch_execute(&statement).await.unwrap();
         scenario.assert_amount_on_all_members(amount).await;
-        evict_table(&scenario.cluster.connect_member(standby).await).await;
+        evict_relation(&scenario.cluster.connect_member(standby).await, "balance").await;
         if has_checkpoint {
             scenario.wait_for_records().await;
         }

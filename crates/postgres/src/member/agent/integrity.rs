@@ -11,7 +11,7 @@ use crate::election::{Position, ServerState};
 use crate::error::Result;
 use crate::integrity::{Checker, UnreadablePage};
 use crate::member::context::{Context, DATA_DIRECTORY};
-use crate::member::control_data::ControlData;
+use crate::member::control_data::{ControlData, read_control_data};
 use crate::member::identity::is_seed;
 use crate::member::page_lsns::record_page_lsns;
 use crate::member::process_group::ProcessGroup;
@@ -19,6 +19,7 @@ use crate::member::timeline::trim_history_files;
 use crate::member::wal_files::WalFiles;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const ROUNDS_PER_CONTROL_READ: u64 = 10;
 /// The default of `checkpoint_timeout`.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(300);
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,6 +54,7 @@ impl Integrity {
         if has_crashed {
             record_page_lsns(context, timeline, &inspection.page_lsns)?;
         }
+        checker.track_recent_writes()?;
         Ok(inspection.damage)
     }
 
@@ -68,8 +70,17 @@ impl Integrity {
         let (checker, confirmed_page) = (self.get_checker().clone(), self.confirmed_page.clone());
         async move {
             let run_rounds = async {
-                while !checker.find_damage(true).await {
+                let mut checker = checker.clone();
+                for round_number in 1_u64.. {
+                    if checker.find_damage(true).await {
+                        break;
+                    }
                     sleep(ROUND_INTERVAL).await;
+                    if round_number.is_multiple_of(ROUNDS_PER_CONTROL_READ)
+                        && let Ok(control_data) = read_control_data(context).await
+                    {
+                        checker.redo_lsn = control_data.redo_lsn;
+                    }
                 }
             };
             let confirm_pages = async {
