@@ -119,7 +119,10 @@ impl RegistryReader<'_> {
     }
 
     fn read_handler(&self, address: u64) -> Option<Handler> {
-        if !self.modules.has_access(address, libc::PROT_WRITE) {
+        // The marker's registration can map memory, which `modules` does not list.
+        let may_be_new =
+            self.marker.is_some() && !self.modules.has_access(address, libc::PROT_READ);
+        if !may_be_new && !self.modules.has_access(address, libc::PROT_WRITE) {
             return None;
         }
         let words @ [prepare, parent, child] = self.tracer.read_words(address).ok()?;
