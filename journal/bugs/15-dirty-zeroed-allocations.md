@@ -99,5 +99,5 @@ So a discard completes or its process dies.
 |---|---|---|
 | Which callers skip the trap? | One stub at a fixed address needs a new checkpoint format, and leaves the images of 0.2.0 unfixed. | The host finds the trampolines in the image when it loads it. |
 | A program with its own `SIGSYS` handler, such as Go | Its handler would return without the discard, every time. An error from `sigaction` aborts such runtimes. | The filter ignores the new action. A guest cannot install a filter, so it has no other use for the signal. |
-| An executed program, which loses the handler | Notifying for its addresses would bring back `EINTR`. | `ADDR_COMPAT_LAYOUT` moves its mappings away from the image's. A discard in an overlapping `brk` heap kills it. |
+| An executed program, which loses the handler | Notifying for its addresses would bring back `EINTR`. | `ADDR_COMPAT_LAYOUT` moves its mappings away from the image's. `malloc_trim` in an overlapping `brk` heap still killed it, so the filter allows calls from that layout's libraries. A static program's code cannot be told from the image's. |
 | A host without a seccomp listener | It failed discards with `ENOSYS`, which is the original bug. | It refuses to start. |

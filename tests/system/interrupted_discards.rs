@@ -16,6 +16,7 @@ const SOURCE: &str = r#"
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 static void ignore_signal(int number) {}
@@ -34,7 +35,17 @@ static void block_sigsys(void) {
     sigemptyset(&signals), sigaddset(&signals, SIGSYS), sigprocmask(SIG_BLOCK, &signals, 0);
 }
 
-int main(void) {
+static int run_child(void) {
+    int status;
+    if (fork() == 0) _exit(execl("./bootstrap", "bootstrap", "child", NULL));
+    while (wait(&status) < 0) {}
+    return status;
+}
+
+int main(int argument_count, char **arguments) {
+    static _Alignas(4096) char page[4096];
+    page[0] = 1;
+    if (argument_count > 1) return madvise(page, sizeof page, MADV_DONTNEED) || page[0];
     struct sockaddr_in address = {AF_INET, htons(9001), {htonl(INADDR_LOOPBACK)}};
     char head[4096] = "", id[128];
     size_t length = 1 << 20;
@@ -175,4 +186,12 @@ def handler(event, context):
     let directory = cluster.write_python_function("children", SOURCE, settings);
     cluster.deploy_directory(directory, &[]).await;
     assert!(!has_failed_discard(&cluster, "children", "request").await);
+}
+
+/// Programs that are not position-independent have their static data at the same addresses.
+#[tokio::test]
+async fn executed_program_discards_at_an_address_of_the_image() {
+    const CALL: &str = "run_child() || madvise(memory, length, MADV_DONTNEED)";
+    let cluster = Cluster::start_default().await;
+    assert!(!is_discard_interrupted(&cluster, ("child", "cc -no-pie", CALL), 5).await);
 }

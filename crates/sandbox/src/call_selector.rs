@@ -102,6 +102,13 @@ impl CallSelector {
             .require_value(offset + 4, &[(address >> 32) as u32])
     }
 
+    /// Requires the upper half of the 64-bit field at `offset` to be in `range`.
+    pub(crate) fn require_high_word(self, offset: u32, range: Range<u32>) -> Self {
+        (self.load_word(offset + 4))
+            .add_jump(BPF_JGE, range.start, NEXT, Target::End)
+            .add_jump(BPF_JGE, range.end, Target::End, NEXT)
+    }
+
     /// Requires the address and length in the first two arguments to overlap `ranges`. It must be
     /// the last condition.
     pub(crate) fn require_overlap(mut self, ranges: &BlockRanges) -> Self {

@@ -19,6 +19,9 @@ use crate::error::{Context, SystemError};
 
 /// Bounds the filter's length. Discards from further addresses are trapped.
 const MAX_RETRY_ADDRESS_COUNT: usize = 128;
+/// The upper halves of the addresses of libraries in the legacy layout, which starts at a third of the
+/// address space, plus a random offset below 2^44.
+const LEGACY_HIGH_WORDS: Range<u32> = 0x2aaa..0x4000;
 const DISCARD_ADVICE: [u32; 3] = [
     MADV_DONTNEED as u32,
     MADV_DONTNEED_LOCKED as u32,
@@ -90,6 +93,17 @@ impl MemoryCallFilter {
                 CallSelector::default().require_address(INSTRUCTION_POINTER_OFFSET, *address);
             callers.compile_instructions(SECCOMP_RET_USER_NOTIF)
         });
+        let mut exceptions = Vec::from_iter(exceptions);
+        // Only an executed program has code there, unless the image's C library is there too. Such a
+        // program has no handler and none of the image's memory, but its `brk` heap can overlap that.
+        let is_legacy = |address: &u64| LEGACY_HIGH_WORDS.contains(&((address >> 32) as u32));
+        let legacy_action = match self.retry_addresses.iter().any(is_legacy) {
+            true => SECCOMP_RET_USER_NOTIF,
+            false => SECCOMP_RET_ALLOW,
+        };
+        let libraries = CallSelector::default()
+            .require_high_word(INSTRUCTION_POINTER_OFFSET, LEGACY_HIGH_WORDS);
+        exceptions.extend(libraries.compile_instructions(legacy_action));
         let action = match clonesafe_faults::is_injected("keep_madvise") {
             true => SECCOMP_RET_USER_NOTIF,
             false => SECCOMP_RET_TRAP,
@@ -97,7 +111,7 @@ impl MemoryCallFilter {
         CallSelector::new(SYS_madvise)
             .require_value(ARGUMENT_OFFSETS[2], &DISCARD_ADVICE)
             .require_overlap(&self.emulated_ranges)
-            .compile_with_exceptions(exceptions.collect(), action)
+            .compile_with_exceptions(exceptions, action)
     }
 }
 
