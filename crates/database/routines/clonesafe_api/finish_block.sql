@@ -4,12 +4,12 @@ CREATE OR REPLACE FUNCTION clonesafe_api.finish_block(checks_code boolean) RETUR
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     written_ids oid[];
-    has_advisory_lock boolean;
+    may_have_session_lock boolean;
     cause text;
 BEGIN
     SELECT array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'), bool_or(locktype = 'advisory')
-    INTO written_ids, has_advisory_lock FROM pg_locks WHERE pid = pg_backend_pid();
-    IF has_advisory_lock THEN
+    INTO written_ids, may_have_session_lock FROM pg_locks WHERE pid = pg_backend_pid();
+    IF may_have_session_lock THEN
         BEGIN
             PERFORM clonesafe_api.refuse_session_locks();
         EXCEPTION WHEN feature_not_supported THEN
