@@ -223,6 +223,38 @@ async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migrati
     }
 }
 
+/// The endpoint finds the new result type only after the statement has run.
+#[tokio::test]
+async fn write_that_a_driver_prepares_again_after_a_migration_applies_once() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let text = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    let (bind, execute) = (
+        |name| json!(["bind", "", name, [], []]),
+        json!(["execute", "", 0]),
+    );
+    let prepare = |name| {
+        json!([
+            "a",
+            "exchange",
+            ["parse", name, text],
+            bind(name),
+            ["describe", ""],
+            execute
+        ])
+    };
+    run_program(&cluster, json!([prepare("old")])).await;
+    execute_script(
+        &cluster,
+        "ALTER TABLE fn_sql_programs.accounts ALTER balance TYPE bigint",
+    )
+    .await;
+    let steps = json!([["a", "exchange", bind("old"), execute], prepare("new")]);
+    assert_eq!(
+        run_program(&cluster, steps).await,
+        json!(["error 0A000", "102"])
+    );
+}
+
 #[tokio::test]
 async fn worker_terminates_if_its_writes_are_rolled_back() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
