@@ -44,6 +44,7 @@ local settings whatever code has set them, and `finish_block`, which reads the l
 - "`SET CONSTRAINTS ALL DEFERRED` and then the immediate ones by name restores all modes." A constraint that is created later, or cannot be named, stays deferred. Both are refused.
 - "A single block is exact by itself." A routine's `RESET` restores the backend's default, not the handshake's value. That is refused by its effect, after each statement of such a connection.
 - "A block may yield unless a source shows a setting." A routine that executes its argument set a local value, which the yield lost. Any dynamic SQL now prevents yields.
+- "A block that becomes read-only after a write is harmless." A server then fails its deferred checks: 13 of 20,000 random programs differed. It is refused.
 - The commit guard allowed 15 rounds of nested deferred triggers. The emulation had run them before the commit, at any depth. It now allows 1,000.
 - `LIKE` instead of a regular expression on parse trees, and a forced generic plan, took the scan of a small schema only from 0.93 to 0.80 ms.
 

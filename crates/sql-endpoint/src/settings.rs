@@ -35,12 +35,8 @@ pub(crate) enum Scope {
     Startup,
     Session,
     Block,
-}
-
-impl Scope {
-    pub(crate) fn from_is_local(is_local: bool) -> Self {
-        if is_local { Self::Block } else { Self::Session }
-    }
+    /// Like `Block`, for the value `DEFAULT`. `RESET ALL` skips such a setting, and so keeps its session value.
+    BlockDefault,
 }
 
 struct Setting {
@@ -88,7 +84,8 @@ impl Settings {
         if name.starts_with("transaction_") && !name.ends_with("timeout") || name == "seed" {
             return Ok(());
         }
-        self.remove_settings(scope, Some(&name));
+        self.0
+            .retain(|setting| setting.scope != scope || setting.name != name);
         if self.0.len() == MAX_SETTING_COUNT {
             let message = format!("a connection can have {MAX_SETTING_COUNT} settings");
             return Err(GuestError::new(LIMIT_EXCEEDED, &message));
@@ -121,12 +118,21 @@ impl Settings {
         Ok(())
     }
 
-    /// Removes all settings of `scope` if `name` is `None`.
-    pub(crate) fn remove_settings(&mut self, scope: Scope, name: Option<&str>) {
-        let is_kept = |setting: &Arc<Setting>| {
-            setting.scope != scope || name.is_some_and(|name| name != setting.name)
+    pub(crate) fn remove_local_settings(&mut self) {
+        self.0
+            .retain(|setting| matches!(setting.scope, Scope::Startup | Scope::Session));
+    }
+
+    /// Applies `RESET name`, or `RESET ALL`.
+    pub(crate) fn reset_settings(&mut self, name: Option<&str>) {
+        let previous = self.0.clone();
+        let is_reset = |own_name: &str| match name {
+            Some(name) => name == own_name,
+            None => (previous.iter().rfind(|setting| setting.name == own_name))
+                .is_some_and(|setting| setting.scope != Scope::BlockDefault),
         };
-        self.0.retain(is_kept);
+        self.0
+            .retain(|setting| setting.scope == Scope::Startup || !is_reset(&setting.name));
     }
 
     pub(crate) fn get_value(&self, name: &str) -> Option<&str> {

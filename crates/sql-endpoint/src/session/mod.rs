@@ -16,7 +16,7 @@ use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
 use crate::held_cursor::HeldCursor;
 use crate::invocation_boundary::ConnectionId;
-use crate::settings::{Scope, Settings};
+use crate::settings::Settings;
 use crate::transaction::{BackendPortal, SharedTransaction};
 
 const MAX_SAVEPOINT_COUNT: usize = 256;
@@ -332,11 +332,7 @@ impl Session {
                 is_local,
                 is_default,
             } => {
-                let change = SettingChange {
-                    scope: Scope::from_is_local(*is_local),
-                    name: name.clone(),
-                    is_default: *is_default,
-                };
+                let change = SettingChange::new(name.clone(), *is_local, *is_default);
                 self.run_set(statement, &[change]).await?;
                 "SET"
             }
@@ -375,6 +371,12 @@ impl Session {
         let Some(is_read_only) = is_read_only else {
             return Ok(());
         };
+        if is_read_only
+            && self.levels.len() == 1
+            && let Some(mut transaction) = self.lock_own_block().await?
+        {
+            transaction.check_block_has_no_writes().await?;
+        }
         // After the block's first statement, the server decides whether the mode may change.
         if self.lock_transaction().await?.is_some() {
             let mode = if is_read_only { "ONLY" } else { "WRITE" };
@@ -441,7 +443,7 @@ impl Session {
         self.levels.truncate(1);
         (self.levels[0].is_read_only, self.may_have_run_code) = (false, false);
         if is_commit && result.is_ok() {
-            self.settings.remove_settings(Scope::Block, None);
+            self.settings.remove_local_settings();
             self.levels[0].settings.clone_from(&self.settings);
         } else {
             self.settings.clone_from(&self.levels[0].settings);

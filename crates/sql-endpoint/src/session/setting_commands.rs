@@ -14,10 +14,25 @@ use crate::set_config::{Argument, Call, MAX_CONSTANT_BYTES, parse_boolean};
 use crate::settings::{REPORTED_SETTINGS, Scope};
 
 pub(super) struct SettingChange {
-    pub(super) scope: Scope,
-    pub(super) name: String,
+    scope: Scope,
+    name: String,
     /// The new value is the one with which the connection has started.
-    pub(super) is_default: bool,
+    is_default: bool,
+}
+
+impl SettingChange {
+    pub(super) fn new(name: String, is_local: bool, is_default: bool) -> Self {
+        let scope = match (is_local, is_default) {
+            (false, _) => Scope::Session,
+            (true, false) => Scope::Block,
+            (true, true) => Scope::BlockDefault,
+        };
+        Self {
+            scope,
+            name,
+            is_default,
+        }
+    }
 }
 
 impl Session {
@@ -73,8 +88,7 @@ impl Session {
             let statements = [statement].into_iter().chain(assignment);
             self.run_without_block(statements.collect()).await?;
         }
-        self.settings.remove_settings(Scope::Session, name);
-        self.settings.remove_settings(Scope::Block, name);
+        self.settings.reset_settings(name);
         Ok(())
     }
 
@@ -133,22 +147,17 @@ fn resolve_calls(calls: &[Call], binding: &Bytes) -> Option<Vec<SettingChange>> 
     };
     let mut changes = Vec::<SettingChange>::new();
     for [name, value, is_local] in calls {
-        let (name, scope) = (
-            get_text(name)?,
-            Scope::from_is_local(parse_boolean(&get_text(is_local)?)?),
-        );
-        if (changes.iter()).any(|earlier| earlier.name == name && earlier.scope != scope) {
+        let (name, is_local) = (get_text(name)?, parse_boolean(&get_text(is_local)?)?);
+        if (changes.iter())
+            .any(|earlier| earlier.name == name && (earlier.scope != Scope::Session) != is_local)
+        {
             return None;
         }
         let is_default = match value {
             Argument::Parameter(index) => values.get(*index)?.is_none(),
             _ => *value == Argument::Null,
         };
-        changes.push(SettingChange {
-            scope,
-            name,
-            is_default,
-        });
+        changes.push(SettingChange::new(name, is_local, is_default));
     }
     Some(changes)
 }

@@ -255,6 +255,16 @@ impl Transaction {
         Ok(self.block.is_none())
     }
 
+    /// Precedes a switch to the read-only mode. That ends with the block's savepoint, so unlike on a
+    /// server it would not apply to the block's deferred checks.
+    pub(crate) async fn check_block_has_no_writes(&mut self) -> Result<(), GuestError> {
+        let message = "SQL rule 3: a block has become read-only after a write; commit it, and use BEGIN READ ONLY";
+        match self.inspect_block().await? {
+            BlockContents::Writes => Err(self.fail_invocation(message, true)),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) async fn inspect_block(&mut self) -> Result<BlockContents, GuestError> {
         let query = create_command("SELECT clonesafe_api.inspect_block()");
         let result = self.run_isolated(&Settings::default(), vec![query]).await;
