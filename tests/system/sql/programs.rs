@@ -31,6 +31,7 @@ pub(super) enum Refusal {
     DeferrableTrigger,
     DeferredViolation,
     UnnamedConstraint,
+    LateReadOnly,
     SessionSetting,
     ComputedSetting,
     ResetSetting,
@@ -66,6 +67,10 @@ impl Refusal {
             (
                 Self::UnnamedConstraint,
                 "SQL rule 3: a deferrable constraint cannot be named",
+            ),
+            (
+                Self::LateReadOnly,
+                "SQL rule 3: a block has become read-only after a write",
             ),
             (Self::ResetSetting, "SQL rule 4: a routine has reset"),
             (Self::ComputedSetting, "SQL rule 4: set_config needs"),

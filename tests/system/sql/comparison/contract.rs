@@ -92,14 +92,23 @@ impl Contract {
         }
     }
 
-    /// Records the statements of one request, with `effects`, up to the first that has failed.
-    pub fn record_step(&mut self, connection_index: usize, effects: &[Effect], answer: &Answer) {
+    /// Records the `statements` of one request, up to the first that has failed.
+    pub fn record_step(
+        &mut self,
+        connection_index: usize,
+        statements: &[(Effect, String)],
+        answer: &Answer,
+    ) {
         let owner_index = self.find_owner();
         if owner_index.is_some_and(|index| index != connection_index) {
             self.allowed_refusals.push(Refusal::IdleBlock);
         }
         let success_count = answer.results.len();
-        for (index, effect) in effects.iter().enumerate().take(success_count + 1) {
+        for (index, (effect, text)) in statements.iter().enumerate().take(success_count + 1) {
+            let mut effects = self.open_blocks[connection_index].iter();
+            if text.ends_with("READ ONLY") && effects.any(|effect| *effect != Effect::Read) {
+                self.allowed_refusals.push(Refusal::LateReadOnly);
+            }
             match (effect, answer.results.get(index)) {
                 (Effect::Commit | Effect::Rollback, Some(tag)) => {
                     self.end_block(connection_index, tag == "COMMIT");

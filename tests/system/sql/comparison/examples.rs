@@ -50,8 +50,8 @@ const ACCEPTED_PROGRAMS: &[&str] = &[
     "a BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s; INSERT INTO items VALUES ('a')
      a BEGIN READ ONLY; INSERT INTO items VALUES ('b')
      a COMMIT",
-    "a BEGIN; INSERT INTO items VALUES ('a'); SET TRANSACTION READ ONLY; COMMIT
-     a INSERT INTO items VALUES ('b')",
+    "a BEGIN; SET app.tenant = 'x'; SET LOCAL app.tenant TO DEFAULT; RESET ALL; COMMIT
+     a SELECT get_tenant()",
     "a INSERT INTO audits DEFAULT VALUES
      a SELECT currval('audits_id_seq')
      b SELECT lastval()",
@@ -145,6 +145,10 @@ async fn block_after_one_that_must_be_the_last_commits_nothing() {
         (
             "CREATE FUNCTION pg_temp.get_one() RETURNS integer RETURN 1",
             Refusal::TemporaryObject,
+        ),
+        (
+            "INSERT INTO order_lines VALUES (1); SET TRANSACTION READ ONLY",
+            Refusal::LateReadOnly,
         ),
         ("SELECT stage_amount(1)", Refusal::TemporaryObject),
         ("SELECT take_lock(-5)", Refusal::SessionLock),

@@ -315,16 +315,14 @@ impl Generator<'_, '_> {
         });
         let is_sent_early = can_send_early && self.draw_event(20);
         let protocol = self.random.choice(PROTOCOLS).unwrap();
-        let (effects, texts): (Vec<_>, Vec<_>) = (statements.iter())
-            .map(|(effect, text)| (*effect, text.as_str()))
-            .unzip();
+        let texts = Vec::from_iter(statements.iter().map(|(_, text)| text.as_str()));
         let answer = self
             .comparison
             .add_step(index, protocol, &texts, is_sent_early)
             .await;
-        self.contract.record_step(index, &effects, answer);
+        self.contract.record_step(index, statements, answer);
         self.transaction_statuses[index] = answer.transaction_status;
-        self.has_ended_block = matches!(effects[..], [Commit | Rollback]);
+        self.has_ended_block = matches!(statements, [(Commit | Rollback, _)]);
     }
 
     async fn add_random_step(&mut self) {
