@@ -30,7 +30,7 @@ const HTTP_EVENT_MEMBERS: [&[&str]; 10] = [
     &["Records/0/cf"],
 ];
 
-/// The first member that exists has the status. Lambda@Edge uses the last one.
+/// The first member with a number has the status. Lambda@Edge uses the last one.
 const STATUS_MEMBERS: [&str; 3] = ["statusCode", "response/httpStatusCode", "status"];
 
 /// Returns the status of `response` if it must not commit. `config` is the manifest's `[http]`.
@@ -68,7 +68,7 @@ pub fn encode_status_error(status: u32, response: &[u8]) -> Bytes {
 }
 
 fn find_status(response: &[u8]) -> Option<u32> {
-    parse_status((STATUS_MEMBERS.iter()).find_map(|path| find_value(response, path))?)
+    (STATUS_MEMBERS.iter()).find_map(|path| parse_status(find_value(response, path)?))
 }
 
 /// Adapters write `500`, `500.0`, `"500"` or `"500 Internal Server Error"`.
@@ -80,6 +80,7 @@ fn parse_status(json: &[u8]) -> Option<u32> {
 /// Returns text that starts with the value at `path`, where `0` selects an array's first element.
 /// A `serde_json::Value` of the whole text could take 16 times its size.
 fn find_value<'a>(json: &'a [u8], path: &str) -> Option<&'a [u8]> {
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
     path.split('/').try_fold(json, |json, name| {
         if name == "0" {
             return json.strip_prefix(b"[");
@@ -104,8 +105,9 @@ impl<'json> Visitor<'json> for &mut MemberFinder<'_, 'json> {
     }
 
     fn visit_map<A: MapAccess<'json>>(self, mut members: A) -> Result<(), A::Error> {
-        while let Some(name) = members.next_key::<String>()? {
-            if name == self.name {
+        while let Some(name) = members.next_key::<&RawValue>()? {
+            // A name with a lone surrogate is no `String`.
+            if serde_json::from_str(name.get()).is_ok_and(|name: String| name == self.name) {
                 self.value = Some(members.next_value()?);
             } else {
                 members.next_value::<IgnoredAny>()?;
@@ -131,6 +133,9 @@ mod tests {
             (r#"{"statusCode": 200, "statusCode": 500}"#, Some(500)),
             (r#"{"response": {"httpStatusCode": 500}}"#, Some(500)),
             (r#"{"status": "500"}"#, Some(500)),
+            (r#"{"statusCode": null, "status": 500}"#, Some(500)),
+            (r#"{"\ud800": 1, "statusCode": 500}"#, Some(500)),
+            ("\u{feff}{\"statusCode\":500}", Some(500)),
             (r#"{"a": [NaN, -Infinity], "statusCode": 500}"#, Some(500)),
             (r#"{"statusCode": 200, "status": 500}"#, None),
             (r#"{"body": {"statusCode": 500}}"#, None),
