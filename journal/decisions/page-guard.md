@@ -46,7 +46,7 @@ A model tester then found five more:
 
 | Fault | Now |
 |---|---|
-| A running primary's disk lost every write of an interval, so pages and entries agreed, and an update removed 10 rows from all members. The scans had kept their versions in memory. | A table of 64 MiB in memory has the server's recent entries. A map that is behind it is damage. |
+| A running primary's disk lost every write of an interval, so pages and entries agreed, and an update removed 10 rows from all members. The scans had kept their versions in memory. | A table of 64 MiB in memory has the server's recent entries. A map that is behind it is damage. A restart first dropped that table unchecked, so the agent compares it every 5 s and after each server. |
 | `nextval` changes a page 32 times under one LSN, so a lost write repeated IDs 6 to 10. | A sequence's version includes its count of reserved values. |
 | The background scan restored a lost map's entries without its header. Rule 4 then took them for unsynced, and accepted a zeroed page: 81 of 1,000 rows were lost. | The agent writes no map beside a server. Lost entries restart the member, which reads that file. |
 | A base backup reads a tablespace by its absolute path, unchecked. | The guard resolves the links in `pg_tblspc`. |
@@ -69,7 +69,7 @@ pgbench at scale 10 with 8 clients, on PostgreSQL 15 and four cores of a machine
 | Point reads, 16 MB of buffers | −6, −8, −8% | +25, +24, +27%, or 9 to 11 µs |
 
 Alternating runs were too noisy: the first row ranged from −25% to +412%, the second from −12 to 0%, and the third from −30 to +1%. A prototype with shared mappings measured −3 to +6%.
-Each read now opens, reads and closes its map. Keeping some maps open would save two of those calls, and was not tried.
+The table of recent entries came later, and adds one `pread` of memory. Each read opens, reads and closes its map. Keeping some maps open would save two of those calls, and was not tried.
 
 ## False reports
 

@@ -131,6 +131,15 @@ impl Store {
         (self.locate_segments(&paths).iter()).try_for_each(Segment::check_size)
     }
 
+    /// Fails if any map is behind the recent writes. It reads no page.
+    pub fn check_maps(&self) -> Result<()> {
+        for segment in self.list_all_segments()? {
+            let indexes = 0..segment.count_pages()? + 1;
+            segment.check_entries(indexes.clone(), &vec![0; indexes.len()])?;
+        }
+        Ok(())
+    }
+
     /// Returns the path of the link to the tablespace at `location`.
     pub(crate) fn find_tablespace_link(&self, location: &Path) -> io::Result<Option<String>> {
         let names = list_names(&self.data_directory.join("pg_tblspc"))?;

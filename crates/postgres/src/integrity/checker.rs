@@ -28,6 +28,14 @@ pub(crate) struct UnreadablePage {
     pub(crate) index: usize,
 }
 
+/// What a check of a server covers, besides the size of every file.
+#[derive(Clone, Copy)]
+pub(crate) enum Scope {
+    SizesOnly,
+    NextPages,
+    AllMaps,
+}
+
 /// One read of every page, smallest files first.
 struct Pass {
     /// The last segment is read next, from `next_index`.
@@ -119,10 +127,9 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks the size of every file of a running server and, if `reads_pages`, the next pages. Returns
-    /// whether the server must stop. Only [`Self::check_stopped_server`] then declares the data damaged,
+    /// Returns whether the server must stop. Only [`Self::check_stopped_server`] then declares the data damaged,
     /// because replay may restore the page.
-    pub(crate) async fn find_damage(&self, reads_pages: bool) -> bool {
+    pub(crate) async fn find_damage(&self, scope: Scope) -> bool {
         let cancellation = CancellationToken::new();
         let _cancellation_guard = cancellation.clone().drop_guard();
         let check = move |checker: &Self| {
@@ -133,13 +140,11 @@ impl Checker {
                 tracing::error!("the server runs without the page guard, or its maps were removed");
                 return true;
             }
-            let result = checker
-                .store
-                .check_sizes("")
-                .and_then(|()| match reads_pages {
-                    true => checker.scan_pages(&mut checker.pass.lock()),
-                    false => Ok(()),
-                });
+            let result = checker.store.check_sizes("").and_then(|()| match scope {
+                Scope::AllMaps => checker.store.check_maps(),
+                Scope::NextPages => checker.scan_pages(&mut checker.pass.lock()),
+                Scope::SizesOnly => Ok(()),
+            });
             // Once the server has stopped, the agent may be changing the maps or replacing the data.
             result.is_err_and(|error| {
                 !cancellation.is_cancelled() && report_damage(&checker.store, &error)

@@ -4,6 +4,6 @@ mod checker;
 mod library;
 mod maps;
 
-pub(crate) use checker::{Checker, UnreadablePage};
+pub(crate) use checker::{Checker, Scope, UnreadablePage};
 pub(crate) use library::GuardLibrary;
 pub(crate) use maps::{StagedMaps, find_lost_page, invalidate_maps};

@@ -126,10 +126,7 @@ async fn primary_uses_no_file_that_has_reverted_together_with_its_map() {
     for (row_count, expected_amount) in [(1, "2"), (1000, "1002")] {
         let [primary, ..] = scenario.cluster.wait_until_healthy().await;
         let client = scenario.cluster.connect_member(primary).await;
-        let store = Store::new(scenario.cluster.get_directory(primary).join("data"), true);
-        let segment = store.locate_segment(&scenario.table_path).unwrap();
-        let old_files =
-            [segment.data_path, segment.map_path].map(|path| (fs::read(&path).unwrap(), path));
+        let old_files = read_table_and_map(&scenario, primary);
         let log_offset = scenario.cluster.read_log(primary).len();
         signal_agents(&scenario, Signal::STOP);
         let statement = format!(
@@ -146,6 +143,33 @@ async fn primary_uses_no_file_that_has_reverted_together_with_its_map() {
         wait_for_damage(&scenario, primary, log_offset).await;
         scenario.assert_amount_on_all_members(expected_amount).await;
     }
+}
+
+#[tokio::test]
+async fn shutdown_finds_a_file_that_has_reverted_together_with_its_map() {
+    let (mut scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let old_files = read_table_and_map(&scenario, primary);
+    signal_agents(&scenario, Signal::STOP);
+    client
+        .batch_execute("INSERT INTO balance VALUES (1); CHECKPOINT")
+        .await
+        .unwrap();
+    for (contents, path) in old_files {
+        overwrite_file(&path, &contents);
+    }
+    scenario.cluster.signal_agent(primary, Signal::TERM);
+    signal_agents(&scenario, Signal::CONT);
+    assert!(scenario.cluster.wait_for_exit(primary));
+    scenario.cluster.start_member(primary);
+    scenario.assert_amount_on_all_members("2").await;
+    scenario.assert_damage_is_kept(primary);
+}
+
+fn read_table_and_map(scenario: &Scenario, index: usize) -> [(Vec<u8>, PathBuf); 2] {
+    let store = Store::new(scenario.cluster.get_directory(index).join("data"), true);
+    let segment = store.locate_segment(&scenario.table_path).unwrap();
+    [segment.data_path, segment.map_path].map(|path| (fs::read(&path).unwrap(), path))
 }
 
 async fn wait_for_damage(scenario: &Scenario, index: usize, log_offset: usize) {

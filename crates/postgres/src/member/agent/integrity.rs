@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::election::{Position, ServerState};
 use crate::error::Result;
-use crate::integrity::{Checker, UnreadablePage};
+use crate::integrity::{Checker, Scope, UnreadablePage};
 use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::control_data::{ControlData, read_control_data};
 use crate::member::identity::is_seed;
@@ -19,6 +19,7 @@ use crate::member::timeline::trim_history_files;
 use crate::member::wal_files::WalFiles;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const ROUNDS_PER_MAP_CHECK: u64 = 5;
 const ROUNDS_PER_CONTROL_READ: u64 = 10;
 /// The default of `checkpoint_timeout`.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(300);
@@ -58,6 +59,11 @@ impl Integrity {
         Ok(inspection.damage)
     }
 
+    /// Reports the lost writes of a server that has just stopped, while its recent writes are still known.
+    pub(super) async fn check_final_maps(&self) {
+        self.get_checker().find_damage(Scope::AllMaps).await;
+    }
+
     pub(super) fn get_checker(&self) -> &Checker {
         self.checker.as_ref().expect("the files were checked")
     }
@@ -72,7 +78,10 @@ impl Integrity {
             let run_rounds = async {
                 let mut checker = checker.clone();
                 for round_number in 1_u64.. {
-                    if checker.find_damage(true).await {
+                    let checks_maps = round_number.is_multiple_of(ROUNDS_PER_MAP_CHECK);
+                    if checker.find_damage(Scope::NextPages).await
+                        || (checks_maps && checker.find_damage(Scope::AllMaps).await)
+                    {
                         break;
                     }
                     sleep(ROUND_INTERVAL).await;
@@ -108,7 +117,7 @@ impl Integrity {
         let is_new = state
             .get_position()
             .is_some_and(|position| Some(position) != checked_position);
-        if is_new && self.get_checker().find_damage(false).await {
+        if is_new && self.get_checker().find_damage(Scope::SizesOnly).await {
             *state = ServerState::Unavailable;
         }
         self.checked_position = state.get_position();

@@ -37,6 +37,7 @@ impl Agent<'_> {
                     Duration::ZERO
                 })
                 .await;
+            self.integrity.check_final_maps().await;
             self.postmaster = None;
         }
         let context = self.context;
