@@ -28,11 +28,13 @@ pub(crate) struct UnreadablePage {
     pub(crate) index: usize,
 }
 
-/// What a check of a server covers, besides the size of every file.
+/// What a check of a server covers.
 #[derive(Clone, Copy)]
 pub(crate) enum Scope {
     SizesOnly,
+    /// Also every size.
     NextPages,
+    /// No size, because a short file that replay restores would hide the graver finding.
     AllMaps,
 }
 
@@ -140,11 +142,14 @@ impl Checker {
                 tracing::error!("the server runs without the page guard, or its maps were removed");
                 return true;
             }
-            let result = checker.store.check_sizes("").and_then(|()| match scope {
+            let check_sizes = || checker.store.check_sizes("");
+            let result = match scope {
+                Scope::SizesOnly => check_sizes(),
+                Scope::NextPages => {
+                    check_sizes().and_then(|()| checker.scan_pages(&mut checker.pass.lock()))
+                }
                 Scope::AllMaps => checker.store.check_maps(),
-                Scope::NextPages => checker.scan_pages(&mut checker.pass.lock()),
-                Scope::SizesOnly => Ok(()),
-            });
+            };
             // Once the server has stopped, the agent may be changing the maps or replacing the data.
             result.is_err_and(|error| {
                 !cancellation.is_cancelled() && report_damage(&checker.store, &error)

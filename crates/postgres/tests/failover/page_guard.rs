@@ -158,6 +158,8 @@ async fn shutdown_finds_a_file_that_has_reverted_together_with_its_map() {
     for (contents, path) in old_files {
         overwrite_file(&path, &contents);
     }
+    // A restart repairs this damage, which must not hide the other.
+    truncate_file(format!("{}_vm", scenario.get_table_file(primary).display()).into());
     scenario.cluster.signal_agent(primary, Signal::TERM);
     signal_agents(&scenario, Signal::CONT);
     assert!(scenario.cluster.wait_for_exit(primary));
