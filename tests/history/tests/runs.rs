@@ -156,9 +156,15 @@ fn rolling_restart_rotations_and_rollouts_fail_no_request_at_full_size() {
 #[test]
 fn rolling_upgrade_from_the_released_version_fails_no_request_under_load() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/released");
-    let released_options: [&str; 2] = [
+    let released_options: [&str; 3] = [
         &format!("--program={directory}/clonesafe"),
         &format!("--source-directory={directory}"),
+        // The released function breaks SQL rule 3. This one has the changelog's upgrade step applied.
+        concat!(
+            "--sql-source-directory=",
+            env!("CARGO_MANIFEST_DIR"),
+            "/../.."
+        ),
     ];
     assert_rolling_restart_fails_no_request(
         &[&SHARED_MACHINE_LOAD[..], &released_options].concat(),

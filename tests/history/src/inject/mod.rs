@@ -28,6 +28,7 @@ use crate::check::{check_history, connect_to_database};
 use crate::history::History;
 use crate::record::{LoadOptions, Recorder};
 use crate::timeline::Timeline;
+use crate::workload::Function;
 
 /// Of load without a fault, before the first round and after the last.
 const STEADY_DURATION: Duration = Duration::from_secs(2);
@@ -72,19 +73,36 @@ pub struct RunOptions {
     /// The source tree whose functions and SDK are deployed. It should be that of --program.
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))]
     source_directory: PathBuf,
+    /// Replaces --source-directory for `history-sql`.
+    #[arg(long)]
+    sql_source_directory: Option<PathBuf>,
     #[command(flatten)]
     load: LoadOptions,
 }
 
+impl RunOptions {
+    fn find_function_directory(&self, function: Function) -> PathBuf {
+        let directory = match (function, &self.sql_source_directory) {
+            (Function::Sql, Some(directory)) => directory,
+            _ => &self.source_directory,
+        };
+        directory.join(function.get_directory())
+    }
+}
+
 /// Fails on a violation, on an outage that outlasts its faults, and on a panic of a node.
 pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
-    options.source_directory = std::path::absolute(&options.source_directory)?;
+    for directory in
+        (options.sql_source_directory.iter_mut()).chain([&mut options.source_directory])
+    {
+        *directory = std::path::absolute(&directory)?;
+    }
     if !namespaces::is_in_private_namespaces()? {
         // The build may need the network, which the namespaces lack.
         for function in options.load.list_functions() {
             let mut build = Command::new("cargo");
             build.args(["build", "--release", "--locked", "--target-dir", "target"]);
-            let directory = options.source_directory.join(function.get_directory());
+            let directory = options.find_function_directory(function);
             ensure!(directory.is_dir(), "{} is missing", directory.display());
             run_command(build.current_dir(directory)).await?;
         }

@@ -75,7 +75,7 @@ impl<'a> Operator<'a> {
             "deploy --json --name {} --env RELEASE={release} {options} {traffic_option}",
             function.get_name()
         );
-        let directory = self.options.source_directory.join(function.get_directory());
+        let directory = self.options.find_function_directory(function);
         let output = (self
             .cluster
             .run_gateway_command(&arguments, Some(&directory)))
