@@ -75,3 +75,5 @@ The table of recent entries came later, and adds one `pread` of memory. Each rea
 
 Three members on ext4 loop devices ran pgbench, DDL, checkpoints and base backups. A power loss synced a random subset of the data files and maps, and then shut the filesystem down without
 flushing its journal. 77 such losses and 12 kills on PostgreSQL 15 and 18, with 9 rewinds, gave no report. The guard's tests pass on versions 15 to 19.
+
+On a saturated disk, the serial syncs of an empty database's first maps took 22 s, as long as `initdb`, and three tests timed out. They now run on 16 threads.

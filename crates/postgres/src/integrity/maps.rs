@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::thread;
 
 use clonesafe_page_guard::{
     GuardError, MAP_DIRECTORY, Segment, Store, VALIDITY_MARKER, skip_missing,
@@ -23,6 +24,9 @@ const KERNEL_BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
 const STAGED_MAP_DIRECTORY: &str = "page-maps.incomplete";
 /// The page versions of release 0.2.0, which would be stale after a return to it.
 const OBSOLETE_RECORD_FILE: &str = "global/pgsql_tmp_clonesafe_file_sizes";
+
+/// Each file that is read is also synced, and concurrent syncs share one flush of the disk.
+const THREAD_COUNT: usize = 16;
 
 /// What the maps of a stopped server show.
 #[derive(Default)]
@@ -110,21 +114,34 @@ pub(super) fn recover_maps(
     if reported_path.trim_end() == MAP_DIRECTORY {
         inspection.damage = Some("the disk has lost writes to the page maps".to_owned());
     }
-    for segment in (store.list_all_segments()).with_path("list", &store.data_directory)? {
-        if cancellation.is_cancelled() {
-            return Ok(inspection);
+    let recover_segments = |segments: &[Segment]| {
+        let mut results = Vec::new();
+        for segment in segments.iter().take_while(|_| !cancellation.is_cancelled()) {
+            if segment.is_unlogged() {
+                remove_path(&segment.map_path)?;
+                continue;
+            }
+            let reads_pages = reads_all_pages || segment.path == reported_path.trim_end();
+            results.push((segment.clone(), segment.recover_map(redo_lsn, reads_pages)));
+            if segment.map_path.exists() {
+                account.take_ownership(&segment.map_path)?;
+            }
         }
-        if segment.is_unlogged() {
-            remove_path(&segment.map_path)?;
-            continue;
-        }
-        let result = segment.recover_map(
-            redo_lsn,
-            reads_all_pages || segment.path == reported_path.trim_end(),
-        );
-        if segment.map_path.exists() {
-            account.take_ownership(&segment.map_path)?;
-        }
+        Result::Ok(results)
+    };
+    let segments = (store.list_all_segments()).with_path("list", &store.data_directory)?;
+    let results: Result<Vec<_>> = thread::scope(|scope| {
+        let chunks = segments.chunks(segments.len() / THREAD_COUNT + 1);
+        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| recover_segments(chunk))));
+        let results = threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a check does not panic"));
+        results.collect()
+    });
+    if cancellation.is_cancelled() {
+        return Ok(inspection);
+    }
+    for (segment, result) in results?.into_iter().flatten() {
         match result {
             Ok(lsn) => (inspection.page_lsns).extend(lsn.map(|lsn| (segment.path, lsn))),
             Err(error) => inspection.damage = inspection.damage.or(repair_damage(&segment, error)?),
