@@ -96,7 +96,8 @@ pub struct Status {
     /// Whether unused files have pages that are newer than the WAL, so that no other WAL may follow it.
     #[serde(default)]
     pub(crate) has_orphaned_pages: bool,
-    /// Whether the server has not shown that it has replayed up to its position, and so can be copied.
+    /// Whether the server answers no query, or has not replayed up to its position. It can vote, but
+    /// cannot be copied.
     #[serde(default)]
     pub(crate) is_replaying: bool,
 }

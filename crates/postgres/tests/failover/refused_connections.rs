@@ -163,16 +163,21 @@ async fn members_restart_with_fewer_worker_processes() {
     assert_eq!(read_primarys_limit(&cluster).await, "4");
 }
 
+/// Waits until `standby_count` standbys have replayed the WAL of the open transaction of `client`.
+pub async fn wait_for_replay(client: &Client, standby_count: usize) {
+    let lsn = query_text(client, "SELECT pg_switch_wal()::text").await;
+    let query =
+        format!("SELECT count(*)::text FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'");
+    let is_replayed = async || query_text(client, &query).await == standby_count.to_string();
+    POLLER.wait_until("the replay", is_replayed).await;
+}
+
 /// `VACUUM FULL` takes this lock. Only further WAL or a promotion releases it on a standby. The agents
 /// must be stopped, and those of the standbys continue afterwards.
 async fn kill_primary_with_catalog_lock(cluster: &mut Cluster, primary: usize) {
     let client = cluster.connect_member(primary).await;
     client.batch_execute("BEGIN; LOCK pg_authid").await.unwrap();
-    let lsn = query_text(&client, "SELECT pg_switch_wal()::text").await;
-    let query =
-        format!("SELECT count(*)::text FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'");
-    let is_replayed = async || query_text(&client, &query).await == "2";
-    POLLER.wait_until("the lock's replay", is_replayed).await;
+    wait_for_replay(&client, 2).await;
     cluster.kill_member(primary);
     for offset in 1..MEMBER_COUNT {
         cluster.signal_agent((primary + offset) % MEMBER_COUNT, Signal::CONT);
@@ -209,5 +214,30 @@ async fn standby_that_does_not_tell_its_flushed_lsn_votes_only_among_all_three()
         "a vote had no bound"
     );
     cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+}
+
+/// The commit keeps its lock until a standby acknowledges it, and that lock blocks the standbys' logins.
+#[tokio::test]
+async fn primary_whose_commit_holds_a_catalog_lock_restarts_for_a_standby_with_that_lock() {
+    let (mut cluster, writer, [primary, locked, restarted]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    let query = format!(
+        "SELECT pid::text FROM pg_stat_replication WHERE application_name = 'member_{locked}'"
+    );
+    let sender_pid = query_text(&client, &query).await;
+    cluster.kill_member(restarted);
+    client
+        .batch_execute("BEGIN; CREATE TABLE unreplicated (); LOCK pg_authid")
+        .await
+        .unwrap();
+    wait_for_replay(&client, 1).await;
+    let statement = format!("SELECT pg_terminate_backend({sender_pid}, 60000)");
+    client.batch_execute(&statement).await.unwrap();
+    tokio::spawn(async move { client.batch_execute("COMMIT").await });
+    cluster
+        .wait_for_reason(locked, "accepts no connection")
+        .await;
+    cluster.start_member(restarted);
     writer.assert_recovery(&cluster).await;
 }

@@ -10,6 +10,7 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
 use crate::damaged_files::{invert_byte, locate_lsn, query_text};
+use crate::refused_connections::wait_for_replay;
 use crate::writer::{Writer, start_writing};
 
 /// Returns the file and the offset of the transaction ID in a new record of the member `index`, on a
@@ -52,18 +53,11 @@ async fn damage_replayed_record(fault_names: &'static str) -> i64 {
     writer.wait_for_writes().await;
     let (path, offset) = write_record(&cluster, primary, damaged).await;
     writer.wait_for_writes().await;
-    let wait_for_replay = async |standby_count: &str| {
-        let lsn = query_text(&client, "SELECT pg_switch_wal()::text").await;
-        let query =
-            format!("SELECT count(*)::text FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'");
-        let is_replayed = async || query_text(&client, &query).await == standby_count;
-        POLLER.wait_until("the replay", is_replayed).await;
-    };
-    wait_for_replay("2").await;
+    wait_for_replay(&client, 2).await;
     cluster.isolate_standby(behind, primary).await;
     writer.wait_for_writes().await;
     client.batch_execute("BEGIN; LOCK pg_authid").await.unwrap();
-    wait_for_replay("1").await;
+    wait_for_replay(&client, 1).await;
     cluster.kill_member(primary);
     invert_byte(path, offset);
     cluster.signal_agent(damaged, Signal::CONT);

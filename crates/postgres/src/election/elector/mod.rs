@@ -149,6 +149,7 @@ impl Elector {
         self.wal_end = None;
         self.retained_wal = None;
         self.status.has_unreadable_page = false;
+        self.status.is_replaying = false;
     }
 
     /// Records that this incarnation's data was rewound to, or copied from, the primary `source`.
@@ -299,6 +300,7 @@ impl Elector {
                     is_seed: server.is_seed() && server.is_replay_complete(),
                 }),
         };
-        self.status.is_replaying = server.get_position().is_some() && !server.is_replay_complete();
+        self.status.is_replaying = matches!(server, ServerState::Recovering { .. })
+            || (server.get_position().is_some() && !server.is_replay_complete());
     }
 }

@@ -52,7 +52,9 @@ impl Elector {
 
     /// Returns whether both peers have given up on this leader, and could elect one with its vote.
     pub(super) fn is_blocking_election(&self, peers: &[&Status]) -> bool {
-        let is_waiting = |peer: &&Status| peer.suspects_leader && peer.role != Role::Unavailable;
+        let is_waiting = |peer: &&Status| {
+            peer.suspects_leader && (peer.role != Role::Unavailable || peer.is_replaying)
+        };
         let members: Vec<&Status> = (peers.iter().copied().filter(is_waiting))
             .chain([&self.status])
             .collect();

@@ -41,7 +41,7 @@ pub(super) enum Problem {
     UnknownFlushedLsn,
     /// The valid WAL ends before a record that the data's predecessor had.
     IncompleteRepair,
-    /// Recovery stays at one segment, and the server has accepted no connection.
+    /// Recovery stays at one segment, and the server answers no query.
     StalledRecovery,
 }
 
@@ -221,9 +221,6 @@ impl<'a> Probe<'a> {
 
     /// Returns the state of a standby that answers no query.
     fn describe_recovery(&mut self, position: Option<Position>) -> ServerState {
-        if self.has_connected && position.is_none() {
-            return ServerState::Unavailable;
-        }
         // Incomplete data can be discarded, so an error must not count as evidence.
         let marker_path = self.context.get_path(DATA_DIRECTORY).join(REPAIR_MARKER);
         let is_repair = !matches!(marker_path.try_exists(), Ok(false));
