@@ -10,6 +10,6 @@ dismissed because both the old and the new primary have those records. That argu
 ## Fix
 
 The position is the longest WAL over the newest timeline and each of its ancestors. A start removes the timelines that this WAL does not need, unless other evidence shows that WAL
-is lost. A winner that has fetched a later history first restarts: its server would read the partial file, and name that timeline as its parent.
+is lost, or one of them has records beyond its fork. That is damage. A winner that has fetched a later history first restarts: its server would read the partial file, and name that timeline as its parent.
 
 Completing the file from the previous timeline's was rejected, because the parent would still be wrong. The test is `partial_first_segment_of_a_timeline_hides_no_commit`.

@@ -48,7 +48,8 @@ The reader first took the end of a continued record for the start of the next. A
 the reader saw no further WAL. The property test found that with its fifteenth seed.
 
 It also took the timeline from page headers, which no checksum covers. With one flipped bit there, a member that was behind won the election, and an independent test lost 195 rows.
-A page now counts only if the history allows its timeline. PostgreSQL 15 does not stop at such a page but skips records, 63 in that test, so the preloaded library makes the page invalid for it too.
+Checking pages against the history's fork LSNs was worse: no checksum covers those either, and a promotion spreads a wrong one to all members. The timeline now comes only from records or the server's memory.
+PostgreSQL 15 does not stop at such a page but skips records, 63 in that test, so the preloaded library makes the page invalid for it too.
 
 A commit that holds a lock on `pg_authid` waits for a standby that cannot log in. Such a primary restarts if both peers can vote, but a standby with that lock looked as if it could not, so
 commits stopped for good beside a restarted third member. Its status now says that it can.

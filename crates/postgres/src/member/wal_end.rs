@@ -8,7 +8,7 @@ use super::context::Context;
 use super::control_data::ControlData;
 use super::flush_record::read_flushed_lsn;
 use super::page_lsns::read_page_lsns;
-use super::timeline::{format_lsn, list_replayed_timelines};
+use super::timeline::{format_lsn, list_replayed_timelines, read_history};
 use super::wal_files::{PAGE_BYTES, WalFiles};
 use super::wal_reader::WalReader;
 use crate::election::{Position, WalEnd};
@@ -21,7 +21,7 @@ pub(super) struct ReplayEnd {
     pub(super) file_timeline: u32,
 }
 
-/// `replayed_lsn` is a lower bound for the replay of a running server, or 0. No WAL receiver may be
+/// `replayed` is a lower bound for the replay of a running server. No WAL receiver may be
 /// running, and the data must not be a backup.
 ///
 /// A new timeline is streamed from the start of the segment in which it forks. Until that file is
@@ -29,11 +29,12 @@ pub(super) struct ReplayEnd {
 pub(super) async fn find_replay_end(
     context: &Context,
     control_data: ControlData,
-    replayed_lsn: u64,
+    replayed: Option<WalEnd>,
 ) -> Result<ReplayEnd> {
     let wal_files = WalFiles::new(context, &control_data);
     let timeline = control_data.checkpoint_timeline;
     let timelines = list_replayed_timelines(context, &wal_files, timeline)?;
+    let (timeline, replayed_lsn) = replayed.map_or((timeline, 0), |end| (end.timeline, end.lsn));
     let find_end = move |files: &WalFiles| {
         let mut ends = Vec::new();
         for (index, &(file_timeline, _)) in timelines.iter().enumerate() {
@@ -41,7 +42,7 @@ pub(super) async fn find_replay_end(
             let lsn = find_start(&mut reader, control_data.redo_lsn, replayed_lsn)?;
             let end = reader.find_end(WalEnd { timeline, lsn })?;
             ends.push(ReplayEnd { end, file_timeline });
-            if end.timeline == file_timeline || is_injected("keep_unreached_timeline") {
+            if end.timeline >= file_timeline || is_injected("keep_unreached_timeline") {
                 break;
             }
         }
@@ -134,6 +135,36 @@ pub(super) async fn find_wal_end(context: &Context, wal_files: &WalFiles) -> Opt
 /// Returns the end of the valid records in the newest segments, whatever gaps precede them.
 pub(super) async fn find_last_record(wal_files: &WalFiles) -> Option<WalEnd> {
     let (timeline, lsns) = wal_files.list_written_segments().await.ok()?.pop_last()?;
+    let lsn = read_last_segments(wal_files, timeline, &lsns).await?.lsn;
+    Some(WalEnd { timeline, lsn })
+}
+
+/// Describes a timeline that the member has received beyond its fork, and that replay would not reach.
+pub(super) async fn describe_unreachable_timeline(
+    context: &Context,
+    wal_files: &WalFiles,
+    end: WalEnd,
+) -> Result<Option<String>> {
+    let later_timelines = wal_files
+        .list_written_segments()
+        .await?
+        .split_off(&(end.timeline + 1));
+    for (timeline, lsns) in later_timelines {
+        let last_end = read_last_segments(wal_files, timeline, &lsns).await;
+        // The agent copies a fork's segments before the server fetches the history.
+        if (lsns.len() > 1 || last_end.is_some_and(|end| end.timeline == timeline))
+            && read_history(context, timeline)?.is_some()
+        {
+            return Ok(Some(format!(
+                "the WAL has a gap before timeline {timeline}"
+            )));
+        }
+    }
+    Ok(None)
+}
+
+/// Reads the last of the segments at `lsns`. The result's timeline is 0 unless a record begins one.
+async fn read_last_segments(wal_files: &WalFiles, timeline: u32, lsns: &[u64]) -> Option<WalEnd> {
     let last_lsn = *lsns.iter().max()?;
     // The last complete record can start in the segment before the last one.
     let previous_lsn = last_lsn.checked_sub(wal_files.segment_bytes);
@@ -143,11 +174,10 @@ pub(super) async fn find_last_record(wal_files: &WalFiles) -> Option<WalEnd> {
         let mut reader = WalReader::new(files, &timelines);
         for page_number in first_lsn / PAGE_BYTES..(last_lsn + files.segment_bytes) / PAGE_BYTES {
             if let Some(lsn) = reader.find_first_record(page_number * PAGE_BYTES)? {
-                return Ok(Some(reader.find_end(WalEnd { timeline, lsn })?.lsn));
+                return reader.find_end(WalEnd { timeline: 0, lsn }).map(Some);
             }
         }
         Ok(None)
     };
-    let lsn = wal_files.read_files(find_end).await.ok()??;
-    Some(WalEnd { timeline, lsn })
+    wal_files.read_files(find_end).await.ok()?
 }

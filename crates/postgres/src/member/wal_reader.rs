@@ -32,8 +32,8 @@ pub(super) struct WalReader<'a> {
     files: &'a WalFiles,
     /// The timelines whose files may be read, newest first, each with the LSN at which it begins.
     timelines: &'a [(u32, u64)],
-    /// The open segment's number and file.
-    segment: Option<(u64, File)>,
+    /// The open segment's number, timeline and file.
+    segment: Option<(u64, u32, File)>,
     /// The `xlp_magic` of the first valid page. Each major version has its own.
     magic: Option<[u8; 2]>,
     page: Vec<u8>,
@@ -69,7 +69,8 @@ impl<'a> WalReader<'a> {
     }
 
     /// Returns the end and the timeline of the last of the consecutive valid records from `start`, or
-    /// `start` if there is none. Their files are synced.
+    /// `start` if there is none. Their files are synced. Only a record changes the timeline, because no
+    /// checksum covers a page's header.
     ///
     /// A record must have been written at `start`. A recycled segment has old records with valid
     /// checksums, which only their links to the preceding ones give away.
@@ -81,7 +82,7 @@ impl<'a> WalReader<'a> {
                 break;
             }
             page_timeline = u32::from_ne_bytes(get_field(&self.page, PAGE_TIMELINE_OFFSET));
-            (end.timeline, end.lsn) = (end.timeline.max(page_timeline), end_lsn);
+            end.lsn = end_lsn;
             let [info, resource_manager] = get_field(&self.record, RECORD_TYPE_OFFSET);
             let record_type = [info & 0xf0, resource_manager];
             if record_type == SWITCH_RECORD_TYPE {
@@ -143,9 +144,9 @@ impl<'a> WalReader<'a> {
         let segment_bytes = self.files.segment_bytes;
         let number = page_lsn / segment_bytes;
         if self.segment.as_ref().is_none_or(|entry| entry.0 != number) {
-            self.segment = self.open_segment(number)?.map(|file| (number, file));
+            self.segment = self.open_segment(number)?;
         }
-        let Some((_, file)) = &self.segment else {
+        let Some((_, file_timeline, file)) = &self.segment else {
             return Ok(None);
         };
         match file.read_exact_at(&mut self.page, page_lsn % segment_bytes) {
@@ -156,9 +157,8 @@ impl<'a> WalReader<'a> {
         let timeline = get_number(PAGE_TIMELINE_OFFSET);
         let flags = u16::from_ne_bytes(get_field(&self.page, PAGE_FLAGS_OFFSET));
         let magic = get_field(&self.page, 0);
-        // No checksum covers the header, and a higher timeline would win any election.
         let is_valid = u64::from_ne_bytes(get_field(&self.page, PAGE_ADDRESS_OFFSET)) == page_lsn
-            && (min_timeline..=self.find_timeline(page_lsn)).contains(&timeline)
+            && (min_timeline..=*file_timeline).contains(&timeline)
             && flags <= ALL_FLAGS
             && (flags & LONG_HEADER_FLAG != 0) == page_lsn.is_multiple_of(segment_bytes)
             && *self.magic.get_or_insert(magic) == magic;
@@ -168,17 +168,8 @@ impl<'a> WalReader<'a> {
         }))
     }
 
-    /// Returns the newest timeline that has begun at `lsn`.
-    fn find_timeline(&self, lsn: u64) -> u32 {
-        let entry = self
-            .timelines
-            .iter()
-            .find(|(_, begin_lsn)| *begin_lsn <= lsn);
-        entry.map_or(0, |entry| entry.0)
-    }
-
     /// Like the server, takes the newest timeline that has begun by that segment and has its file.
-    fn open_segment(&self, number: u64) -> io::Result<Option<File>> {
+    fn open_segment(&self, number: u64) -> io::Result<Option<(u64, u32, File)>> {
         let segment_bytes = self.files.segment_bytes;
         let timelines = self.timelines.iter();
         for (timeline, _) in timelines.filter(|(_, begin_lsn)| begin_lsn / segment_bytes <= number)
@@ -187,7 +178,7 @@ impl<'a> WalReader<'a> {
             match File::open(self.files.get_path(&name)) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound => {}
                 Err(cause) => return Err(cause),
-                Ok(file) => return file.sync_data().map(|()| Some(file)),
+                Ok(file) => return file.sync_data().map(|()| Some((number, *timeline, file))),
             }
         }
         Ok(None)

@@ -230,3 +230,31 @@ async fn page_with_a_corrupt_timeline_wins_no_election_and_hides_no_record_from_
         "replay skipped a record: {log}"
     );
 }
+
+/// Each promotion copies its member's history, so one corrupt disk can give all three a wrong fork LSN.
+#[tokio::test]
+async fn wrong_fork_lsn_in_the_history_loses_no_timeline() {
+    let (mut cluster, writer, [former, first, second]) = start_writing("").await;
+    // The last checkpoints stay on the previous timeline.
+    for index in [first, second] {
+        cluster.signal_child(index, "checkpointer", Signal::STOP);
+    }
+    cluster.kill_member(former);
+    writer.wait_for_writes().await;
+    writer.wait_for_writes().await;
+    let get_term = |statuses: &Statuses| Some(statuses[first].as_ref()?.term);
+    let term = cluster.wait_for_statuses("the term", get_term).await;
+    cluster.kill_all_members();
+    for index in [first, second] {
+        let path = cluster
+            .get_directory(index)
+            .join(format!("data/pg_wal/{term:08X}.history"));
+        let mut history = fs::read_to_string(&path).unwrap();
+        let lsn_end = history.rfind('\t').unwrap();
+        history.replace_range(lsn_end - 5..lsn_end, "FFFF8");
+        fs::write(path, history).unwrap();
+        cluster.start_member(index);
+    }
+    cluster.replace_disk(former);
+    assert_eq!(writer.count_lost_rows(&cluster).await, 0);
+}

@@ -12,11 +12,14 @@ use crate::files::{remove_path, write_private_file};
 use crate::member::context::{DATA_MARKER, SEED_MARKER};
 use crate::member::control_data::{ControlData, read_control_data};
 use crate::member::identity::{
-    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, read_database_id, start_history,
+    CONTROL_FILE, Contents, inspect_contents, is_consent_pending, is_seed, read_database_id,
+    start_history,
 };
 use crate::member::promotion::remove_early_fork;
 use crate::member::retained_wal::find_retained_wal;
-use crate::member::wal_end::{ReplayEnd, describe_lost_wal, find_replay_end, find_wal_end};
+use crate::member::wal_end::{
+    ReplayEnd, describe_lost_wal, describe_unreachable_timeline, find_replay_end, find_wal_end,
+};
 use crate::member::wal_files::WalFiles;
 
 /// How long a member whose server fails postpones the next start for an election that it can join.
@@ -100,8 +103,11 @@ impl Agent<'_> {
         let (mut replay_end, mut wal_damage) = (None, None);
         if !wal_files.is_backup(&control_data) {
             let ReplayEnd { end, file_timeline } =
-                find_replay_end(context, control_data, 0).await?;
+                find_replay_end(context, control_data, None).await?;
             (replay_end, wal_damage) = (Some(end), describe_lost_wal(context, &control_data, end)?);
+            if wal_damage.is_none() && !is_seed(&context.get_path("")) {
+                wal_damage = describe_unreachable_timeline(context, wal_files, end).await?;
+            }
             if wal_damage.is_none() {
                 wal_files.remove_later_timelines(file_timeline)?;
             }

@@ -98,7 +98,11 @@ impl Probe<'_> {
                 .then_some(Problem::UnknownFlushedLsn);
             return Ok(None);
         }
-        let end = find_replay_end(self.context, control_data, self.replayed_lsn)
+        let replayed = flushed_end.map(|end| WalEnd {
+            lsn: self.replayed_lsn,
+            ..end
+        });
+        let end = find_replay_end(self.context, control_data, replayed)
             .await?
             .end;
         // A restartpoint may have removed segments before they were read.
@@ -106,7 +110,10 @@ impl Probe<'_> {
             return Ok(None);
         }
         let position = extend_to_flushed_lsn(&self.wal_files, end, flushed_end)?;
-        if position.is_none() || describe_lost_wal(self.context, &control_data, end)?.is_some() {
+        if position.is_none()
+            || end.lsn < self.replayed_lsn
+            || describe_lost_wal(self.context, &control_data, end)?.is_some()
+        {
             self.problem = Some(Problem::UnreadableWal);
             return Ok(None);
         }

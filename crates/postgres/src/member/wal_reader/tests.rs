@@ -124,7 +124,10 @@ fn check_with_seeds(check: fn(&mut fastrand::Rng, Wal, Wal, &WalFiles)) {
 }
 
 fn read_end(files: &WalFiles, timelines: &[(u32, u64)], lsn: u64) -> WalEnd {
-    let start = WalEnd { timeline: 1, lsn };
+    let start = WalEnd {
+        timeline: TIMELINE,
+        lsn,
+    };
     WalReader::new(files, timelines).find_end(start).unwrap()
 }
 
