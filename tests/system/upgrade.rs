@@ -331,7 +331,7 @@ async fn check_first_release_upgrade(up_arguments: &[&str]) {
     join_all(deployments.map(|item| item.deploy_version(&scenario))).await;
     scenario.commit_requests("released", &deployments).await;
 
-    scenario.cluster.allow_error("deploy");
+    scenario.cluster.allow_error("refused an image");
     scenario.restart_and_verify(Binary::Current).await;
     let deployments = deployments.map(|item| Deployment::new(item.directory, 2, &[]));
     join_all(deployments.map(|item| item.deploy_version(&scenario))).await;
