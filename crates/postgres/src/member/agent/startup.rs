@@ -117,7 +117,8 @@ impl Agent<'_> {
             .check_stopped_server(context, control_data)
             .await?;
         // A copy's maps describe what the source sent, so another copy does help.
-        self.has_new_data &= page_damage.is_none();
+        // So it does for rewound data that lacks WAL.
+        self.has_new_data &= page_damage.is_none() && wal_damage.is_none();
         if let Some(description) = page_damage.or(wal_damage) {
             self.condition = DataCondition::Damaged(description);
         }
