@@ -77,3 +77,5 @@ Three members on ext4 loop devices ran pgbench, DDL, checkpoints and base backup
 flushing its journal. 77 such losses and 12 kills on PostgreSQL 15 and 18, with 9 rewinds, gave no report. The guard's tests pass on versions 15 to 19.
 
 On a saturated disk, the serial syncs of an empty database's first maps took 22 s, as long as `initdb`, and three tests timed out. They now run on 16 threads.
+
+One false report came from the check of WAL page headers. It kept the number of a closed descriptor, and cleared two bytes of a commit log page that was read through it. `close` now forgets that number.

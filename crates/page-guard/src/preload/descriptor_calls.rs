@@ -5,7 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::{ptr, slice};
 
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
-use super::wal::{check_page_timeline, skip_protected_bytes};
+use super::wal::{check_page_timeline, forget_descriptor, skip_protected_bytes};
 use super::{EIO, check_result, run_guarded};
 use crate::error::Result;
 use crate::map::Map;
@@ -22,6 +22,7 @@ pub struct Buffer {
 
 replace_function!([close](number: c_int) -> c_int, |original| {
     set_descriptor(number, None);
+    forget_descriptor(number);
     original(number)
 });
 

@@ -27,11 +27,16 @@ thread_local! {
     static PROTECTED_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Takes the result `number` of opening `path`, and returns it, or -1 after an I/O error.
-pub(super) unsafe fn register_file(path: *const c_char, number: c_int) -> c_int {
+/// Must precede the reuse of the descriptor `number`, whose next file would otherwise count as WAL.
+pub(super) fn forget_descriptor(number: c_int) {
     if OPEN_SEGMENT.get().0 == number {
         OPEN_SEGMENT.set((-1, 0));
     }
+}
+
+/// Takes the result `number` of opening `path`, and returns it, or -1 after an I/O error.
+pub(super) unsafe fn register_file(path: *const c_char, number: c_int) -> c_int {
+    forget_descriptor(number);
     // SAFETY: The caller passes a C string.
     let path = unsafe { make_path_relative(path) };
     let name = path

@@ -452,6 +452,19 @@ async fn maps_are_built_again_after_a_server_without_the_guard() {
     assert_zeroed_page_is_found(scenario, primary).await;
 }
 
+#[tokio::test]
+async fn file_that_reuses_the_descriptor_of_a_wal_segment_is_no_damage() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    let client = scenario.cluster.connect_member(primary).await;
+    let query = "SELECT pg_get_wal_record_info(checkpoint_lsn), pg_read_binary_file('pg_xact/0000', 0, 8192)
+        FROM pg_control_checkpoint()";
+    // The second query opens no catalog between its two files.
+    for statement in ["CREATE EXTENSION pg_walinspect", query, query] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    assert_no_damage(&scenario.cluster);
+}
+
 /// Each statement writes, shortens, copies or removes files in its own way.
 const STATEMENTS: [&str; 22] = [
     "CREATE TABLE churn AS SELECT id, ARRAY[id] AS list, point(id, id) FROM generate_series(1, 20000) AS id",
