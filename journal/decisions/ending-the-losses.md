@@ -5,7 +5,7 @@ Each earlier fix searched for damage, and left a narrower case. These were repla
 
 | Known issue | Outcome | Decision |
 |---|---|---|
-| A primary overwrites a lost page | Fixed | [Page guard](page-guard.md) |
+| A primary overwrites a lost page | Fixed. Open if the disk also loses the map, and for unlogged tables | [Page guard](page-guard.md) |
 | A restore from an archive ends early; an unchecked base backup; a stopped copy with a gap | Refused | [Restore command](restore-command.md) |
 | A migration's undo section | Refused | [Effects](migration-data-loss.md) |
 | A trial host with a live identity file | Refused. Boundary: a disk image | [Restore command](restore-command.md) |
@@ -20,8 +20,11 @@ Each earlier fix searched for damage, and left a narrower case. These were repla
 | Triggers that read another connection's rows | Fixed | [One session](sql-single-session.md) |
 | Shared `now()` and `txid_current()` | Boundary | [One session](sql-single-session.md) |
 | Interrupted `MADV_DONTNEED` | Fixed; images of 0.1.0 are refused | [Discards](../bugs/15-dirty-zeroed-allocations.md) |
-| Outbound bytes after a worker's end | Fixed | [Outbound delivery](outbound-delivery.md) |
+| Outbound bytes after a worker's end | Fixed. Open for a destination that refuses the connection | [Outbound delivery](outbound-delivery.md) |
 | Erasure before a claim of the store | Fixed | [Restore command](restore-command.md) |
+
+A model tester of the election found three more losses that 0.2.0 has too. They are fixed: [a partial first segment](../bugs/partial-first-segment.md),
+[corruption that was streamed again](../bugs/restreamed-corruption.md) and [a reused term](../bugs/reused-term.md).
 
 ## Cost
 
