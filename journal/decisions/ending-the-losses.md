@@ -41,3 +41,24 @@ had all of these changes, but not the fixes of their testers' finds.
 | Warm commits/s, closed loop | 12,536, 13,531, 14,947 | 15,388, 6,256, 11,256 |
 
 The two runs with little steal lie on both sides of the old range, so they show neither a gain nor a cost. Skipping the marker's sync for a lookup miss was expected to save 1 ms.
+
+With the testers' fixes too:
+
+| Measure | 0.2.0 | With all changes |
+|---|---|---|
+| Steal in each run, s | 2, 2, 10 | 6, 20, 3 |
+| Burst of 5,000: client p99, ms | 763, 574, 648 | 583, 907, 743 |
+| Its `resume` p99, ms | 587, 360, 499 | 431, 720, 585 |
+| Idle cold request p50, ms | 13.2, 12.2, 14.2 | 14.0, 14.2, 14.1 |
+| Warm commits/s, closed loop | 13,044, 15,012, 12,542 | 10,178, 11,936, 11,143 |
+
+The commit rate is 15% lower, and outside the old range. It has not been profiled. The suspects are the page guard, which cost pgbench 2 to 8% before it tracked
+recent writes, and the single thread for marker syncs: a commit can now wait for a running sync and then for its own, while it holds its batch's permit.
+
+## Left to try
+
+- A page that is lost together with its map or the maps' marker: treat lost map entries as damage, and tell a lost marker from a run without the guard by `pg_control`.
+- Unlogged tables, whose pages have no LSN: give an initialized page a minimum version.
+- A damaged `pg_filenode.map` or `PG_VERSION`: verify both in each round.
+
+None of these has an expected-failure test yet.
