@@ -1,11 +1,13 @@
 //! A cluster under `clonesafe up`, in a temporary directory.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Mutex;
 
+use clonesafe_transport::ReservedPort;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -101,6 +103,7 @@ impl ClusterBuilder {
                 .unwrap(),
             options: self,
             supervisor: None,
+            reserved_ports: Vec::new(),
             clients: Vec::new(),
             database_url: String::new(),
             allowed_errors: Mutex::default(),
@@ -114,6 +117,8 @@ pub struct Cluster {
     directory: TempDir,
     options: ClusterBuilder,
     supervisor: Option<Child>,
+    /// Keeps other tests from taking the ports while the cluster is stopped.
+    reserved_ports: Vec<ReservedPort>,
     /// One for each gateway.
     pub clients: Vec<Client>,
     pub database_url: String,
@@ -175,7 +180,14 @@ impl Cluster {
     /// Sends SIGTERM to `clonesafe up` and waits. Returns whether it exited with code 0.
     pub fn stop_nodes(&mut self) -> bool {
         let supervisor = self.supervisor.take();
-        supervisor.is_some_and(|mut child| stop_child(&mut child))
+        let is_success = supervisor.is_some_and(|mut child| stop_child(&mut child));
+        let json = fs::read(self.get_data_directory().join("ports.json")).unwrap_or_default();
+        let ports: BTreeMap<String, u16> = serde_json::from_slice(&json).unwrap_or_default();
+        self.reserved_ports = ports
+            .into_values()
+            .flat_map(ReservedPort::reserve)
+            .collect();
+        is_success
     }
 
     pub fn create_up_command(&self) -> Command {
