@@ -37,6 +37,7 @@ const SCRIPTS: [&str; 28] = [
     include_str!("../migrations/26_restored_sequences.sql"),
     include_str!("../migrations/27_callers.sql"),
     include_str!("../migrations/28_sql_sessions.sql"),
+    include_str!("../migrations/29_takeovers.sql"),
 ];
 
 /// Applied only together with the last script, so a node never replaces a later release's definition.

@@ -1,0 +1,1 @@
+-- Reserved ranges of generations, and takeovers of slots.
