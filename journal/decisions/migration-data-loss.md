@@ -13,6 +13,8 @@ before anything runs, and also where a section only undoes its own file.
   A table has rows if both say so, or by its size where the role cannot read it whole.
 - The model tester destroyed rows in tables that the role may change but does not own, and truncated a table that got its first row while the script ran.
   Both are refused now, and so is a dropped sequence. A row that moves between partitions counts as deleted, and needs the comment.
+- `TRUNCATE t; ALTER TABLE t ADD ...` on a table that was empty at the start looks like a rewrite, and deleted a row that was committed meanwhile. Locking every empty table
+  first would block inserts into unrelated ones for the whole migration. So the script is rolled back, and runs again with only the rewritten ones locked.
 - Deferred triggers run before the comparison.
 
 **Boundary.** An `UPDATE`, a type change that rounds, and a table that is truncated and filled again, cannot be told from a conversion.

@@ -21,7 +21,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Invocations queue behind a statement that waits for a table's lock, so that wait is short. It
 /// also ends before the server would choose an invocation as the victim of a deadlock.
-const MIGRATION_OPTIONS: &str = "-c lock_timeout=500ms -c statement_timeout=0";
+const MIGRATION_OPTIONS: &str = "-c lock_timeout=500ms -c statement_timeout=0 -c default_transaction_isolation=read\\ committed";
 
 /// The lock excludes a concurrent creation, which `IF NOT EXISTS` does not see.
 const HISTORY_SQL: &str = "

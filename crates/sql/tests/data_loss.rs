@@ -157,3 +157,30 @@ async fn comment_allows_the_loss_and_is_no_change_of_an_applied_migration() {
     assert_eq!(runner.count_payments().await, 1);
     assert_eq!(runner.apply_script(script).await, Ok(0));
 }
+
+#[tokio::test]
+async fn first_row_that_is_committed_during_a_migration_is_not_truncated() {
+    let runner = Runner::start_database().await;
+    runner.apply_script("SELECT 1 / 0").await.unwrap_err();
+    let count_rows = async |sql| {
+        let rows = runner
+            .database
+            .query_rows(sql, parameters![], Duration::MAX);
+        rows.await.unwrap().len()
+    };
+    let script = "
+        SELECT nextval('numbers');
+        DO 'BEGIN WHILE NOT EXISTS (SELECT FROM queue) LOOP PERFORM pg_sleep(0.01); END LOOP; END';
+        TRUNCATE queue;
+        ALTER TABLE queue ADD amount integer";
+    let insert_row = async {
+        while count_rows("SELECT FROM fn_pay.numbers WHERE is_called").await == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        count_rows("INSERT INTO fn_pay.queue VALUES (1)").await
+    };
+    let (result, _) = tokio::join!(runner.apply_script(script), insert_row);
+    assert_eq!(count_rows("SELECT FROM fn_pay.queue").await, 1);
+    let message = result.unwrap_err();
+    assert!(message.contains("truncates table queue"), "{message}");
+}
