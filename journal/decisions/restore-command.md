@@ -41,6 +41,8 @@ Marker directories inside `--data-dir` are refused. A copied directory has its o
 ## What an independent test found
 
 Markers prove the end of the WAL, and nothing about the files. A member's copy with a truncated table passed and lost 244 of 309 rows, so `restore` now compares it with its page maps.
+A single server has no maps, so `up` records its files' sizes after a clean shutdown, with a hash of `pg_control`. Hashing every file would make the shutdown's time depend on the database's size.
+The record exists whenever the binding does, so a copy that lacks it is refused too.
 A backup without `backup_label` skipped its manifest and was corrupted, so a manifest on which no server has started now identifies a backup too.
 Nothing synced the operator's copy, so a power loss soon after a restore emptied the root key. Both commands now call `syncfs`; `sync` could hang on the failed disk.
 

@@ -14,6 +14,7 @@ use crate::initdb::{
 use crate::installation::{find_postgres_directory, run_program};
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
+use crate::restore::file_sizes::record_file_sizes;
 use crate::restore::origin::{bind_data, check_data_origin};
 use crate::settings::{ServerSize, USER_NAME, build_settings, format_settings};
 use crate::writeback::TableWriteback;
@@ -81,6 +82,12 @@ impl PrivateServer {
     /// Kills the backends that outlive a postmaster which was killed.
     pub fn kill_remaining_processes(&self) -> Result<()> {
         kill_server_processes(&self.directory.path.join(DATA_DIRECTORY))
+    }
+
+    /// Ends the backends of a stopped server, and records its files, against which a copy is checked.
+    pub fn finish_shutdown(&self) -> Result<()> {
+        self.kill_remaining_processes()?;
+        record_file_sizes(&self.directory.path.join(DATA_DIRECTORY), &self.account)
     }
 
     /// Returns the superuser's connection URL, which contains the password.

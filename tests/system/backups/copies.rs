@@ -97,6 +97,51 @@ async fn every_kind_of_copy_is_refused_and_a_move_is_not() {
 }
 
 #[tokio::test]
+async fn incomplete_copy_of_a_single_server_is_refused() {
+    let mut cluster = Cluster::create_builder()
+        .set_host_count(0)
+        .start_cluster()
+        .await;
+    let client = cluster.connect_database().await;
+    let statement = "CREATE TABLE payments AS SELECT generate_series(1, 1000)";
+    client.batch_execute(statement).await.unwrap();
+    let row = client.query_one("SELECT pg_relation_filepath('payments')", &[]);
+    let table_path: String = row.await.unwrap().get(0);
+    cluster.stop_nodes();
+    run_script(&cluster, "cp data/postgres/data/global/pg_control .").await;
+    cluster.restart_nodes().await;
+    cluster.stop_nodes();
+    run_script(&cluster, "mv data original").await;
+    for (damage, expected_message) in [
+        (
+            format!("truncate -s 8192 {table_path}"),
+            "has 8192 bytes instead of",
+        ),
+        (format!("rm {table_path}"), "is missing"),
+        ("rm clonesafe_file_sizes.json".to_owned(), "No such file"),
+        (
+            "cp ../../../pg_control global".to_owned(),
+            "from another shutdown",
+        ),
+    ] {
+        let script = format!("rm -rf data; cp -a original data; cd data/postgres/data; {damage}");
+        run_script(&cluster, &script).await;
+        for arguments in ["accept-move data", "restore --data-dir data --live"] {
+            run_clonesafe(&cluster, arguments)
+                .await
+                .assert_failure(expected_message);
+        }
+    }
+    run_script(&cluster, "rm -r data; cp -a original data").await;
+    restore_to_printed_end(&cluster, "--data-dir data --live").await;
+    cluster.restart_nodes().await;
+    assert_eq!(
+        cluster.query_count("SELECT count(*) FROM payments").await,
+        1000
+    );
+}
+
+#[tokio::test]
 async fn replicated_cluster_is_moved_and_then_restored_from_a_base_backup() {
     let builder = Cluster::create_builder().set_host_count(0);
     let mut cluster = builder.add_arguments(&["--ha"]).start_cluster().await;

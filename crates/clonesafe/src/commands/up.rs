@@ -63,7 +63,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .await;
     tracing::info!("stopping the cluster");
     supervisor.stop_nodes().await;
-    cluster.database.kill_remaining_processes()?;
+    cluster.database.finish_shutdown()?;
     result.transpose().map(drop)
 }
 

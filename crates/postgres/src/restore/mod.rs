@@ -4,6 +4,7 @@
 //! No other server of this crate starts on pending data, so an interruption at any step leaves a refusal.
 
 mod archive;
+pub(crate) mod file_sizes;
 pub(crate) mod manifest;
 pub(crate) mod origin;
 pub(crate) mod settings;
@@ -18,6 +19,7 @@ use clonesafe_page_guard::{Store, VALIDITY_MARKER};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
+use self::file_sizes::{clear_file_sizes, verify_file_sizes};
 use self::manifest::verify_base_backup;
 use self::origin::{PENDING_FILE, bind_data};
 use self::settings::{
@@ -146,6 +148,8 @@ impl RestoredData {
         kill_server_processes(&self.get_path(DATA_DIRECTORY))?;
         verify_base_backup(directory)?;
         self.verify_pages()?;
+        verify_file_sizes(&self.get_path(DATA_DIRECTORY))?;
+        clear_file_sizes(&self.get_path(DATA_DIRECTORY), &self.account)?;
         let standby_path = self.get_path("data/standby.signal");
         if !has_recovery_signal(directory) {
             self.check_absent_signal()?;

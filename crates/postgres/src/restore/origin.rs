@@ -9,6 +9,7 @@ use std::path::Path;
 use clonesafe_transport::read_file_binding;
 
 use super::RestoredData;
+use super::file_sizes::{clear_file_sizes, verify_file_sizes};
 use super::settings::{LABEL_FILE, has_recovery_signal, is_base_backup};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
@@ -18,7 +19,7 @@ use crate::initdb::DATA_DIRECTORY;
 /// Exists from the start of a restore until the data's end is accepted.
 pub(crate) const PENDING_FILE: &str = "data/restore-pending";
 /// Has its own binding. A base backup includes it, and so stays a copy if another server has recovered it.
-const BINDING_FILE: &str = "clonesafe_binding";
+pub(super) const BINDING_FILE: &str = "clonesafe_binding";
 /// The lines of `backup_label` in the data that a member has fetched from a peer.
 const MEMBER_COPY_LINES: [&str; 2] = ["LABEL: clonesafe member copy", "BACKUP METHOD: pg_rewind"];
 
@@ -51,7 +52,10 @@ pub fn check_data_origin(directory: &Path) -> Result<()> {
 pub fn accept_moved_data(directory: &Path) -> Result<()> {
     let data = RestoredData::open_directory(directory)?;
     match check_data_origin(&data.directory.path) {
-        Err(PostgresError::CopiedData(data_directory)) => bind_data(&data_directory, &data.account),
+        Err(PostgresError::CopiedData(data_directory)) => {
+            verify_file_sizes(&data_directory)?;
+            bind_data(&data_directory, &data.account)
+        }
         result => result,
     }
 }
@@ -59,6 +63,7 @@ pub fn accept_moved_data(directory: &Path) -> Result<()> {
 /// Replaces the binding of `data_directory`. Each start does so, which also exposes an earlier copy that
 /// is written back over the same files.
 pub(crate) fn bind_data(data_directory: &Path, account: &Account) -> Result<()> {
+    clear_file_sizes(data_directory, account)?;
     let path = data_directory.join(BINDING_FILE);
     let mut file = stage_file(data_directory, &path, b"", account)?;
     let binding = read_file_binding(file.path()).with_path("inspect", &path)?;

@@ -144,9 +144,9 @@ impl LocalDatabase {
         }
     }
 
-    pub fn kill_remaining_processes(&self) -> Result<()> {
+    pub fn finish_shutdown(&self) -> Result<()> {
         match self {
-            Self::Single(database) => database.kill_remaining_processes(),
+            Self::Single(database) => database.finish_shutdown(),
             // Each agent does it for its own server.
             Self::Replicated(_) => Ok(()),
         }

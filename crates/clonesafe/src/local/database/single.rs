@@ -55,8 +55,7 @@ impl SingleDatabase {
         self.server.escalate_shutdown();
     }
 
-    /// Kills the backends that remain if the postmaster had to be killed.
-    pub fn kill_remaining_processes(&self) -> Result<()> {
-        Ok(self.server.kill_remaining_processes()?)
+    pub fn finish_shutdown(&self) -> Result<()> {
+        Ok(self.server.finish_shutdown()?)
     }
 }
