@@ -13,13 +13,18 @@ from bench.settings import ALL_CPUS
 EXIT_ERRORS = (FileNotFoundError, ProcessLookupError)
 
 
+def read_stat_fields(pid: int) -> list[bytes]:
+    """Returns the fields after the command's name, or none if the process has exited."""
+    with suppress(*EXIT_ERRORS):
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    return []
+
+
 def list_children_by_parent() -> dict[int, list[int]]:
     children: dict[int, list[int]] = {}
     for name in filter(str.isdigit, os.listdir("/proc")):
-        with suppress(*EXIT_ERRORS):
-            fields = Path(f"/proc/{name}/stat").read_bytes().rpartition(b")")[2].split()
-            if fields:
-                children.setdefault(int(fields[1]), []).append(int(name))
+        if fields := read_stat_fields(int(name)):
+            children.setdefault(int(fields[1]), []).append(int(name))
     return children
 
 
@@ -34,6 +39,11 @@ def list_levels(root_pids: list[int]) -> list[list[int]]:
 
 def list_tree(root_pids: list[int]) -> list[int]:
     return [pid for level in list_levels(root_pids) for pid in level]
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Includes the children that `pid` has waited for."""
+    return sum(map(int, read_stat_fields(pid)[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_private_mib(pid: int) -> float:

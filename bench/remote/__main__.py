@@ -30,9 +30,12 @@ from bench.settings import DEFAULT_BINARY, REPOSITORY, BenchmarkError, Metrics, 
 from bench.summary import format_table
 
 # The scenarios that resume another function than COLD_FUNCTION.
-SCENARIO_FUNCTIONS = {"burst-fraud": FRAUD_FUNCTION, "burst-python": PYTHON_FUNCTION}
+SCENARIO_FUNCTIONS = {
+    **dict.fromkeys(["burst-fraud", "idle-fraud", "cpu-fraud"], FRAUD_FUNCTION),
+    "burst-python": PYTHON_FUNCTION,
+}
 # `burst-pooled` would find the slots of `burst`, and each image takes a share of the spare ones.
-DEFAULT_SCENARIOS = [name for name in SCENARIOS if not name.startswith("burst-")]
+DEFAULT_SCENARIOS = ["burst", "idle", "duplicates", "scale-up", "cold-rate", "warm-rate"]
 
 
 def read_idle_metrics(text: str) -> Metrics:
@@ -47,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser("python3 -m bench.remote", __doc__, SCENARIOS)
     add_argument = parser.add_argument
     add_argument("cluster_file", type=parse_file, help="JSON with gateway_urls and api_token")
-    add_argument("scenarios", nargs="*", default=DEFAULT_SCENARIOS, help="default: all but burst-*")
+    add_argument("scenarios", nargs="*", default=DEFAULT_SCENARIOS, help="default: %(default)s")
     for option, default, description in [
         ("--runs", 3, "runs of each scenario"),
         ("--load-percent", 100, "scales every load, for a smaller or larger cluster"),

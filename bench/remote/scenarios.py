@@ -6,6 +6,7 @@ import math
 import time
 from typing import Callable
 
+from bench.remote import cpu_time
 from bench.remote.target import (
     COLD_FUNCTION,
     DELAYED_FUNCTION,
@@ -15,7 +16,7 @@ from bench.remote.target import (
     Target,
 )
 from bench.scenarios.latency import IDLE_SECONDS, summarize_burst
-from bench.scenarios.throughput import measure_peak_rate, run_rate_trial
+from bench.scenarios.throughput import WARM_P99_LIMIT_MS, measure_peak_rate, run_rate_trial
 from bench.settings import BenchmarkError, Metrics
 
 CLOSED_LOOP_CLIENT_COUNT = 1500
@@ -54,8 +55,17 @@ def measure_pooled_burst(target: Target) -> Metrics:
 
 def measure_idle_request(target: Target) -> Metrics:
     """One cold request at a time, by phase"""
+    return send_idle_requests(target, COLD_FUNCTION)
+
+
+def measure_idle_fraud_request(target: Target) -> Metrics:
+    """As `idle`, with resumes of `examples/fraud-python`"""
+    return send_idle_requests(target, FRAUD_FUNCTION)
+
+
+def send_idle_requests(target: Target, name: str) -> Metrics:
     options = f"--sequential {target.scale_load(100)} --pause 10ms"
-    [report] = target.cluster.send_load(COLD_FUNCTION, options)
+    [report] = target.cluster.send_load(name, options)
     metrics = {
         "request_p50_ms": report["latency"]["p50_ms"],
         **{f"{name}_ms": phase["p50_ms"] for name, phase in report["phases"].items()},
@@ -109,7 +119,7 @@ def measure_scale_up(target: Target) -> Metrics:
     }
 
 
-def bisect_sustained_rate(target: Target, name: str) -> Metrics:
+def bisect_sustained_rate(target: Target, name: str, p99_limit_ms: int = P99_LIMIT_MS) -> Metrics:
     """Returns the highest rate that passed one of `trial_count` trials, or 0."""
     rate = peak_rate = measure_peak_rate(
         target.cluster, name, target.scale_load(CLOSED_LOOP_CLIENT_COUNT)
@@ -117,8 +127,8 @@ def bisect_sustained_rate(target: Target, name: str) -> Metrics:
     passed_rate, failed_rate = 0.0, math.inf
     for _ in range(target.trial_count):
         # Enough that no request within the limit waits for a TLS handshake.
-        options = f"--connections {math.ceil(rate * P99_LIMIT_MS / 1000)}"
-        if run_rate_trial(target.cluster, name, rate, P99_LIMIT_MS, options):
+        options = f"--connections {math.ceil(rate * p99_limit_ms / 1000)}"
+        if run_rate_trial(target.cluster, name, rate, p99_limit_ms, options):
             passed_rate, rate = rate, rate * RATE_STEP
         else:
             failed_rate, rate = rate, rate / RATE_STEP
@@ -137,14 +147,25 @@ def measure_warm_rate(target: Target) -> Metrics:
     return bisect_sustained_rate(target, WARM_FUNCTION)
 
 
+def measure_low_latency_rate(target: Target) -> Metrics:
+    """As `warm-rate`, with p99 under 25 ms"""
+    return bisect_sustained_rate(target, WARM_FUNCTION, WARM_P99_LIMIT_MS)
+
+
 SCENARIOS: dict[str, Callable[[Target], Metrics]] = {
     "burst": measure_burst,
     "burst-pooled": measure_pooled_burst,
     "burst-fraud": measure_fraud_burst,
     "burst-python": measure_python_burst,
     "idle": measure_idle_request,
+    "idle-fraud": measure_idle_fraud_request,
     "duplicates": measure_duplicates,
     "scale-up": measure_scale_up,
     "cold-rate": measure_cold_rate,
     "warm-rate": measure_warm_rate,
+    "warm-25ms": measure_low_latency_rate,
+    "cpu-idle": cpu_time.measure_idle_cpu,
+    "cpu-cold": cpu_time.measure_cold_cpu,
+    "cpu-warm": cpu_time.measure_warm_cpu,
+    "cpu-fraud": cpu_time.measure_fraud_cpu,
 }
