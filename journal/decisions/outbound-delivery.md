@@ -15,9 +15,6 @@ A reset waits for `SIOCOUTQ` too, because it discards the send queue. `up` gives
 | Drop bytes beyond a budget | Rejected. Their request is already acknowledged. |
 | Refuse that version's resumes beyond a budget | Chosen. A full buffer never blocks a single-use worker, so nothing else slows it. |
 
-Handlers that time out while they wait for the pace now leave connections behind. In the same queue, those would take every turn from live workers, so all ended workers share one turn.
-
-**Remaining difference.** The guest's `connect` succeeds before the host's. A refused connection thus loses a one-way message without an error in the handler, where Linux fails `connect`.
-A timeout is retried for 60 s. Holding the guest's handshake would need a packet filter or a seccomp notification in each sandbox, which was not tried.
+The guest's `connect` still succeeded before the host's. [A later change](outbound-handshake.md) ended that, and with it the connections that waited for the pace after their worker's end.
 
 **Tests.** `tests/system/outbound/deliveries.rs`. The fault `skip_outbound_delivery` loses bytes.

@@ -1,14 +1,13 @@
 //! The process that initializes a function and becomes its image.
 
 use std::fs::File;
-use std::net::SocketAddrV4;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use clonesafe_checkpoint::{DumpTarget, InitTracer, SaveConnection, dump_process};
 use clonesafe_sandbox::{
-    ClockOffsets, Command, Context, Limits, MemoryCallFilter, Slot, SlotConfig, limit_cpu_info,
-    list_children, prepare_root, resolve_executable,
+    ClockOffsets, Command, Context, ExtraAddress, Limits, MemoryCallFilter, Slot, SlotConfig,
+    limit_cpu_info, list_children, prepare_root, resolve_executable,
 };
 use tokio::sync::oneshot;
 
@@ -28,7 +27,7 @@ pub struct InitializerSpec {
     pub environment: Vec<(String, String)>,
     pub limits: Limits,
     /// Loopback addresses for [`GuestEndpoints::extra_listeners`].
-    pub extra_addresses: Vec<SocketAddrV4>,
+    pub extra_addresses: Vec<ExtraAddress>,
     pub identity: WorkerIdentity,
 }
 
@@ -46,7 +45,7 @@ pub struct Initializer {
     directory: CacheDirectory,
     output_inode: u64,
     limits: Limits,
-    extra_addresses: Vec<SocketAddrV4>,
+    extra_addresses: Vec<ExtraAddress>,
     _cpu_claim: Option<CpuClaim>,
 }
 

@@ -22,7 +22,9 @@ mod worker;
 
 pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, ForeignRuntime, WorkingSet};
 pub use clonesafe_checkpoint::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, check_manifest};
-pub use clonesafe_sandbox::{Limits, count_unacknowledged_bytes};
+pub use clonesafe_sandbox::{
+    ExtraAddress, HandshakeSegment, HandshakeSocket, Limits, count_unacknowledged_bytes,
+};
 pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
 pub use error::EngineError;
 pub use exit_probe::ExitProbe;

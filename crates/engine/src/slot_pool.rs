@@ -5,12 +5,11 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddrV4;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, WorkingSet};
-use clonesafe_sandbox::{Limits, Slot, SlotConfig};
+use clonesafe_sandbox::{ExtraAddress, Limits, Slot, SlotConfig};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -63,7 +62,7 @@ pub(crate) struct SlotPool {
     pub engine: Engine,
     directory: CacheDirectory,
     pub limits: Limits,
-    extra_addresses: Vec<SocketAddrV4>,
+    extra_addresses: Vec<ExtraAddress>,
     share: SpareShare,
 }
 
@@ -74,7 +73,7 @@ impl SlotPool {
         image: Image,
         directory: CacheDirectory,
         limits: Limits,
-        extra_addresses: Vec<SocketAddrV4>,
+        extra_addresses: Vec<ExtraAddress>,
     ) -> Result<Arc<Self>, EngineError> {
         let share = engine.0.spare_budget.claim_share();
         let state = Mutex::default();

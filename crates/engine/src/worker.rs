@@ -1,10 +1,9 @@
 //! Images that are ready on this host, and the workers restored from them.
 
-use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use clonesafe_checkpoint::{Image, WorkingSet};
-use clonesafe_sandbox::{Context, LimitViolation, Limits, list_children};
+use clonesafe_sandbox::{Context, ExtraAddress, LimitViolation, Limits, list_children};
 use tokio::net::TcpStream;
 
 use crate::cpu_allocator::CpuClaim;
@@ -26,7 +25,7 @@ impl Engine {
         &self,
         directory: CacheDirectory,
         limits: Limits,
-        extra_addresses: Vec<SocketAddrV4>,
+        extra_addresses: Vec<ExtraAddress>,
     ) -> Result<LoadedImage, EngineError> {
         let (path, root) = (directory.get_path().to_owned(), directory.get_root_path());
         let image = tokio::task::spawn_blocking(move || Image::open(&path, &root));

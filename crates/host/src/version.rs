@@ -1,12 +1,11 @@
 //! A version whose image is loaded, and what the host stores in an image.
 
 use std::io;
-use std::net::SocketAddrV4;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use clonesafe_engine::{CacheDirectory, Engine, EngineError, Limits, LoadedImage};
+use clonesafe_engine::{CacheDirectory, Engine, EngineError, ExtraAddress, Limits, LoadedImage};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::OutboundError;
 use clonesafe_protocol::rpc::{FunctionConfig, HttpConfig};
@@ -124,10 +123,11 @@ impl Version {
 }
 
 /// Returns the addresses of a guest's listeners besides the Runtime API. The SQL endpoint is last.
-pub fn list_extra_addresses(config: &FunctionConfig, routes: &Routes) -> Vec<SocketAddrV4> {
-    let sql_address = config
-        .has_sql_endpoint
-        .then_some(clonesafe_sql_endpoint::ENDPOINT_ADDRESS);
+pub fn list_extra_addresses(config: &FunctionConfig, routes: &Routes) -> Vec<ExtraAddress> {
+    let sql_address = config.has_sql_endpoint.then_some(ExtraAddress {
+        address: clonesafe_sql_endpoint::ENDPOINT_ADDRESS,
+        is_outbound: false,
+    });
     routes.list_guest_addresses().chain(sql_address).collect()
 }
 

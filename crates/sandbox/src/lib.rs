@@ -16,6 +16,7 @@ mod filesystem;
 mod generation_page;
 mod guest_files;
 mod guest_user;
+mod handshake;
 mod host;
 mod launch;
 mod launcher;
@@ -47,10 +48,11 @@ pub use filesystem::GUEST_ROOT;
 pub use generation_page::{GENERATION_PAGE_PATH, GenerationPage};
 pub use guest_files::copy_guest_fds;
 pub use guest_user::Owner;
+pub use handshake::{HandshakeSegment, HandshakeSocket};
 pub use host::{Host, enter_host_namespaces};
 pub use launch::{ChildRoutine, Command, InitRoutine, LaunchEntry};
 pub use memory_calls::{MemoryCall, MemoryCallFilter, MemoryCallListener};
-pub use network::{RUNTIME_API_ADDRESS, SlotNetwork};
+pub use network::{ExtraAddress, ExtraListeners, RUNTIME_API_ADDRESS, SlotNetwork};
 pub use procfs::{
     list_children, list_proc_entries, list_threads, read_proc_field, read_stat_field,
 };

@@ -12,6 +12,7 @@ use rustix::io::retry_on_intr;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space};
 
 use crate::error::{Context, SystemError};
+use crate::handshake::{HandshakeSocket, defer_handshakes};
 use crate::host::{unshare_namespaces, write_setting};
 use crate::socket_memory::limit_tcp_buffers;
 
@@ -19,20 +20,36 @@ use crate::socket_memory::limit_tcp_buffers;
 pub const RUNTIME_API_ADDRESS: SocketAddr =
     SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 9001));
 
+/// An address inside the sandbox at which the host listens, besides [`RUNTIME_API_ADDRESS`].
+#[derive(Clone, Copy, Debug)]
+pub struct ExtraAddress {
+    pub address: SocketAddrV4,
+    /// The guest's `connect` waits for the host's decision on the [`HandshakeSocket`].
+    pub is_outbound: bool,
+}
+
+pub struct ExtraListeners {
+    /// One for each extra address, in that order. They are non-blocking.
+    pub listeners: Vec<TcpListener>,
+    /// Set if any of them is outbound.
+    pub handshake_socket: Option<HandshakeSocket>,
+}
+
 pub(crate) struct NetworkNamespace {
     file: File,
-    extra_addresses: Vec<SocketAddrV4>,
+    extra_addresses: Vec<ExtraAddress>,
     /// Set only under the fault `keep_listener`.
     kept_listener: OnceLock<TcpListener>,
 }
 
 impl NetworkNamespace {
     /// Moves the calling thread into a new network namespace.
-    pub(crate) fn create(extra_addresses: &[SocketAddrV4]) -> Result<Self, SystemError> {
+    pub(crate) fn create(extra_addresses: &[ExtraAddress]) -> Result<Self, SystemError> {
         unshare_namespaces(UnshareFlags::NEWNET).context("create a network namespace")?;
         enable_loopback().context("enable the loopback interface")?;
         let foreign_addresses = extra_addresses
             .iter()
+            .map(|extra| extra.address)
             .filter(|item| !item.ip().is_loopback());
         for (index, address) in foreign_addresses.enumerate() {
             add_loopback_alias(index, *address.ip()).context("add an address to the sandbox")?;
@@ -54,9 +71,15 @@ impl NetworkNamespace {
         let listener = self.bind_listener().context("bind the Runtime API")?;
         let extra_listeners: io::Result<_> =
             self.extra_addresses.iter().map(bind_nonblocking).collect();
+        let has_outbound_address = self.extra_addresses.iter().any(|extra| extra.is_outbound);
+        let handshake_socket = has_outbound_address.then(HandshakeSocket::create).transpose()
+            .context("create a raw socket for outbound connections (a host that runs as root needs CAP_NET_RAW)")?;
         Ok(SlotNetwork {
             listener,
-            extra_listeners: extra_listeners.context("bind an extra listener")?,
+            extra_listeners: ExtraListeners {
+                listeners: extra_listeners.context("bind an extra listener")?,
+                handshake_socket,
+            },
             thread_bound: PhantomData,
         })
     }
@@ -75,8 +98,11 @@ impl NetworkNamespace {
     }
 }
 
-fn bind_nonblocking(address: &SocketAddrV4) -> io::Result<TcpListener> {
-    let listener = TcpListener::bind(address)?;
+fn bind_nonblocking(extra: &ExtraAddress) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(extra.address)?;
+    if extra.is_outbound {
+        defer_handshakes(&listener)?;
+    }
     listener.set_nonblocking(true)?;
     Ok(listener)
 }
@@ -116,7 +142,7 @@ fn configure_interface(operation: libc::Ioctl, name: &str, value: &[u8]) -> io::
 /// slot's namespace.
 pub struct SlotNetwork {
     listener: TcpListener,
-    extra_listeners: Vec<TcpListener>,
+    extra_listeners: ExtraListeners,
     thread_bound: PhantomData<*const ()>,
 }
 
@@ -133,7 +159,7 @@ impl SlotNetwork {
         address: SocketAddr,
     ) -> io::Result<(TcpStream, TcpStream)> {
         let has_address = |listener: &&TcpListener| listener.local_addr().ok() == Some(address);
-        let listener = self.extra_listeners.iter().rfind(has_address);
+        let listener = self.extra_listeners.listeners.iter().rfind(has_address);
         let listener = listener.ok_or(io::ErrorKind::AddrNotAvailable)?;
         let client = TcpStream::connect(address)?;
         loop {
@@ -148,7 +174,7 @@ impl SlotNetwork {
     }
 
     /// Returns the Runtime API's listener, which blocks, and the non-blocking extra ones.
-    pub fn into_listeners(self) -> (TcpListener, Vec<TcpListener>) {
+    pub fn into_listeners(self) -> (TcpListener, ExtraListeners) {
         (self.listener, self.extra_listeners)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -23,7 +22,7 @@ use crate::layout::{
     FIRST_STAGED_FD, GUEST_ID, GUEST_STACK_BYTES, LAST_PID_FD, PROGRAM_ADDRESS, PROGRAM_CAPACITY,
 };
 use crate::memory_calls::{MemoryCallFilter, MemoryCallListener};
-use crate::network::{NetworkNamespace, SlotNetwork};
+use crate::network::{ExtraAddress, NetworkNamespace, SlotNetwork};
 use crate::procfs::read_proc_field;
 use crate::program::{Program, Routine};
 use crate::seccomp::encode_instruction;
@@ -63,7 +62,7 @@ pub struct SlotConfig<'a> {
     pub limits: Limits,
     pub clock_offsets: ClockOffsets,
     /// Distinct addresses at which each generation gets a listener, besides the Runtime API.
-    pub extra_addresses: &'a [SocketAddrV4],
+    pub extra_addresses: &'a [ExtraAddress],
 }
 
 /// Dropping a slot kills its processes and blocks until they are gone.

@@ -9,10 +9,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use super::endings::{
-    accept_and_greet, assert_messages, deploy_paced_function, send_messages, start_function,
-    start_paced_function,
-};
+use super::endings::{accept_and_greet, deploy_paced_function};
 use super::{SINGLE_USE, invoke_function};
 use crate::harness::{Cluster, Response, Signal, send_signal, wait_until};
 
@@ -112,29 +109,4 @@ async fn lease_expiry_drops_the_bytes_of_an_ended_worker() {
     super::pause_host_until_its_lease_expires(&cluster).await;
     cluster.signal_node("host-0", Signal::CONT);
     assert_upload_is_dropped(&cluster, upload, "the host's lease has ended").await;
-}
-
-#[tokio::test]
-async fn resumes_are_refused_while_the_pace_is_far_behind() {
-    let (cluster, listener) = start_paced_function(SINGLE_USE, 1).await;
-    send_messages(&cluster, 45).await;
-    let payload = json!({"action": "notify", "count": 45, "leaves_thread": false});
-    let client = cluster.get_client();
-    let response = client.invoke_function("client", "refused", payload).await;
-    assert_eq!(response.status, 429, "{response:?}");
-    send_messages(&cluster, 1).await;
-    assert_messages(&listener, 46).await;
-}
-
-#[tokio::test]
-async fn messages_reach_a_destination_whose_backlog_was_full() {
-    let (cluster, listener) = start_function("").await;
-    rustix::net::listen(&listener, 0).unwrap();
-    let address = listener.local_addr().unwrap();
-    let _queued_stream = TcpStream::connect(address).await.unwrap();
-    send_messages(&cluster, 5).await;
-    sleep(STALL_DURATION).await;
-    rustix::net::listen(&listener, 128).unwrap();
-    listener.accept().await.unwrap();
-    assert_messages(&listener, 5).await;
 }

@@ -230,7 +230,7 @@ async fn messages_beyond_the_connection_limit_wait_for_their_turn() {
 
 #[tokio::test]
 async fn worker_with_an_unfinished_thread_delivers_closed_connections_and_resets_open_ones() {
-    // The last two connections wait for 0.25 and 0.5 s, so the worker's end precedes them.
+    // The last two connections wait for 0.25 and 0.5 s.
     let (cluster, listener) = start_paced_function("[sql]", 4).await;
     let payload = json!({"action": "notify", "count": 2, "leaves_thread": true});
     let (_, mut messages) = tokio::join!(invoke_function(&cluster, "client", payload), async {
@@ -288,8 +288,8 @@ async fn evicted_worker_delivers_waiting_messages() {
 }
 
 #[tokio::test]
-async fn message_waits_for_its_turn_long_after_its_worker_has_ended() {
-    // The last connection would wait for 5.9 s.
+async fn paced_messages_of_a_single_use_worker_arrive() {
+    // The last connection waits for 5.9 s.
     let (cluster, listener) = start_paced_function(super::SINGLE_USE, 1).await;
     send_messages(&cluster, 7).await;
     for _ in 0..7 {

@@ -2,6 +2,7 @@
 
 mod deliveries;
 mod endings;
+mod handshakes;
 mod server;
 
 use std::collections::HashSet;

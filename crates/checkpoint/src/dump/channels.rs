@@ -4,10 +4,10 @@
 
 use std::fs::File;
 use std::io::{self, IoSliceMut, Read};
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
-use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS, SystemError};
+use clonesafe_sandbox::{Context, ExtraAddress, RUNTIME_API_ADDRESS, SystemError};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, recvmsg, send};
 use socket2::{Domain, SockRef, Type};
@@ -67,7 +67,7 @@ pub(super) fn add_pipe_end(
 /// lead to the host, which listens at `extra_addresses` and at that of the Runtime API.
 pub(super) fn add_socket_channels(
     connections: &[(usize, BorrowedFd)],
-    extra_addresses: &[SocketAddrV4],
+    extra_addresses: &[ExtraAddress],
     table: &mut FileTable,
 ) -> Result<(), SystemError> {
     // This sends the bytes that a TCP socket holds back. The options have been saved.
@@ -75,7 +75,7 @@ pub(super) fn add_socket_channels(
         let _ = SockRef::from(fd).set_tcp_nodelay(true);
     }
     let is_host = |address: SocketAddr| {
-        (extra_addresses.iter().copied().map(SocketAddr::V4))
+        (extra_addresses.iter().map(|extra| extra.address.into()))
             .chain([RUNTIME_API_ADDRESS])
             .any(|host| convert_to_canonical(address) == host)
     };

@@ -28,11 +28,12 @@ mod tsc_clocks;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::SocketAddrV4;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use clonesafe_sandbox::{Context, GUEST_ROOT, list_children, list_proc_entries, read_proc_field};
+use clonesafe_sandbox::{
+    Context, ExtraAddress, GUEST_ROOT, list_children, list_proc_entries, read_proc_field,
+};
 
 use self::data_writer::DataWriter;
 pub use self::generators::{Generators, Refusal};
@@ -63,7 +64,7 @@ pub struct DumpTarget<'a> {
     /// The local port of the connection on which the process waits for the Runtime API.
     pub pending_call_port: u16,
     /// The addresses of the host's listeners, besides the Runtime API's.
-    pub extra_addresses: &'a [SocketAddrV4],
+    pub extra_addresses: &'a [ExtraAddress],
     pub save_connection: &'a SaveConnection,
     pub reseed_thread_id: Option<u32>,
     /// An image also stores pages that cost the process nothing: zero pages and small gaps.

@@ -6,7 +6,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::time::Duration;
 
-use clonesafe_sandbox::{Context, SlotNetwork, SystemError};
+use clonesafe_sandbox::{Context, ExtraListeners, SlotNetwork, SystemError};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
@@ -23,7 +23,7 @@ use crate::socket_options::apply_options;
 pub struct GenerationFiles {
     pub guest_fds: Vec<OwnedFd>,
     pub listener: TcpListener,
-    pub extra_listeners: Vec<TcpListener>,
+    pub extra_listeners: ExtraListeners,
     /// The host's end of the connection on which the guest awaits its response.
     pub pending_call: TcpStream,
     /// The host's ends of the replaced connections, in the order in which they were saved.

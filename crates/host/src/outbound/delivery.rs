@@ -13,10 +13,8 @@ use super::peer::Peer;
 pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// While a version has this much pending, the host starts no worker of it.
 const MAX_PENDING_BYTES: usize = 256 << 20;
-/// Each pending connection also counts as a share of that limit. These bound their number, so that
-/// they exhaust no descriptors, and the pace opens all of them within the timeout.
+/// Each pending connection also counts as a share of that limit, so that they exhaust no descriptors.
 const MAX_PENDING_CONNECTION_COUNT: usize = 4096;
-const MAX_PENDING_PACE_SECONDS: usize = 30;
 
 /// The connections of one version that have outlived their workers.
 #[derive(Default)]
@@ -41,16 +39,14 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(pending: &Arc<PendingDeliveries>, connections_per_second: u32) -> Self {
+    pub fn new(pending: &Arc<PendingDeliveries>) -> Self {
         let mut delivery = Self {
             bytes: BytesMut::new(),
             is_complete: false,
             pending: pending.clone(),
             reserved_byte_count: 0,
         };
-        let max_count = (MAX_PENDING_PACE_SECONDS * connections_per_second as usize)
-            .min(MAX_PENDING_CONNECTION_COUNT);
-        delivery.reserve_bytes(MAX_PENDING_BYTES / max_count);
+        delivery.reserve_bytes(MAX_PENDING_BYTES / MAX_PENDING_CONNECTION_COUNT);
         delivery
     }
 

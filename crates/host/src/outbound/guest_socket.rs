@@ -4,21 +4,15 @@ use std::io;
 use std::net::{Shutdown, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use clonesafe_engine::ExitProbe;
-use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::io::Interest;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use super::delivery::Delivery;
 use super::peer::{BUFFER_BYTES, Peer};
 
-/// The time for a relay that has connected to forward a short message and its end.
-const START_DURATION: Duration = Duration::from_millis(250);
 /// More than the buffers of both ends hold. Only a guest that writes during its termination reaches it.
 const MAX_FINAL_BYTES: usize = 16 << 20;
 
@@ -32,8 +26,6 @@ pub struct GuestSocket {
     delivery_sender: Mutex<Option<oneshot::Sender<Delivery>>>,
     /// The guest has ended its direction, and the relay has forwarded all bytes.
     is_half_closed: AtomicBool,
-    /// When the host connected to the destination.
-    connected_at: OnceLock<Instant>,
 }
 
 impl GuestSocket {
@@ -48,7 +40,6 @@ impl GuestSocket {
             exit_probe,
             delivery_sender: Mutex::new(Some(sender)),
             is_half_closed: AtomicBool::new(false),
-            connected_at: OnceLock::new(),
         }
     }
 
@@ -131,12 +122,6 @@ impl GuestSocket {
         delivery.is_complete = false;
     }
 
-    /// Returns whether the guest's FIN or reset has arrived, even behind unread bytes.
-    pub fn has_ended(&self) -> bool {
-        let ready = self.peer.stream.ready(Interest::READABLE).now_or_never();
-        matches!(ready, Some(Ok(ready)) if ready.is_read_closed())
-    }
-
     /// The kernel closes a dying process's sockets in an orderly way.
     fn has_died(&self) -> bool {
         self.exit_probe.is_some_and(ExitProbe::is_exiting)
@@ -145,15 +130,6 @@ impl GuestSocket {
     /// The guest's congestion window opens with each acknowledgement.
     fn acknowledge_promptly(&self) {
         let _ = rustix::net::sockopt::set_tcp_quickack(&self.peer.stream, true);
-    }
-
-    pub fn mark_connected(&self) {
-        self.connected_at.get_or_init(Instant::now);
-    }
-
-    /// Returns whether the relay may not have seen yet that the guest has closed the connection.
-    pub fn is_starting(&self) -> bool {
-        (self.connected_at.get()).is_none_or(|time| time.elapsed() < START_DURATION)
     }
 
     pub fn mark_half_closed(&self) {

@@ -1,8 +1,9 @@
 //! The outbound connections of one generation.
 //!
 //! The sandbox has one listener for each destination in the manifest, and no other route. The host
-//! relays what it accepts there.
+//! completes a handshake there once it has connected to the destination, and then relays the bytes.
 
+mod connection;
 mod delivery;
 mod guest_socket;
 mod peer;
@@ -11,21 +12,26 @@ mod target;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::net::SocketAddrV4;
-use std::sync::{Arc, LazyLock, Weak};
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use clonesafe_engine::{ExitProbe, GuestEndpoints};
+use clonesafe_engine::{
+    ExitProbe, ExtraAddress, GuestEndpoints, HandshakeSegment, HandshakeSocket,
+};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::{Destination, OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::FunctionConfig;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 
+use self::connection::{Connection, Handshake};
 use self::delivery::{DELIVERY_TIMEOUT, Delivery, PendingDeliveries};
 use self::guest_socket::{GuestSocket, read_addresses};
 use self::peer::Peer;
@@ -36,10 +42,10 @@ use crate::lease::Epoch;
 
 const MAX_CONNECTION_COUNT: usize = 128;
 const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Above the default of `net.core.somaxconn`, which a guest cannot change.
-const MAX_BACKLOG_LENGTH: usize = 5000;
-const ACCEPT_BUDGET: usize = 200;
-const ACCEPT_WINDOW: Duration = Duration::from_millis(100);
+/// More than the handshake socket holds. Only a guest that keeps connecting reaches it.
+const MAX_QUEUED_SEGMENT_COUNT: usize = 5000;
+const SEGMENT_BUDGET: usize = 200;
+const SEGMENT_WINDOW: Duration = Duration::from_millis(100);
 
 /// The relays of all workers, live or ended.
 static RELAYS: LazyLock<TaskTracker> = LazyLock::new(TaskTracker::new);
@@ -76,17 +82,12 @@ impl Routes {
         self.targets.is_empty()
     }
 
-    pub fn list_guest_addresses(&self) -> impl Iterator<Item = SocketAddrV4> {
-        self.targets
-            .iter()
-            .map(|(destination, _)| destination.guest_address)
+    pub fn list_guest_addresses(&self) -> impl Iterator<Item = ExtraAddress> {
+        self.targets.iter().map(|(destination, _)| ExtraAddress {
+            address: destination.guest_address,
+            is_outbound: true,
+        })
     }
-}
-
-struct Connection {
-    guest: Weak<GuestSocket>,
-    relay: AbortHandle,
-    route_index: usize,
 }
 
 /// Drop it before the guest is killed. What that has written is then delivered in the background.
@@ -95,6 +96,8 @@ pub struct Outbound {
     /// In the order of `routes`, as are `queues`.
     listeners: Vec<TcpListener>,
     queues: Vec<Arc<WorkerQueue>>,
+    /// Set unless `routes` is empty.
+    handshake_socket: Option<Arc<AsyncFd<HandshakeSocket>>>,
     epoch: Arc<Epoch>,
     is_open: bool,
     /// Set for a clone of the clone check, with one element for each route.
@@ -104,7 +107,7 @@ pub struct Outbound {
     connections: Vec<Connection>,
     /// Set for a worker.
     pub exit_probe: Option<ExitProbe>,
-    accept_limit: RateLimit,
+    segment_limit: RateLimit,
     throttled_until: Option<Instant>,
 }
 
@@ -115,7 +118,7 @@ impl Drop for Outbound {
 }
 
 impl Outbound {
-    /// Takes the listeners of `routes`. They reset every connection until [`Self::open_gate`].
+    /// Takes the listeners of `routes`. They refuse every connection until [`Self::open_gate`].
     pub fn new(routes: &Routes, endpoints: &mut GuestEndpoints, epoch: &Arc<Epoch>) -> Self {
         Self {
             routes: routes.clone(),
@@ -126,24 +129,28 @@ impl Outbound {
             queues: (routes.targets.iter())
                 .map(|(destination, _)| WorkerQueue::new(destination.connections_per_second).into())
                 .collect(),
+            handshake_socket: endpoints.handshake_socket.take().map(Arc::new),
             epoch: epoch.clone(),
             is_open: is_injected("skip_outbound_gate"),
             recordings: None,
             relays: JoinSet::new(),
             connections: Vec::new(),
             exit_probe: None,
-            accept_limit: RateLimit::new(ACCEPT_BUDGET, ACCEPT_WINDOW),
+            segment_limit: RateLimit::new(SEGMENT_BUDGET, SEGMENT_WINDOW),
             throttled_until: None,
         }
     }
 
-    /// Lets later connections out. One that waits in a backlog may hold bytes from a generator
-    /// that was not reseeded yet, so it is reset.
+    /// Lets later connections out. The guest may have prepared the bytes of an earlier one with a
+    /// generator that was not reseeded yet, so that is refused.
     pub fn open_gate(&mut self) {
-        if !self.is_open {
-            self.drain_backlogs(0);
-            self.is_open = true;
+        if let (false, Some(socket)) = (self.is_open, self.handshake_socket.clone()) {
+            let segments = std::iter::from_fn(|| socket.get_ref().receive_segment().ok());
+            for segment in segments.take(MAX_QUEUED_SEGMENT_COUNT) {
+                self.handle_segment(segment);
+            }
         }
+        self.is_open = true;
     }
 
     /// Records what the guest sends, and keeps it from destinations that do not allow probes.
@@ -169,28 +176,26 @@ impl Outbound {
 
     /// Accepts connections and never returns. Cancel-safe.
     pub async fn serve_connections(&mut self) -> std::convert::Infallible {
+        let Some(socket) = self.handshake_socket.clone() else {
+            return std::future::pending().await;
+        };
         loop {
-            if let Some(deadline) = self.throttled_until {
-                sleep_until(deadline).await;
-                self.throttled_until = None;
-            }
-            while self.must_delay_accept() {
-                sleep(LIMIT_POLL_INTERVAL).await;
-            }
             let accept = poll_fn(|context| {
-                let mut listeners = self.listeners.iter().enumerate();
-                let accepted =
-                    listeners.find_map(|(index, listener)| match listener.poll_accept(context) {
-                        Poll::Ready(result) => Some((index, result)),
-                        Poll::Pending => None,
-                    });
-                accepted.map_or(Poll::Pending, Poll::Ready)
+                let mut results = self.listeners.iter().map(|item| item.poll_accept(context));
+                results.find(Poll::is_ready).unwrap_or(Poll::Pending)
             });
-            if let (index, Ok((stream, _))) = accept.await {
-                self.start_relay(index, stream, MAX_CONNECTION_COUNT);
-            }
-            if !self.accept_limit.try_spend(1, Instant::now()) {
-                self.throttled_until = Some(self.accept_limit.get_window_end());
+            tokio::select! {
+                biased;
+                result = accept => if let Ok((stream, source)) = result {
+                    self.start_relay(stream, source);
+                },
+                result = self.receive_segment(&socket) => {
+                    let is_throttled = !self.segment_limit.try_spend(1, Instant::now());
+                    self.throttled_until = is_throttled.then(|| self.segment_limit.get_window_end());
+                    if let Ok(segment) = result {
+                        self.handle_segment(segment);
+                    }
+                }
             }
         }
     }
@@ -205,10 +210,11 @@ impl Outbound {
         {
             return self.reset_connections();
         }
-        self.drain_backlogs(usize::MAX);
+        self.drain_backlogs();
+        self.abort_handshakes(|_| true);
         let guests = Vec::from_iter(self.connections.drain(..).filter_map(|connection| {
             let guest = connection.guest.upgrade()?;
-            Some((guest.read_guest_addresses(), guest, connection.route_index))
+            Some((guest.read_guest_addresses(), guest))
         }));
         let exit_probe = self.exit_probe.filter(|_| !guests.is_empty());
         let mut guest_ends: HashMap<_, _> = (exit_probe.into_iter())
@@ -216,12 +222,10 @@ impl Outbound {
             .filter_map(|socket| Some((read_addresses(&socket)?, socket)))
             .filter(|(addresses, _)| guests.iter().any(|guest| guest.0 == Some(*addresses)))
             .collect();
-        for (addresses, guest, route_index) in guests {
+        for (addresses, guest) in guests {
             let guest_end = addresses.and_then(|addresses| guest_ends.remove(&addresses));
-            let rate = self.routes.targets[route_index].0.connections_per_second;
-            let delivery = Delivery::new(&self.routes.deliveries, rate);
+            let delivery = Delivery::new(&self.routes.deliveries);
             guest.start_delivery(delivery, guest_end, may_be_writing);
-            self.queues[route_index].worker_end.cancel();
         }
         self.relays.detach_all();
     }
@@ -233,75 +237,156 @@ impl Outbound {
         self.relays.abort_all();
     }
 
+    async fn receive_segment(
+        &self,
+        socket: &AsyncFd<HandshakeSocket>,
+    ) -> std::io::Result<HandshakeSegment> {
+        if let Some(deadline) = self.throttled_until {
+            sleep_until(deadline).await;
+        }
+        while self.must_delay_connection() {
+            sleep(LIMIT_POLL_INTERVAL).await;
+        }
+        (socket.async_io(Interest::READABLE, HandshakeSocket::receive_segment)).await
+    }
+
+    fn handle_segment(&mut self, segment: HandshakeSegment) {
+        let route_index = (self.routes.list_guest_addresses())
+            .position(|extra| extra.address == segment.destination);
+        let (Some(route_index), Some(socket)) = (route_index, self.handshake_socket.clone()) else {
+            return;
+        };
+        let has_addresses = |syn: &HandshakeSegment| {
+            (syn.source, syn.destination) == (segment.source, segment.destination)
+        };
+        let is_same_connection = |syn: &HandshakeSegment| {
+            has_addresses(syn) && syn.initial_sequence_number == segment.initial_sequence_number
+        };
+        while self.relays.try_join_next().is_some() {}
+        self.connections.retain(|item| !item.task.is_finished());
+        if segment.is_reset {
+            return self.abort_handshakes(is_same_connection);
+        }
+        match self
+            .connections
+            .iter()
+            .rfind(|item| has_addresses(&item.syn))
+        {
+            Some(known) if is_same_connection(&known.syn) => {
+                if known.admitted_at.get().is_some() && !known.is_accepted() {
+                    socket.get_ref().admit_connection(&segment);
+                }
+                return;
+            }
+            // The guest has reused the port, so an earlier handshake is complete or abandoned.
+            Some(_) => {
+                self.drain_backlogs();
+                self.abort_handshakes(has_addresses);
+            }
+            None => {}
+        }
+        match self.is_open && self.make_room() {
+            true => self.start_handshake(socket, route_index, segment),
+            false => socket.get_ref().refuse_connection(&segment),
+        }
+    }
+
+    fn start_handshake(
+        &mut self,
+        socket: Arc<AsyncFd<HandshakeSocket>>,
+        route_index: usize,
+        syn: HandshakeSegment,
+    ) {
+        let (relay_sender, relay_receiver) = oneshot::channel();
+        let admitted_at = Arc::new(OnceLock::new());
+        let handshake = Handshake {
+            socket,
+            syn: syn.clone(),
+            admitted_at: admitted_at.clone(),
+            relay_receiver,
+        };
+        let (destination, target) = &self.routes.targets[route_index];
+        let is_blocked = self.recordings.is_some() && !destination.allows_probes;
+        let task = if is_blocked && !is_injected("let_probes_out") {
+            self.relays.spawn(handshake.record_first_bytes())
+        } else {
+            let queue = self.queues[route_index].clone();
+            let relay = handshake.connect_and_relay(target.clone(), queue, self.epoch.clone());
+            self.relays.spawn(RELAYS.track_future(relay))
+        };
+        self.connections.push(Connection {
+            syn,
+            route_index,
+            task,
+            admitted_at,
+            relay_sender: Some(relay_sender),
+            guest: Weak::new(),
+        });
+    }
+
+    /// Ends the connections that no listener has returned and whose SYN `is_selected`.
+    fn abort_handshakes(&mut self, is_selected: impl Fn(&HandshakeSegment) -> bool) {
+        (self.connections)
+            .extract_if(.., |item| !item.is_accepted() && is_selected(&item.syn))
+            .for_each(|connection| connection.task.abort());
+    }
+
     /// Calls `accept` directly, because the runtime may not have seen a connection yet.
-    fn drain_backlogs(&mut self, max_count: usize) {
-        use rustix::net::{SocketFlags, accept_with};
+    fn drain_backlogs(&mut self) {
+        use rustix::net::{SocketFlags, acceptfrom_with};
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         for index in 0..self.listeners.len() {
-            // The guest can keep connecting, but a backlog is first in, first out.
-            for _ in 0..MAX_BACKLOG_LENGTH {
-                let Ok(socket) = accept_with(&self.listeners[index], flags) else {
-                    break;
-                };
-                if let Ok(stream) = TcpStream::from_std(socket.into()) {
-                    self.start_relay(index, stream, max_count);
+            while let Ok((socket, source)) = acceptfrom_with(&self.listeners[index], flags) {
+                if let Some(Ok(source)) = source.map(SocketAddr::try_from)
+                    && let Ok(stream) = TcpStream::from_std(socket.into())
+                {
+                    self.start_relay(stream, source);
                 }
             }
         }
     }
 
-    fn start_relay(&mut self, index: usize, guest: TcpStream, max_count: usize) {
+    fn start_relay(&mut self, guest: TcpStream, source: SocketAddr) {
         let guest = Peer::new(guest);
-        while self.relays.try_join_next().is_some() {}
-        if !self.is_open || !self.make_room(max_count) {
+        let addresses = (source, guest.stream.local_addr().ok());
+        let connection = self.connections.iter_mut().rfind(|Connection { syn, .. }| {
+            (syn.source.into(), Some(syn.destination.into())) == addresses
+        });
+        let Some((relay_sender, connection)) =
+            connection.and_then(|item| Some((item.relay_sender.take()?, item)))
+        else {
             return;
-        }
+        };
         let (sender, worker_end) = oneshot::channel();
         let guest = Arc::new(GuestSocket::new(guest, self.exit_probe, sender));
-        let weak_guest = Arc::downgrade(&guest);
-        let (destination, target) = &self.routes.targets[index];
-        let relay = Relay {
+        connection.guest = Arc::downgrade(&guest);
+        let index = connection.route_index;
+        let _ = relay_sender.send(Relay {
             guest,
             epoch: self.epoch.clone(),
             recording: (self.recordings.as_ref()).map(|recordings| recordings[index].clone()),
-        };
-        let is_blocked = relay.recording.is_some() && !destination.allows_probes;
-        let task = if is_blocked && !is_injected("let_probes_out") {
-            self.relays.spawn(relay.record_first_bytes())
-        } else {
-            let queue = self.queues[index].clone();
-            let forward = relay.forward_bytes(target.clone(), queue, worker_end);
-            self.relays.spawn(RELAYS.track_future(forward))
-        };
-        self.connections.push(Connection {
-            guest: weak_guest,
-            relay: task,
-            route_index: index,
+            target: self.routes.targets[index].1.clone(),
+            worker_end: Some(worker_end),
         });
     }
 
-    /// Returns whether a new connection would be reset, although an earlier one may only be waiting for
-    /// its turn. A guest that sends and closes would not see that reset, so the new one stays in the
-    /// backlog, and a full backlog delays the guest's `connect`.
-    fn must_delay_accept(&self) -> bool {
-        let guests = || (self.connections.iter()).filter_map(|item| item.guest.upgrade());
-        guests().count() >= MAX_CONNECTION_COUNT
-            && !guests().any(|guest| guest.is_half_closed())
-            && guests().any(|guest| guest.is_starting())
+    /// Returns whether a new connection would be refused, although an earlier one may only be waiting
+    /// for its turn.
+    fn must_delay_connection(&self) -> bool {
+        let connections = || (self.connections.iter()).filter(|item| !item.task.is_finished());
+        connections().count() >= MAX_CONNECTION_COUNT
+            && !connections().any(Connection::is_half_closed)
+            && connections().any(Connection::is_starting)
     }
 
     /// Returns whether another connection fits. At the limit, this ends the oldest one that the
     /// guest has closed, because a stalled destination never closes its direction.
-    fn make_room(&mut self, max_count: usize) -> bool {
-        (self.connections).retain(|item| item.guest.strong_count() > 0);
-        if self.connections.len() >= max_count {
-            let mut guests = self.connections.iter().map(|item| item.guest.upgrade());
-            let Some(index) =
-                guests.position(|guest| guest.is_none_or(|guest| guest.is_half_closed()))
-            else {
+    fn make_room(&mut self) -> bool {
+        if self.connections.len() >= MAX_CONNECTION_COUNT {
+            let Some(index) = self.connections.iter().position(Connection::is_half_closed) else {
                 return false;
             };
-            self.connections.remove(index).relay.abort();
+            self.connections.remove(index).task.abort();
         }
         true
     }

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::sync::{Notify, oneshot};
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::delivery::{DELIVERY_TIMEOUT, Delivery};
 use super::guest_socket::GuestSocket;
 use super::peer::Peer;
-use super::target::{Target, WorkerQueue};
+use super::target::Target;
 use crate::lease::Epoch;
 use crate::metrics::record_outbound_drop;
 
@@ -55,43 +55,29 @@ pub struct Relay {
     pub guest: Arc<GuestSocket>,
     pub epoch: Arc<Epoch>,
     pub recording: Option<Arc<Recording>>,
+    pub target: Arc<Target>,
+    /// Receives the guest's last bytes, unless the connection has ended by then.
+    pub worker_end: Option<oneshot::Receiver<Delivery>>,
 }
 
 impl Relay {
-    /// `worker_end` receives the guest's last bytes, unless the connection has ended by then.
-    pub async fn forward_bytes(
-        self,
-        target: Arc<Target>,
-        queue: Arc<WorkerQueue>,
-        worker_end: oneshot::Receiver<Delivery>,
-    ) {
-        let guest = Arc::downgrade(&self.guest);
-        let has_guest_ended = || guest.upgrade().is_none_or(|guest| guest.has_ended());
-        let connect = async {
-            let stream = (target.open_connection(&queue, &self.epoch, has_guest_ended)).await?;
-            let _ = (
-                sockopt::set_socket_keepalive(&stream, true),
-                sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE_TIME),
-                sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL),
-            );
-            Some(Arc::new(Peer::new(stream)))
-        };
-        let (connect, mut unsent_bytes) = (connect.shared(), Bytes::new());
-        let exchange_bytes = async {
-            match connect.clone().await {
-                Some(upstream) => self.exchange_bytes(&upstream, &mut unsent_bytes).await,
-                None => record_outbound_drop(),
-            }
-        };
+    pub async fn forward_bytes(mut self, upstream: Peer) {
+        let _ = (
+            sockopt::set_socket_keepalive(&upstream.stream, true),
+            sockopt::set_tcp_keepidle(&upstream.stream, KEEPALIVE_IDLE_TIME),
+            sockopt::set_tcp_keepintvl(&upstream.stream, KEEPALIVE_INTERVAL),
+        );
+        let worker_end = OptionFuture::from(self.worker_end.take());
+        let mut unsent_bytes = Bytes::new();
         let mut delivery = tokio::select! {
             biased;
-            Ok(delivery) = worker_end => delivery,
-            () = exchange_bytes => return,
+            Some(Ok(delivery)) = worker_end => delivery,
+            () = self.exchange_bytes(&upstream, &mut unsent_bytes) => return,
         };
         let revocation = delivery.pending.revocation.clone();
         let deliver = async {
-            let (upstream, ()) = tokio::join!(connect, self.guest.read_final_bytes(&mut delivery));
-            Some(delivery.send_bytes(&*upstream?, unsent_bytes).await)
+            self.guest.read_final_bytes(&mut delivery).await;
+            delivery.send_bytes(&upstream, unsent_bytes).await
         };
         // The selection polls this before each step of `deliver`.
         let lease_expiry = poll_fn(|_| match self.epoch.is_live() {
@@ -104,13 +90,13 @@ impl Relay {
             () = lease_expiry => "the host's lease has ended",
             () = revocation.cancelled() => "the version is revoked",
             result = timeout(DELIVERY_TIMEOUT, deliver) => match result {
-                Ok(Some(true)) => return,
-                Ok(_) => "the connection failed",
+                Ok(true) => return,
+                Ok(false) => "the connection failed",
                 Err(_) => "the delivery timed out",
             },
         };
         record_outbound_drop();
-        tracing::warn!(destination = %target.name, cause, "dropped an ended worker's outbound bytes");
+        tracing::warn!(destination = %self.target.name, cause, "dropped an ended worker's outbound bytes");
     }
 
     /// Records what the guest sends before it waits for an answer, and connects to nothing.
@@ -129,7 +115,6 @@ impl Relay {
     /// A failed write is not an error, because what that peer sent before it stopped reading is
     /// still to be delivered.
     async fn exchange_bytes(&self, upstream: &Peer, unsent_bytes: &mut Bytes) {
-        self.guest.mark_connected();
         let send_end = Notify::new();
         let send = async {
             let result = self.send_bytes(upstream, unsent_bytes).await;

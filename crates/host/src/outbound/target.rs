@@ -12,9 +12,7 @@ use clonesafe_protocol::outbound::{HostPort, is_forbidden};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
 
-use super::delivery::DELIVERY_TIMEOUT;
 use crate::lease::Epoch;
 
 /// After an idle period, this much of the rate is available at once.
@@ -33,7 +31,6 @@ static TARGETS: LazyLock<parking_lot::Mutex<HashMap<HostPort, Weak<Target>>>> =
 pub struct WorkerQueue {
     connections_per_second: u32,
     lock: Mutex<()>,
-    pub worker_end: CancellationToken,
 }
 
 impl WorkerQueue {
@@ -41,15 +38,12 @@ impl WorkerQueue {
         Self {
             connections_per_second,
             lock: Mutex::default(),
-            worker_end: CancellationToken::new(),
         }
     }
 }
 
 pub struct Target {
     pub name: HostPort,
-    /// The ended workers take turns as one, so that abandoned connections starve no live worker.
-    ended_worker_queue: Mutex<()>,
     /// The lock is fair, and a waiter that is cancelled uses none of the rate.
     next_connection_time: Mutex<Option<Instant>>,
     /// The last lookup and its expiry.
@@ -65,7 +59,6 @@ impl Target {
         found.unwrap_or_else(|| {
             let target = Arc::new(Self {
                 name: name.clone(),
-                ended_worker_queue: Mutex::default(),
                 next_connection_time: Mutex::default(),
                 addresses: Mutex::new((Arc::default(), Instant::now())),
                 has_failed: AtomicBool::new(false),
@@ -75,49 +68,28 @@ impl Target {
         })
     }
 
-    /// Logs the first of a series of failures. A guest that has ended its direction may never see a
-    /// reset, so a timeout is then retried.
+    /// Logs the first of a series of failures.
     pub async fn open_connection(
         &self,
         queue: &WorkerQueue,
         epoch: &Epoch,
-        has_guest_ended: impl Fn() -> bool,
-    ) -> Option<TcpStream> {
+    ) -> io::Result<TcpStream> {
         if !is_injected("skip_outbound_pacing") {
             self.wait_for_turn(queue).await;
         }
-        let deadline = Instant::now() + DELIVERY_TIMEOUT;
-        let is_retried = |error: &io::Error| {
-            error.kind() == io::ErrorKind::TimedOut
-                && Instant::now() < deadline
-                && has_guest_ended()
-        };
-        let result = loop {
-            if !epoch.is_live() {
-                return None;
-            }
-            let result = self.connect_to_any_address().await;
-            if !result.as_ref().is_err_and(is_retried) {
-                break result;
-            }
-        };
+        if !epoch.is_live() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let result = self.connect_to_any_address().await;
         let had_failed = self.has_failed.swap(result.is_err(), Ordering::Relaxed);
         if let (Err(error), false) = (&result, had_failed) {
             tracing::warn!(destination = %self.name, %error, "an outbound connection failed");
         }
-        result.ok()
+        result
     }
 
     async fn wait_for_turn(&self, queue: &WorkerQueue) {
         let _first_in_queue = queue.lock.lock().await;
-        let turn = queue.worker_end.run_until_cancelled(self.take_turn(queue));
-        if turn.await.is_none() {
-            let _first_ended_worker = self.ended_worker_queue.lock().await;
-            self.take_turn(queue).await;
-        }
-    }
-
-    async fn take_turn(&self, queue: &WorkerQueue) {
         let mut next_time = self.next_connection_time.lock().await;
         let now = Instant::now();
         let earliest_time = now.checked_sub(BURST_DURATION).unwrap_or(now);
