@@ -37,3 +37,19 @@ PyTorch and TensorFlow take 1.4 GB each, so `tests/system/ml_libraries.rs` runs 
 ## What remains
 
 An iterator of `tf.data` from initialization holds elements that are already shuffled, like any prefetched value. ONNX Runtime's global seed has no symbol, so only Python reseeds it.
+
+## ONNX Runtime's 31 bits are a boundary
+
+Each random operator holds a `std::default_random_engine` (`core/providers/cpu/generator/random.h`). In libstdc++ that is one cycle of 2^31 - 2 states.
+Its seed is the low 32 bits of the system clock in nanoseconds (`core/framework/random_seed.cc`), plus the node's index. Version 1.32 was run in plain processes, without a sandbox:
+
+- In three new processes, eight outputs of `RandomUniform` each followed `x = 16807 x mod (2^31 - 1)`. The seed recovered from them was the clock's value within 6 ms of the import's end.
+- The seeds 12345, 12345 + 2^31 - 1 and 12345 + 2^32 gave one sequence.
+
+So two of about 55,000 new processes share a sequence too. The restore draws the whole state from the kernel, and can do no better:
+
+| Option | Verdict |
+|---|---|
+| Derive the state from the generation | Generations have 53 bits and are sparse, so they collide modulo 2^31 as well. Distinct states would still be offsets into one cycle, whose outputs overlap. |
+| Replace the engine | It is inlined in a stripped library. |
+| Refuse a model with a random operator | It would refuse sampling and dropout, which are as correct as on any server. |
