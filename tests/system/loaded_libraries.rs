@@ -1,5 +1,6 @@
 //! `dlopen` in a worker returns the library that it names, whatever numbers the files have there.
 
+use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -25,7 +26,9 @@ def handler(event, context):
     # A library's handle is the address of the loader's record.
     words = list((ctypes.c_uint64 * 140).from_address(libraries[2]._handle))
     aliases = [ctypes.CDLL("/." + path) for path in PATHS[:2]]
+    page_status = os.stat("/dev/sysgenid")
     return {
+        "slot_id": f"{page_status.st_dev} {page_status.st_atime_ns}",
         "fee": ctypes.CDLL("/var/task/fee250.so").compute_fee(),
         "loads_once": [alias._handle == library._handle for alias, library in zip(aliases, libraries)],
         "remembers_deleted_file": (deleted_status.st_dev, deleted_status.st_ino) in zip(words, words[1:]),
@@ -47,10 +50,14 @@ fn exchange_inodes(task_directory: &Path) {
 
 /// A host that loads an image again numbers its files in another order, and its tmpfs may get the
 /// previous device number. Renumbering the files in the host's own cache forces both.
+///
+/// Returns the response, which must be the same up to a slot's third worker.
 async fn invoke_with_renumbered_files(faults: &[&str]) -> Value {
     let builder = Cluster::create_builder().set_host_count(1);
     let cluster = builder.inject_faults(faults).start_cluster().await;
-    let settings = format!("build = ['sh', '-c', {BUILD:?}]\nclone_check.enabled = false");
+    let settings = format!(
+        "build = ['sh', '-c', {BUILD:?}]\nmax_invocations_per_worker = 1\nclone_check.enabled = false"
+    );
     let directory = cluster.write_python_function("fees", SOURCE, &settings);
     cluster.deploy_directory(directory, &[]).await;
 
@@ -74,10 +81,21 @@ async fn invoke_with_renumbered_files(faults: &[&str]) -> Value {
         !launcher_pids.iter().any(|pid| is_running(*pid))
     })
     .await;
-    let response = cluster
-        .get_client()
-        .invoke_until_acknowledged("fees", "request", "{}");
-    response.await.parse_json()
+    let (mut worker_counts, mut first_response) = (HashMap::new(), None);
+    for index in 0..500 {
+        let (client, request_id) = (cluster.get_client(), format!("request-{index}"));
+        let response = client.invoke_until_acknowledged("fees", &request_id, "{}");
+        let mut response = response.await.parse_json();
+        let slot_id = response.as_object_mut().unwrap().remove("slot_id").unwrap();
+        let worker_count = worker_counts.entry(slot_id.to_string()).or_insert(0);
+        *worker_count += 1;
+        let expected = first_response.get_or_insert_with(|| response.clone());
+        assert_eq!(response, *expected, "worker {worker_count} of its slot");
+        if *worker_count == 3 {
+            return response;
+        }
+    }
+    panic!("no slot had three workers");
 }
 
 #[tokio::test]
