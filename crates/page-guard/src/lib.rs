@@ -18,6 +18,7 @@ mod recovery;
 mod scan;
 mod segment;
 mod store;
+mod temporary_file;
 #[cfg(test)]
 mod tests;
 

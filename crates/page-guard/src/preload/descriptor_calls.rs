@@ -5,12 +5,14 @@ use std::io::{self, Seek, SeekFrom};
 use std::{ptr, slice};
 
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
+use super::temporary_files::{TemporaryDescriptor, forget_temporary_descriptor};
 use super::wal::{check_page_timeline, forget_descriptor, skip_protected_bytes};
 use super::{EIO, check_result, run_guarded};
 use crate::error::Result;
 use crate::map::Map;
 use crate::page::PAGE_BYTES;
 
+const SEEK_SET: c_int = 0;
 const SEEK_END: c_int = 2;
 
 /// `struct iovec`.
@@ -20,9 +22,16 @@ pub struct Buffer {
     length: usize,
 }
 
+/// An open file whose reads are verified.
+enum GuardedFile<'a> {
+    Segment(&'a Descriptor),
+    Temporary(TemporaryDescriptor),
+}
+
 replace_function!([close](number: c_int) -> c_int, |original| {
     set_descriptor(number, None);
     forget_descriptor(number);
+    forget_temporary_descriptor(number);
     original(number)
 });
 
@@ -59,6 +68,11 @@ replace_function!([pwritev, pwritev64](number: c_int, buffers: *const Buffer, co
 
 // PostgreSQL seeks to a segment's end to count its pages.
 replace_function!([lseek, lseek64](number: c_int, offset: isize, origin: c_int) -> isize, |original| {
+    if let Some(descriptor) = TemporaryDescriptor::find(number).filter(|_| origin == SEEK_END) {
+        return run_guarded(-1, |_| descriptor.access_file(|record, _| {
+            check_result(original(number, record.size.cast_signed() + offset, SEEK_SET))
+        }));
+    }
     let Some(descriptor) = find_descriptor(number).filter(|_| origin == SEEK_END) else {
         return original(number, offset, origin);
     };
@@ -74,6 +88,9 @@ replace_function!([lseek, lseek64](number: c_int, offset: isize, origin: c_int) 
 });
 
 replace_function!([ftruncate, ftruncate64](number: c_int, size: usize) -> c_int, |original| {
+    if let Some(descriptor) = TemporaryDescriptor::find(number) {
+        return run_guarded(-1, |_| descriptor.access_file(|record, file| record.resize_file(file, size).map(|()| 0)));
+    }
     let Some(Descriptor { segment, .. }) = find_descriptor(number) else {
         return original(number, size);
     };
@@ -108,17 +125,24 @@ unsafe fn transfer_bytes(
     number: c_int,
     buffers: *const [Buffer],
     offset: Option<usize>,
-    transfer: unsafe fn(&Descriptor, &[Buffer], usize) -> Result<usize>,
+    transfer: unsafe fn(&GuardedFile, &[Buffer], usize) -> Result<usize>,
 ) -> Option<isize> {
     // SAFETY: The program closes no descriptor during a call for it, and `buffers` is valid.
-    let (descriptor, buffers) = unsafe { (find_descriptor(number)?, &*buffers) };
+    let (guarded_file, buffers) = unsafe {
+        let segment = find_descriptor(number).map(GuardedFile::Segment);
+        let find_temporary_file = || TemporaryDescriptor::find(number).map(GuardedFile::Temporary);
+        (segment.or_else(find_temporary_file)?, &*buffers)
+    };
     // SAFETY: The caller guarantees the precondition of `transfer`.
-    let transfer_at = |offset| unsafe { transfer(descriptor, buffers, offset) };
+    let transfer_at = |offset| unsafe { transfer(&guarded_file, buffers, offset) };
     Some(run_guarded(-1, |_| {
         if let Some(offset) = offset {
             return Ok(transfer_at(offset)?.cast_signed());
         }
-        let mut file = &*descriptor.file;
+        let mut file = match &guarded_file {
+            GuardedFile::Segment(descriptor) => &*descriptor.file,
+            GuardedFile::Temporary(descriptor) => &*descriptor.file,
+        };
         let position = file.stream_position()?;
         let byte_count = transfer_at(usize::try_from(position).expect("a 64-bit machine"))?;
         file.seek(SeekFrom::Start(position + byte_count as u64))?;
@@ -128,7 +152,7 @@ unsafe fn transfer_bytes(
 
 /// Each of `buffers` must be writable.
 unsafe fn read_buffers(
-    descriptor: &Descriptor,
+    guarded_file: &GuardedFile,
     buffers: &[Buffer],
     offset: usize,
 ) -> Result<usize> {
@@ -136,8 +160,15 @@ unsafe fn read_buffers(
     for buffer in buffers {
         // SAFETY: PostgreSQL gives no other process access to a buffer while it is read.
         let bytes = unsafe { slice::from_raw_parts_mut(buffer.start, buffer.length) };
-        let length =
-            (descriptor.segment).read_pages(&descriptor.file, bytes, offset + byte_count)?;
+        let offset = offset + byte_count;
+        let length = match guarded_file {
+            GuardedFile::Segment(Descriptor { segment, file, .. }) => {
+                segment.read_pages(file, bytes, offset)?
+            }
+            GuardedFile::Temporary(descriptor) => {
+                descriptor.access_file(|record, file| record.read_bytes(file, bytes, offset))?
+            }
+        };
         byte_count += length;
         if length < buffer.length {
             break;
@@ -148,7 +179,7 @@ unsafe fn read_buffers(
 
 /// Each of `buffers` must be readable.
 unsafe fn write_buffers(
-    descriptor: &Descriptor,
+    guarded_file: &GuardedFile,
     buffers: &[Buffer],
     offset: usize,
 ) -> Result<usize> {
@@ -163,6 +194,13 @@ unsafe fn write_buffers(
             bytes.set_len(bytes.len() + buffer.length);
         }
     }
-    (descriptor.segment).write_pages(&descriptor.file, &bytes, offset)?;
+    match guarded_file {
+        GuardedFile::Segment(Descriptor { segment, file, .. }) => {
+            segment.write_pages(file, &bytes, offset)?
+        }
+        GuardedFile::Temporary(descriptor) => {
+            descriptor.access_file(|record, file| record.write_bytes(file, &bytes, offset))?
+        }
+    }
     Ok(bytes.len())
 }

@@ -12,7 +12,7 @@ use super::get_guard;
 use crate::segment::Segment;
 
 /// The kernel's default for `fs.nr_open`. Only the used part of the table takes memory.
-const MAX_DESCRIPTOR_COUNT: usize = 1 << 20;
+pub(super) const MAX_DESCRIPTOR_COUNT: usize = 1 << 20;
 
 /// Atomic, because a signal handler's `write` can interrupt a change.
 static TABLE: [AtomicPtr<Descriptor>; MAX_DESCRIPTOR_COUNT] =

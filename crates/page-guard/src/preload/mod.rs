@@ -19,6 +19,7 @@ use std::sync::OnceLock;
 use crate::error::{GuardError, Result};
 use crate::segment::Segment;
 use crate::store::Store;
+use crate::temporary_file::BlockTable;
 
 /// Exports `$body` under each of the `$symbol`s. In it, `$original` is libc's function. The body is one
 /// unsafe block, whose preconditions are those of that function.
@@ -50,6 +51,7 @@ pub mod descriptor_calls;
 mod descriptors;
 pub mod path_calls;
 pub mod stream_calls;
+mod temporary_files;
 mod wal;
 
 /// If this variable is set, the library prints its value once it is active.
@@ -72,6 +74,8 @@ unsafe extern "C" {
 struct Guard {
     store: Store,
     is_server: bool,
+    /// Backends inherit it from the postmaster.
+    temporary_blocks: BlockTable,
 }
 
 static GUARD: OnceLock<Guard> = OnceLock::new();
@@ -93,7 +97,12 @@ unsafe extern "C" fn activate_guard() {
         return;
     };
     let is_server = program == SERVER_PROGRAM;
-    GUARD.get_or_init(|| Guard { store, is_server });
+    GUARD.get_or_init(|| Guard {
+        store,
+        is_server,
+        temporary_blocks: BlockTable::create()
+            .expect("cannot create the temporary files' block table"),
+    });
     // SAFETY: No other thread exists before `main`. Commands such as `archive_command` need no guard.
     unsafe { env::remove_var("LD_PRELOAD") };
     if let Ok(text) = env::var(PROBE_VARIABLE) {
@@ -146,7 +155,7 @@ fn run_guarded<T>(failure_value: T, operation: impl FnOnce(&Guard) -> Result<T>)
         Err(GuardError::Damage { path, description }) => {
             // Without the report, the agent's scan finds the same damage.
             let _ = guard.store.write_report(&path);
-            let _ = io::stderr().write_all(format!("page guard: {description}\n").as_bytes());
+            log_damage(&description);
             _exit(DAMAGE_EXIT_CODE)
         }
     };
@@ -154,6 +163,10 @@ fn run_guarded<T>(failure_value: T, operation: impl FnOnce(&Guard) -> Result<T>)
     // SAFETY: The pointer is to this thread's `errno`.
     unsafe { *__errno_location() = error.raw_os_error().unwrap_or(EIO) };
     value
+}
+
+fn log_damage(description: &str) {
+    let _ = io::stderr().write_all(format!("page guard: {description}\n").as_bytes());
 }
 
 /// Converts the result of a function that returns a negative value and sets `errno` on failure.

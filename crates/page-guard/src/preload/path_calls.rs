@@ -5,6 +5,7 @@ use std::io;
 use std::ptr::{NonNull, null_mut};
 
 use super::descriptors::set_descriptor;
+use super::temporary_files::{find_file_key, open_temporary_file, remove_temporary_file};
 use super::wal::register_file;
 use super::{check_result, get_guard, locate_segment, make_path_relative, run_guarded};
 use crate::layout::{VALIDITY_MARKER, is_guarded_directory};
@@ -13,6 +14,9 @@ const O_TRUNC: c_int = 0o1000;
 
 // On x86-64, the variadic `mode` is passed like a fixed parameter.
 replace_function!([open, open64](path: *const c_char, flags: c_int, mode: c_uint) -> c_int, |original| {
+    if let Some(key) = find_file_key(path) {
+        return open_temporary_file(key, flags & O_TRUNC != 0, || original(path, flags, mode));
+    }
     let Some(segment) = locate_segment(path) else {
         return register_file(path, original(path, flags, mode));
     };
@@ -37,6 +41,9 @@ replace_function!([truncate, truncate64](path: *const c_char, size: usize) -> c_
 });
 
 replace_function!([unlink](path: *const c_char) -> c_int, |original| {
+    if let Some(key) = find_file_key(path) {
+        return remove_temporary_file(key, || original(path));
+    }
     let Some(segment) = locate_segment(path) else {
         return original(path);
     };

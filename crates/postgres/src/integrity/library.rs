@@ -21,8 +21,10 @@ const MAX_MAJOR_VERSION: u32 = 19;
 /// The shell scripts that start a program use lower descriptors.
 const MIN_DESCRIPTOR: i32 = 64;
 const PROBE_TEXT: &str = "the page guard is active";
-/// Other values bypass the guard's functions, or need aligned buffers. Each has the version that added it.
-const REQUIRED_SETTINGS: [(u32, &str); 3] = [
+/// Other values bypass the guard's functions, or need aligned buffers. Each has its first version.
+const REQUIRED_SETTINGS: [(u32, &str); 4] = [
+    // A start silently aborts a prepared transaction whose file in `pg_twophase` is missing.
+    (15, "--max_prepared_transactions=0"),
     (16, "--debug_io_direct="),
     (18, "--io_method=worker"),
     (18, "--file_copy_method=copy"),

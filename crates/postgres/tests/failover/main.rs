@@ -24,6 +24,7 @@ mod retained_wal;
 mod rewind;
 mod safety;
 mod start_check;
+mod temporary_files;
 mod unrecognized_data;
 mod voted_wal;
 mod wal_gaps;
