@@ -1,8 +1,8 @@
 //! The gRPC service that gateways call.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use clonesafe_protocol::deadline::TimeBudget;
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
 use clonesafe_protocol::rpc::host_server::Host;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
@@ -66,7 +66,7 @@ impl HostService {
                     requires_new_worker: message.requires_new_worker,
                     log_tail: log_tail.clone(),
                     received_at,
-                    timeout: Duration::from_millis(message.timeout_ms.into()),
+                    budget: TimeBudget::from_dispatch_timeout(message.timeout_ms),
                     deadline_unix_ms: message.deadline_unix_ms,
                 };
                 self.pool.run_request(request).await

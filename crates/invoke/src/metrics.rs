@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::http::HeaderMap;
+use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
 use clonesafe_telemetry::{
     Counters, FinishedRequest, Histogram, Label, MetricSet, PendingTrace, define_label,
@@ -29,15 +30,6 @@ impl RequestOutcome {
     pub const FAILURES: [Self; 3] = [Self::FunctionError, Self::Unavailable, Self::TimedOut];
 }
 
-/// The names in `Server-Timing`, and `gateway` for the part of the total that is not on the host.
-pub const PHASES: [&str; 9] = [
-    "queue", "restore", "lease", "hooks", "resume", "handler", "commit", "gateway", "total",
-];
-pub const TOTAL_PHASE_INDEX: usize = PHASES.len() - 1;
-const GATEWAY_PHASE_INDEX: usize = TOTAL_PHASE_INDEX - 1;
-const RESUME_PHASE_INDEX: usize = 4;
-const COLD_PHASES: std::ops::RangeInclusive<usize> = 1..=RESUME_PHASE_INDEX;
-
 pub fn get_histogram_index(phase_index: usize, is_cold: bool) -> usize {
     2 * phase_index + usize::from(is_cold)
 }
@@ -46,28 +38,27 @@ pub fn get_histogram_index(phase_index: usize, is_cold: bool) -> usize {
 pub struct RequestMetrics {
     pub outcomes: Counters<RequestOutcome>,
     /// Of committed requests, by [`get_histogram_index`].
-    pub histograms: [Histogram; 2 * PHASES.len()],
+    pub histograms: [Histogram; 2 * Phase::ALL.len()],
     /// Set only under the fault `export_request_headers`.
     exported_headers: OnceLock<String>,
 }
 
 impl RequestMetrics {
     fn record_phases(&self, timings: &[PhaseTiming], total: Duration) {
-        let is_cold = timings.iter().any(|timing| timing.name == "resume");
-        let get_histogram = |index| &self.histograms[get_histogram_index(index, is_cold)];
-        let mut host_duration_us = 0;
+        let is_cold = find_duration(timings, Phase::Resume).is_some();
+        let get_histogram = |phase| &self.histograms[get_histogram_index(phase as usize, is_cold)];
+        let mut host_duration = Duration::ZERO;
         for timing in timings {
-            if let Some(index) = PHASES.iter().position(|name| *name == timing.name) {
-                get_histogram(index).record_microseconds(timing.duration_us);
+            if let Some(phase) = timing.get_phase() {
+                get_histogram(phase).record_microseconds(timing.duration_us);
                 // A resume contains the phases before it.
-                if !is_cold || index >= RESUME_PHASE_INDEX {
-                    host_duration_us += u64::from(timing.duration_us);
+                if !is_cold || phase >= Phase::Resume {
+                    host_duration += timing.get_duration();
                 }
             }
         }
-        let remainder = total.saturating_sub(Duration::from_micros(host_duration_us));
-        get_histogram(GATEWAY_PHASE_INDEX).record_duration(remainder);
-        get_histogram(TOTAL_PHASE_INDEX).record_duration(total);
+        get_histogram(Phase::Gateway).record_duration(total.saturating_sub(host_duration));
+        get_histogram(Phase::Total).record_duration(total);
     }
 
     pub fn collect_metrics(&self, metrics: &mut MetricSet) {
@@ -76,13 +67,13 @@ impl RequestMetrics {
         if let Some(headers) = self.exported_headers.get() {
             metrics.add_labeled_gauge("clonesafe_headers", "", &[("headers", headers)], 1.0);
         }
-        for (index, phase) in PHASES.into_iter().enumerate() {
+        for (index, phase) in Phase::ALL.into_iter().enumerate() {
             for (is_cold, start) in [(true, "cold"), (false, "warm")] {
-                if is_cold || !COLD_PHASES.contains(&index) {
+                if is_cold || !phase.is_cold_only() {
                     metrics.add_histogram(
                         "clonesafe_request_phase_seconds",
                         "The phases of committed requests.",
-                        &[("start", start), ("phase", phase)],
+                        &[("start", start), ("phase", phase.get_name())],
                         &self.histograms[get_histogram_index(index, is_cold)],
                     );
                 }

@@ -6,20 +6,12 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::deadline::{Stage, TimeBudget};
 use crate::rpc::{FunctionTraffic, FunctionVersion};
-
-/// Leaves half a second of the promised 8 s for the network and for scheduling delays.
-const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(7500);
-/// The time for lookup, queueing and commit, beyond the hook and handler timeouts.
-const ATTEMPT_OVERHEAD: Duration = Duration::from_millis(500);
 
 /// Returns the time from the receipt of a request for `version` to its deadline.
 pub fn compute_attempt_timeout(version: &FunctionVersion) -> Duration {
-    let execution_timeout = version.config.as_ref().map_or(Duration::ZERO, |config| {
-        Duration::from_millis(config.hook_timeout_ms.into())
-            + Duration::from_millis(config.handler_timeout_ms.into())
-    });
-    MIN_ATTEMPT_TIMEOUT.max(execution_timeout + ATTEMPT_OVERHEAD)
+    TimeBudget::from_version(version).get_timeout(Stage::Attempt)
 }
 
 /// The response of `GET /v1/functions/{name}/versions`.

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
+use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::PhaseTiming;
 use http::{HeaderMap, HeaderValue};
 use opentelemetry::propagation::TextMapPropagator;
@@ -108,35 +109,35 @@ impl PendingTrace {
     /// Hosts report only durations. The phases are laid out backward from `end_time`, so the time
     /// in the gateway and on the network appears before the first one.
     fn export_phases(&self, root: &Context, timings: &[PhaseTiming], end_time: SystemTime) {
-        let find_duration = |name| {
-            let timing = timings.iter().find(|timing| timing.name == name)?;
-            Some(Duration::from_micros(timing.duration_us.into()))
-        };
-        let export_span = |parent: &Context, name, start_time| {
-            let builder = self.tracer.span_builder(name).with_start_time(start_time);
+        let find_duration = |phase| find_duration(timings, phase);
+        let export_span = |parent: &Context, phase: Phase, start_time| {
+            let builder = self
+                .tracer
+                .span_builder(phase.get_name())
+                .with_start_time(start_time);
             let mut span = builder.start_with_context(self.tracer, parent);
-            span.end_with_timestamp(start_time + find_duration(name).unwrap_or_default());
+            span.end_with_timestamp(start_time + find_duration(phase).unwrap_or_default());
             Context::new().with_span(span)
         };
         let [Some(queue), Some(handler), Some(commit)] =
-            ["queue", "handler", "commit"].map(find_duration)
+            [Phase::Queue, Phase::Handler, Phase::Commit].map(find_duration)
         else {
             return;
         };
         let handler_start = end_time - commit - handler;
-        export_span(root, "handler", handler_start);
-        export_span(root, "commit", end_time - commit);
-        let resume = find_duration("resume").zip(find_duration("hooks"));
+        export_span(root, Phase::Handler, handler_start);
+        export_span(root, Phase::Commit, end_time - commit);
+        let resume = find_duration(Phase::Resume).zip(find_duration(Phase::Hooks));
         (root.span()).set_attribute(KeyValue::new("faas.coldstart", resume.is_some()));
         let Some((resume, hooks)) = resume else {
-            export_span(root, "queue", handler_start - queue);
+            export_span(root, Phase::Queue, handler_start - queue);
             return;
         };
         let resume_start = handler_start - resume;
-        let parent = export_span(root, "resume", resume_start);
-        export_span(&parent, "queue", resume_start);
-        export_span(&parent, "restore", resume_start + queue);
-        export_span(&parent, "lease", resume_start + queue);
-        export_span(&parent, "hooks", handler_start - hooks);
+        let parent = export_span(root, Phase::Resume, resume_start);
+        export_span(&parent, Phase::Queue, resume_start);
+        export_span(&parent, Phase::Restore, resume_start + queue);
+        export_span(&parent, Phase::Lease, resume_start + queue);
+        export_span(&parent, Phase::Hooks, handler_start - hooks);
     }
 }

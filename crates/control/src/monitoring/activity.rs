@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use clonesafe_invoke::metrics::{
-    PHASES, RequestMetrics, RequestOutcome, TOTAL_PHASE_INDEX, get_histogram_index,
-};
+use clonesafe_invoke::metrics::{RequestMetrics, RequestOutcome, get_histogram_index};
+use clonesafe_protocol::phase::Phase;
 use clonesafe_protocol::rpc::activity_server::Activity;
 use clonesafe_protocol::rpc::{ActivitySample, BucketCounts, GatewayActivity, TelemetryRequest};
 use clonesafe_protocol::status::{Latency, PhaseLatency, Traffic, TrafficSecond};
@@ -28,7 +27,7 @@ pub(super) type ActivitySamples = Mutex<VecDeque<ActivitySample>>;
 #[derive(Clone, Default)]
 struct Totals {
     outcome_counts: [u64; RequestOutcome::ALL.len()],
-    distributions: [Distribution; 2 * PHASES.len()],
+    distributions: [Distribution; 2 * Phase::ALL.len()],
 }
 
 impl Totals {
@@ -132,8 +131,8 @@ pub(super) fn summarize_traffic(activities: &[GatewayActivity], unix_time_ms: u6
     }
     let describe_second = |(totals, unix_time_s): (&Totals, u64)| TrafficSecond {
         unix_time_s,
-        cold: totals.estimate_latency(TOTAL_PHASE_INDEX, true),
-        warm: totals.estimate_latency(TOTAL_PHASE_INDEX, false),
+        cold: totals.estimate_latency(Phase::Total as usize, true),
+        warm: totals.estimate_latency(Phase::Total as usize, false),
         refused_count: totals.count_requests(&[RequestOutcome::Refused]),
         failed_count: totals.count_requests(&RequestOutcome::FAILURES),
     };
@@ -146,7 +145,12 @@ pub(super) fn summarize_traffic(activities: &[GatewayActivity], unix_time_ms: u6
     Traffic {
         window_s: SUMMARY_LENGTH as u64,
         outcome_counts: outcome_names.zip(summary.outcome_counts).collect(),
-        phases: PHASES.into_iter().enumerate().map(describe_phase).collect(),
+        phases: Phase::ALL
+            .map(Phase::get_name)
+            .into_iter()
+            .enumerate()
+            .map(describe_phase)
+            .collect(),
         seconds: seconds.iter().zip(start_s..).map(describe_second).collect(),
     }
 }

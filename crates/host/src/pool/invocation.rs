@@ -1,10 +1,10 @@
 //! One dispatch of a request, on its way from the Invoke call to a worker's task.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use tokio::sync::oneshot;
@@ -12,8 +12,6 @@ use tokio::time::Instant;
 
 use crate::convert_to_unix_ms;
 use crate::version::{DISABLED_TIMEOUT, Version};
-
-const MAX_QUEUE_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Request {
     pub version: Arc<Version>,
@@ -23,20 +21,18 @@ pub struct Request {
     /// Receives the handler's output, if the caller has asked for it.
     pub log_tail: Option<Arc<OnceLock<String>>>,
     pub received_at: Instant,
-    pub timeout: Duration,
+    pub budget: TimeBudget,
     /// By the database's clock. A gateway of release 0.1.0 sends none.
     pub deadline_unix_ms: Option<u64>,
 }
 
 impl Request {
-    /// Leaves time for a resume, the handler and the commit.
     pub(super) fn get_queue_deadline(&self) -> Instant {
-        self.received_at + MAX_QUEUE_WAIT.min(self.timeout * 7 / 10)
+        self.received_at + self.budget.get_timeout(Stage::HostQueue)
     }
 
-    /// A handler that started later would rarely finish, and would turn a refusal into an abort.
     pub(super) fn get_resume_deadline(&self) -> Instant {
-        self.get_deadline() - self.timeout / 10
+        self.get_deadline() - self.budget.get_gap(Stage::Resume, Stage::Dispatch)
     }
 
     pub(super) fn get_commit_deadline_ms(&self) -> u64 {
@@ -47,8 +43,8 @@ impl Request {
 
     pub(super) fn get_deadline(&self) -> Instant {
         match is_injected("skip_local_fence") {
-            true => self.received_at + self.timeout + DISABLED_TIMEOUT,
-            false => self.received_at + self.timeout,
+            true => self.received_at + self.budget.get_timeout(Stage::Dispatch) + DISABLED_TIMEOUT,
+            false => self.received_at + self.budget.get_timeout(Stage::Dispatch),
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::phase::Phase;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
 use clonesafe_sql_endpoint::UsedTransaction;
@@ -84,7 +85,7 @@ impl WorkerTask {
     ) -> (Result<(), WorkerError>, Option<Invocation>) {
         let received_at = invocation.request.received_at;
         let deadline = invocation.request.get_resume_deadline();
-        self.record_phase("queue", received_at.elapsed());
+        self.record_phase(Phase::Queue, received_at.elapsed());
         let (pool, version_id) = (&self.slot.pool, self.version.id);
         let ticket = pool.scheduler.lock().park_request(version_id, invocation);
         let grant = pool
@@ -100,7 +101,7 @@ impl WorkerTask {
             }
         };
         let duration = received_at.elapsed();
-        self.record_phase("resume", duration);
+        self.record_phase(Phase::Resume, duration);
         crate::metrics::record_resume(result.is_ok(), duration);
         (result, invocation)
     }
@@ -120,9 +121,9 @@ impl WorkerTask {
                 .or(Err(WorkerError::ResumeDeadline))??,
         }
         self.worker = Some(worker);
-        self.record_phase("restore", start.restore);
-        self.record_phase("lease", start.lease);
-        self.record_phase("hooks", start.started_at.elapsed());
+        self.record_phase(Phase::Restore, start.restore);
+        self.record_phase(Phase::Lease, start.lease);
+        self.record_phase(Phase::Hooks, start.started_at.elapsed());
         Ok(())
     }
 
@@ -233,7 +234,7 @@ impl WorkerTask {
             unique_fields: self.version.unique_fields.clone(),
             share_timeout_ms: 0,
         };
-        self.record_phase("handler", delivered_at.elapsed());
+        self.record_phase(Phase::Handler, delivered_at.elapsed());
         let submitted_at = Instant::now();
         let outcome = match output.transaction {
             Some(transaction) => {
@@ -246,7 +247,7 @@ impl WorkerTask {
                     .await
             }
         };
-        self.record_phase("commit", submitted_at.elapsed());
+        self.record_phase(Phase::Commit, submitted_at.elapsed());
         Some(self.conclude_request(request, response, outcome))
     }
 
@@ -370,7 +371,7 @@ impl WorkerTask {
             Ok(Err(_)) => return None,
             Ok(Ok(invocation)) => {
                 self.timings.clear();
-                self.record_phase("queue", invocation.request.received_at.elapsed());
+                self.record_phase(Phase::Queue, invocation.request.received_at.elapsed());
                 return Some(invocation);
             }
             Err(error) => error,
@@ -397,10 +398,7 @@ impl WorkerTask {
         }
     }
 
-    fn record_phase(&mut self, name: &str, duration: Duration) {
-        self.timings.push(PhaseTiming {
-            name: name.to_owned(),
-            duration_us: u32::try_from(duration.as_micros()).unwrap_or(u32::MAX),
-        });
+    fn record_phase(&mut self, phase: Phase, duration: Duration) {
+        self.timings.push(PhaseTiming::new(phase, duration));
     }
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::ApiError;
 
-/// Leaves half a second for the lookup before an attempt without a dispatch ends.
-const ADMISSION_TIMEOUT: Duration = Duration::from_millis(5500);
+const ADMISSION_TIMEOUT: Duration = TimeBudget::DEFAULT.get_timeout(Stage::Admission);
 
 /// Refuses an invocation whose `step` does not end within [`ADMISSION_TIMEOUT`] of `receipt_time`.
 /// A step's own timeout would add to the time for which the request has already waited.

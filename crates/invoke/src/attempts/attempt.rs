@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_transport::Backoff;
 
 use super::outcome::{Acknowledgement, DispatchResult, ErrorDocument, LookupResult, Outcome};
@@ -25,9 +26,7 @@ const REPLAY_DELAY: Duration = Duration::from_millis(25);
 /// How long a retry waits for a token after an immediate refusal, and after an immediate abort.
 const REFUSAL_TOKEN_TIMEOUT: Duration = Duration::from_millis(100);
 const ABORT_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
-/// An attempt with no running dispatch ends this long before its deadline. A later dispatch would
-/// rarely finish, and in an outage the answers of a whole backlog then leave with time to spare.
-const IDLE_DEADLINE_MARGIN: Duration = Duration::from_millis(1500);
+const IDLE_DEADLINE_MARGIN: Duration = TimeBudget::DEFAULT.get_gap(Stage::Idle, Stage::Attempt);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 

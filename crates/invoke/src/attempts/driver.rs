@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::rpc::InvokeRequest;
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
@@ -17,8 +18,7 @@ use super::outcome::{AttemptResult, DispatchResult};
 use super::{Invocation, Invoker};
 use crate::routing::{BudgetKind, Host, Route, Selection};
 
-/// A host times out this long before the deadline, so that its definite answer arrives in time.
-const RESPONSE_MARGIN: Duration = Duration::from_millis(200);
+const RESPONSE_MARGIN: Duration = TimeBudget::DEFAULT.get_gap(Stage::Dispatch, Stage::Attempt);
 
 struct AttemptView {
     route: Arc<Route>,

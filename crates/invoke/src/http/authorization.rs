@@ -14,6 +14,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::access::Scope;
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use futures::StreamExt;
 use futures::future::ready;
@@ -29,9 +30,7 @@ use crate::admission::{MAX_DOCUMENT_BYTES, PAYLOAD_TIMEOUT, UPLOAD_TIMEOUT, limi
 use crate::error::ApiError;
 use crate::state::InvokePath;
 
-/// How long after its receipt a request waits for a current copy of the credentials. It outlasts a
-/// failover, and is part of an invocation's deadline.
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
+const LOGIN_TIMEOUT: Duration = TimeBudget::DEFAULT.get_timeout(Stage::Login);
 
 /// Who may call a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

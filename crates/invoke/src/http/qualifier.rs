@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use tokio::time::{Instant, timeout_at};
 
@@ -12,8 +13,7 @@ use crate::state::InvokePath;
 use crate::versions::VersionError;
 
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
-/// Fits between the attempt's deadline and the promised 8 s.
-const NUMBER_TIMEOUT: Duration = Duration::from_millis(300);
+const NUMBER_TIMEOUT: Duration = TimeBudget::DEFAULT.get_gap(Stage::Attempt, Stage::VersionLookup);
 
 pub(super) enum Destination {
     Route(Arc<Route>),

@@ -12,6 +12,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::PhaseTiming;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -78,14 +79,8 @@ impl BacklogWindow {
 
     /// Takes back the `permit` of a request that was acknowledged with `timings`.
     pub fn release_permit(&self, permit: OwnedSemaphorePermit, timings: &[PhaseTiming]) {
-        let is_delayed = timings.iter().any(|timing| {
-            let duration = Duration::from_micros(timing.duration_us.into());
-            match timing.name.as_str() {
-                "queue" => duration > MAX_QUEUE_DELAY,
-                "commit" => duration > MAX_COMMIT_DELAY,
-                _ => false,
-            }
-        });
+        let is_delayed = find_duration(timings, Phase::Queue) > Some(MAX_QUEUE_DELAY)
+            || find_duration(timings, Phase::Commit) > Some(MAX_COMMIT_DELAY);
         let mut size = self.size.lock();
         // A window that nobody waits for shrinks too, so that the next outage finds it small.
         if !is_delayed && self.permits.available_permits() == 0 {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
 use clonesafe_protocol::versions::compute_attempt_timeout;
 use parking_lot::Mutex;
@@ -19,9 +20,9 @@ use crate::metrics::VersionMetrics;
 const REFUSAL_PENALTY: Duration = Duration::from_millis(100);
 const STALL_PENALTY: Duration = Duration::from_millis(500);
 /// The phases whose duration depends on the function rather than on load.
-const EXECUTION_PHASES: [&str; 3] = ["restore", "hooks", "handler"];
+const EXECUTION_PHASES: [Phase; 3] = [Phase::Restore, Phase::Hooks, Phase::Handler];
 /// The phases in which a host waits for services that all hosts share.
-const SHARED_PHASES: [&str; 2] = ["lease", "commit"];
+const SHARED_PHASES: [Phase; 2] = [Phase::Lease, Phase::Commit];
 
 pub struct Route {
     pub backlog: BacklogWindow,
@@ -138,12 +139,9 @@ impl Route {
         timings: &[PhaseTiming],
         is_cold_start: bool,
     ) {
-        let sum_phases = |names: &[&str]| {
-            let phases = timings
-                .iter()
-                .filter(|timing| names.contains(&timing.name.as_str()));
-            phases
-                .map(|timing| Duration::from_micros(timing.duration_us.into()))
+        let sum_phases = |phases: &[Phase]| {
+            (phases.iter())
+                .filter_map(|&phase| find_duration(timings, phase))
                 .sum()
         };
         let now = Instant::now();

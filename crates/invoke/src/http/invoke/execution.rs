@@ -7,6 +7,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::RequestKey;
 use tokio::time::{Instant, timeout};
@@ -25,7 +26,7 @@ use crate::payload_hasher::MAX_INLINE_HASH_BYTES;
 use crate::routing::Target;
 use crate::state::InvokePath;
 
-const REPLAY_TIMEOUT: Duration = Duration::from_secs(7);
+const REPLAY_TIMEOUT: Duration = TimeBudget::DEFAULT.get_timeout(Stage::Replay);
 /// How long a refusal waits for the lookup that can replace it with a stored response.
 const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
