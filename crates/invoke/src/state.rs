@@ -25,7 +25,7 @@ const MAX_UNVERIFIED_BYTES: usize = 128 * 1024 * 1024;
 pub struct InvokeConfig<'a> {
     pub api_token: &'a [u8],
     pub ledger: ReplicaSet,
-    /// The most open attempts while the gateway is short of CPU time.
+    /// The most open attempts of one function while the gateway is short of CPU time.
     pub max_starved_attempt_count: usize,
 }
 

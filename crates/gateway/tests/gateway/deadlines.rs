@@ -49,6 +49,7 @@ async fn starved_gateway_refuses_new_requests_and_replays_others() -> TestResult
     ) = (false, 120_000);
     let gateway = &cluster.gateway;
     gateway.deploy_function("echo", &request).await?;
+    gateway.publish_version("quiet").await?;
     assert_eq!(gateway.invoke_function("paid", "1").await.status(), 200);
 
     cluster.set_handlers_blocked(true);
@@ -62,11 +63,24 @@ async fn starved_gateway_refuses_new_requests_and_replays_others() -> TestResult
             std::thread::sleep(Duration::from_millis(900));
             tokio::time::sleep(Duration::from_millis(10)).await;
             // A host would refuse this payload at once, so it is not left open.
+            let quiet_request = gateway.create_post_request(&INVOKE_PATH.replace("echo", "quiet"));
+            let response = quiet_request
+                .body("overload")
+                .send()
+                .await
+                .expect("a response");
+            let text = response.text().await.expect("a body");
+            assert!(
+                !text.contains("short of CPU time"),
+                "another function was refused"
+            );
             let response = gateway.invoke_function("new", "overload").await;
             let text = response.text().await.expect("a body");
             text.contains("short of CPU time")
         };
         POLLER.wait_until("a request is refused", is_refused).await;
+        // The gateway is now starved before the other function's request too.
+        is_refused().await;
         let is_replayed = async || gateway.invoke_function("paid", "1").await.status() == 200;
         POLLER.wait_until("a retry is replayed", is_replayed).await;
     };
@@ -80,6 +94,15 @@ async fn starved_gateway_refuses_new_requests_and_replays_others() -> TestResult
         result = open_requests.next() => panic!("an open attempt ended: {result:?}"),
         () = stall_until_refused => Ok(()),
     }
+}
+
+#[test]
+fn starved_gateway_refuses_other_functions_without_the_share() {
+    clonesafe_test_support::assert_test_fails(
+        "deadlines::starved_gateway_refuses_new_requests_and_replays_others",
+        "skip_function_share",
+        "another function was refused",
+    );
 }
 
 #[tokio::test]

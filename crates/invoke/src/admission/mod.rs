@@ -41,6 +41,7 @@ const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A function may hold this multiple of what remains free, so it cannot exclude the others. The
 /// first gets at most four fifths of a resource, and the next four fifths of the rest.
 const SHARE_FACTOR: usize = 4;
+const STARVED_SHARE_COUNT: usize = 4;
 
 #[derive(Clone, Copy)]
 enum Resource {
@@ -152,6 +153,18 @@ impl Admission {
             })),
             IncompleteBodies::default(),
         )
+    }
+
+    /// Returns whether a gateway that is short of CPU time refuses another invocation. Only the
+    /// function's own invocations count. Many functions divide [`STARVED_SHARE_COUNT`] times `max_count`.
+    pub(crate) fn exceeds_starved_share(&self, function_name: &str, max_count: usize) -> bool {
+        let (usage, index) = (self.0.lock(), Resource::Invocations as usize);
+        let invocation_count = match is_injected("skip_function_share") {
+            true => usize::MAX - usage.free[index],
+            false => (usage.by_function.get(function_name)).map_or(0, |held| held[index]),
+        };
+        let total_count = max_count.saturating_mul(STARVED_SHARE_COUNT);
+        invocation_count >= total_count.div_ceil(usage.by_function.len().max(STARVED_SHARE_COUNT))
     }
 
     /// Reads a payload of at most `max_bytes`, and refuses a larger declared length without reading.

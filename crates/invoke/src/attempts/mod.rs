@@ -107,9 +107,9 @@ impl Invoker {
         }
     }
 
-    /// Returns false while the gateway is short of CPU time and has `max_count` open attempts.
-    pub fn admits_attempt(&self, max_count: usize) -> bool {
-        self.running_attempts.lock().len() < max_count || !self.response_margin.is_starved()
+    /// Returns whether the gateway is short of CPU time.
+    pub fn is_starved(&self) -> bool {
+        self.response_margin.is_starved()
     }
 
     /// Returns the outcome by the invocation's deadline.

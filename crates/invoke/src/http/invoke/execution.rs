@@ -101,7 +101,11 @@ pub(super) async fn run_invocation(
     let destination = match destination? {
         Destination::Route(_)
             if !options.is_dry_run
-                && !(invoke_path.invoker).admits_attempt(invoke_path.max_starved_attempt_count) =>
+                && invoke_path.invoker.is_starved()
+                && invoke_path.admission.exceeds_starved_share(
+                    target.function_name,
+                    invoke_path.max_starved_attempt_count,
+                ) =>
         {
             let cause = "the gateway is short of CPU time".to_owned();
             Destination::ReplayOnly(ApiError::Refused(cause))
