@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the Debian package and the Python SDK's wheel into target/packages/.
+# Builds the Debian package and the SDKs' packages into target/packages/.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
@@ -42,4 +42,5 @@ expand_template packaging/debian/control >"$root/DEBIAN/control"
 dpkg-deb --root-owner-group --build "$root" "$output_directory"
 
 python3 -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir "$output_directory" sdk/python
+scripts/build-sdk-packages.sh "$output_directory"
 ls "$output_directory"

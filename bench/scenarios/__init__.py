@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Callable
 
-from bench.scenarios import endurance, fleet, latency, operations, sql, throughput
+from bench.scenarios import endurance, fleet, languages, latency, operations, sql, throughput
 from bench.settings import Metrics, Settings
 
 SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
@@ -17,6 +17,8 @@ SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "sustained-8": throughput.measure_confined_cold_rate,
     "sustained-all": throughput.measure_cold_rate,
     "python": latency.measure_python_example,
+    "java": languages.measure_java_burst,
+    "node": languages.measure_node_burst,
     "warm-ha": throughput.measure_warm_rate,
     "warm-ha-recycled": throughput.measure_warm_rate_with_recycled_wal,
     "aws": latency.measure_aws_runtimes,

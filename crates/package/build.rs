@@ -3,10 +3,19 @@
 use std::error::Error;
 use std::fmt::Write;
 use std::path::Path;
+use std::process::Command;
 use std::{env, fs};
 
 /// The name of each table, its directory under `sdk/`, and the paths in it to embed.
-const TABLES: [(&str, &str, &[&str]); 4] = [
+const TABLES: &[(&str, &str, &[&str])] = &[
+    ("JAVA_SDK", "java/src", &["clonesafe"]),
+    ("JAVA_TEMPLATE", "java/template", &["function.toml", "src"]),
+    ("NODE_SDK", "node", &["package.json", "src"]),
+    (
+        "NODE_TEMPLATE",
+        "node/template",
+        &["function.toml", "index.mjs", "package.json"],
+    ),
     ("RUST_SDK", "rust", &["Cargo.toml", "src"]),
     (
         "RUST_TEMPLATE",
@@ -21,8 +30,33 @@ const TABLES: [(&str, &str, &[&str]); 4] = [
     ),
 ];
 
+/// Cargo cannot make a shared library a dependency, so this runs the compiler itself.
+fn compile_java_library(sdk_directory: &Path) -> Result<(), Box<dyn Error>> {
+    let source_directory = sdk_directory.join("java/native");
+    println!("cargo::rerun-if-changed={}", source_directory.display());
+    let status = Command::new(env::var("RUSTC")?)
+        .args([
+            "--edition=2024",
+            "--crate-type=cdylib",
+            "--crate-name=clonesafe",
+        ])
+        .args(["-Cpanic=abort", "-Copt-level=s", "-Clto", "-Cstrip=symbols"])
+        .args([
+            "-Clink-arg=-nostartfiles",
+            "--out-dir",
+            &env::var("OUT_DIR")?,
+        ])
+        .arg(source_directory.join("lib.rs"))
+        .status()?;
+    match status.success() {
+        true => Ok(()),
+        false => Err(format!("compiling sdk/java/native failed ({status})").into()),
+    }
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let sdk_directory = Path::new(&env::var("CARGO_MANIFEST_DIR")?).join("../../sdk");
+    compile_java_library(&sdk_directory)?;
     let mut code = String::new();
     for (table_name, directory, paths) in TABLES {
         let directory = sdk_directory.join(directory);

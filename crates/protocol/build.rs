@@ -36,6 +36,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
         )
         .field_attribute(".clonesafe.BuildConfig.reseeds_itself", "#[serde(default)]")
+        .field_attribute(".clonesafe.BuildConfig.sdk_runtime", "#[serde(default)]")
         .compile_fds(protox::compile(files, ["proto"])?)?;
     Ok(())
 }

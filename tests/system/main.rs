@@ -60,6 +60,7 @@ mod restore;
 mod restored_state;
 mod restored_store;
 mod retention;
+mod runtimes;
 mod rust_libraries;
 mod rust_sdk;
 mod sandbox;

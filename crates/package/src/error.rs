@@ -57,6 +57,18 @@ pub enum PackageError {
     },
     #[error("{} has no pip to install requirements.txt with; install pip (Debian: python3-pip)", .0.display())]
     PipNotFound(PathBuf),
+    #[error(
+        "`runtime = \"java\"` needs a JDK 17 or later with `javac`, in JAVA_HOME or else on PATH (Debian: default-jdk-headless)"
+    )]
+    JdkNotFound,
+    #[error("{} is not Node 18 or later", .0.display())]
+    UnsupportedNode(PathBuf),
+    #[error("package.json is not a JSON object: {0}")]
+    InvalidPackageFile(serde_json::Error),
+    #[error(
+        "node_modules is missing, and package.json has local dependencies or another lock file than package-lock.json; install them first, as with `build = [\"npm\", \"install\"]`"
+    )]
+    DependenciesNotInstalled,
     #[error("`root_filesystem` {} is not a usable tar or tar.gz file: {error}", path.display())]
     InvalidArchive { path: PathBuf, error: io::Error },
     #[error("`root_filesystem` has no {0}, which the function needs in order to start")]

@@ -1,7 +1,7 @@
 //! Refuses a function whose own files combine Powertools' idempotency with the ledger or SQL.
 //!
-//! This finds imports that neither initialization nor a probe reaches. The SDK's `_powertools.py`
-//! finds those of dependencies, which count only if they run.
+//! This finds imports that neither initialization nor a probe reaches. Each SDK finds those of
+//! dependencies.
 
 use std::path::Path;
 
@@ -11,14 +11,16 @@ use regex::bytes::Regex;
 use crate::PackageError;
 use crate::bundle::{Bundle, TASK_DIRECTORY};
 
-const SOURCE_EXTENSIONS: [&str; 4] = ["py", "js", "cjs", "mjs"];
+const SOURCE_EXTENSIONS: [&str; 5] = ["py", "java", "js", "cjs", "mjs"];
 /// Dependencies that can be installed beside the function's own files.
 const LIBRARY_DIRECTORIES: [&str; 3] = ["aws_lambda_powertools", "clonesafe", "node_modules"];
 const IMPORT_PATTERN: &str = r#"(?mx-u)
     ^ (\xEF\xBB\xBF)? [\ \t]* (from|import) \s+ aws_lambda_powertools\.utilities
       (\. | \s+ import \s* (\([^)]* | [^\#\n]*)) \b idempotency \b
-    | ["'] @aws-lambda-powertools/idempotency"#;
-const LEDGER_PATTERN: &str = r"(?m-u)^[^#\n]*(\.stage_entries\b|/clonesafe/v1/invocation/)";
+    | ["'] @aws-lambda-powertools/idempotency
+    | ^ [\ \t]* import \s+ (static \s+)? software\.amazon\.lambda\.powertools\.idempotency \b"#;
+const LEDGER_PATTERN: &str =
+    r"(?m-u)^[^#\n]*(\.stage_entries\b|/clonesafe/v1/invocation/)|\bstageEntries\b";
 
 pub(crate) fn check_idempotency(
     bundle: &Bundle,
@@ -67,6 +69,10 @@ mod tests {
             ("from $ import batch, idempotency", true),
             ("from $ import (\n    batch,\n    idempotency,\n)", true),
             ("require('@aws-lambda-powertools/idempotency')", true),
+            (
+                "import software.amazon.lambda.powertools.idempotency.*;",
+                true,
+            ),
             ("# from $.idempotency import idempotent", false),
             ("from $ import batch  # no idempotency", false),
             ("from $ import (batch)\nidempotency = 1", false),

@@ -74,7 +74,8 @@ impl<'a, 'b> Resolver<'a, 'b> {
         let mut candidates = Vec::new();
         for (path, file) in self.bundle.tree.list_files() {
             let name = path.file_name().unwrap_or_default();
-            let is_library = name.as_bytes().windows(3).any(|window| window == b".so");
+            let is_library = name.as_bytes().windows(3).any(|window| window == b".so")
+                || name.as_bytes().ends_with(b".node");
             if let FileContent::Disk {
                 path: disk_path, ..
             } = &file.content

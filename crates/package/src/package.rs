@@ -11,15 +11,18 @@ use tempfile::TempDir;
 use crate::bundle::{Bundle, MOUNT_POINTS};
 use crate::idempotency_check::check_idempotency;
 use crate::libraries::add_libraries;
+use crate::manifest::Runtime;
 use crate::process::run_command;
 use crate::programs::Programs;
 use crate::system_files::{
     CERTIFICATE_PATH, TIME_ZONE_DIRECTORY, add_hosts_file, add_system_files, add_time_zones,
 };
 use crate::task_files::add_task_files;
-use crate::{Manifest, PackageError, pinned, python};
+use crate::{Manifest, PackageError, java, node, pinned, python};
 
 const DEFAULT_SEARCH_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+/// A bundled interpreter comes with time zones.
+const PYTHON_TIME_ZONES: (&str, &str) = ("PYTHONTZPATH", TIME_ZONE_DIRECTORY);
 
 /// What packaging reports while it runs.
 pub enum PackageEvent {
@@ -46,6 +49,16 @@ pub struct Package {
     pub scratch_directory: TempDir,
 }
 
+/// How a function whose files are in the bundle starts.
+pub(crate) struct Launch {
+    /// With `root_filesystem`, the program is looked up on the `PATH` of that filesystem.
+    pub command: Vec<String>,
+    /// Defaults, which `[env]` overrides.
+    pub environment: Vec<(&'static str, &'static str)>,
+    /// The canonical disk paths of the ELF files whose shared libraries are required.
+    pub executables: Vec<PathBuf>,
+}
+
 /// Runs the manifest's `build` in `directory`, and assembles the root filesystem.
 pub fn build_package(
     directory: &Path,
@@ -66,10 +79,7 @@ pub fn build_package(
         run_build(&bundle, &build_command.0)?;
     }
     bundle.report_step("Assembling the root filesystem");
-    let build_config = match &manifest.root_filesystem {
-        Some(path) => assemble_on_pinned_root(&mut bundle, manifest, path)?,
-        None => assemble_from_this_machine(&mut bundle, manifest)?,
-    };
+    let build_config = assemble_root(&mut bundle, manifest)?;
     check_idempotency(&bundle, &build_config, manifest.sql.is_some())?;
     add_hosts_file(&mut bundle, manifest)?;
     for mount_point in MOUNT_POINTS {
@@ -98,41 +108,54 @@ fn run_build(bundle: &Bundle, words: &[String]) -> Result<(), PackageError> {
     )
 }
 
-fn assemble_from_this_machine(
-    bundle: &mut Bundle,
-    manifest: &Manifest,
-) -> Result<BuildConfig, PackageError> {
-    let mut environment = vec![
-        ("PATH", DEFAULT_SEARCH_PATH),
-        ("SSL_CERT_FILE", CERTIFICATE_PATH),
-    ];
-    add_system_files(bundle)?;
-    let mut programs = Programs::default();
-    let command = programs.add_command(bundle, manifest.get_command())?;
-    add_task_files(bundle, manifest, programs.python.is_some())?;
-    if let Some(interpreter) = &programs.python {
-        interpreter.add_libraries(bundle)?;
-        environment.extend([
-            ("PYTHONUNBUFFERED", "1"),
-            ("PYTHONTZPATH", TIME_ZONE_DIRECTORY),
-        ]);
+fn assemble_root(bundle: &mut Bundle, manifest: &Manifest) -> Result<BuildConfig, PackageError> {
+    let mut environment = vec![("PATH", DEFAULT_SEARCH_PATH)];
+    if let Some(path) = &manifest.root_filesystem {
+        pinned::add_pinned_root(bundle, &bundle.function_directory.join(path))?;
+    } else {
+        add_system_files(bundle)?;
+        environment.push(("SSL_CERT_FILE", CERTIFICATE_PATH));
     }
-    add_libraries(bundle, &programs.executables)?;
-    let config = manifest.create_build_config(command, &environment);
-    if programs.python.is_none() && config.environment.contains_key("TZ") {
+    let is_pinned = manifest.root_filesystem.is_some();
+    let launch = match manifest.runtime {
+        Some(Runtime::Java) => java::add_function(bundle, manifest)?,
+        Some(Runtime::Node) => node::add_function(bundle, manifest)?,
+        None | Some(Runtime::Python) if is_pinned => add_pinned_command(bundle, manifest)?,
+        None | Some(Runtime::Python) => add_local_command(bundle, manifest)?,
+    };
+    environment.extend(launch.environment);
+    let mut config = manifest.create_build_config(launch.command, &environment);
+    if is_pinned {
+        config.command =
+            pinned::resolve_command(bundle, config.command, &config.environment["PATH"])?;
+        return Ok(config);
+    }
+    add_libraries(bundle, &launch.executables)?;
+    if config.environment.contains_key("TZ") && !environment.contains(&PYTHON_TIME_ZONES) {
         add_time_zones(bundle, [])?;
     }
     Ok(config)
 }
 
-fn assemble_on_pinned_root(
-    bundle: &mut Bundle,
-    manifest: &Manifest,
-    root_path: &Path,
-) -> Result<BuildConfig, PackageError> {
-    let mut environment = vec![("PATH", DEFAULT_SEARCH_PATH)];
+fn add_local_command(bundle: &mut Bundle, manifest: &Manifest) -> Result<Launch, PackageError> {
+    let mut environment = Vec::new();
+    let mut programs = Programs::default();
+    let command = programs.add_command(bundle, manifest.get_command())?;
+    add_task_files(bundle, manifest, programs.python.is_some())?;
+    if let Some(interpreter) = &programs.python {
+        interpreter.add_libraries(bundle)?;
+        environment.extend([("PYTHONUNBUFFERED", "1"), PYTHON_TIME_ZONES]);
+    }
+    Ok(Launch {
+        command,
+        environment,
+        executables: programs.executables,
+    })
+}
+
+fn add_pinned_command(bundle: &mut Bundle, manifest: &Manifest) -> Result<Launch, PackageError> {
+    let mut environment = Vec::new();
     let command = manifest.get_command();
-    pinned::add_pinned_root(bundle, &bundle.function_directory.join(root_path))?;
     add_task_files(bundle, manifest, python::is_interpreter_name(&command[0]))?;
     if manifest.uses_python_runtime() {
         python::add_sdk(bundle)?;
@@ -151,8 +174,9 @@ fn assemble_on_pinned_root(
             );
         }
     }
-    let mut build_config = manifest.create_build_config(Vec::new(), &environment);
-    build_config.command =
-        pinned::resolve_command(bundle, command, &build_config.environment["PATH"])?;
-    Ok(build_config)
+    Ok(Launch {
+        command,
+        environment,
+        executables: Vec::new(),
+    })
 }

@@ -130,7 +130,7 @@ fn read_script(name: &str, disk_path: &Path) -> Result<Option<Script>, PackageEr
 }
 
 /// Returns the disk path that a shell in the function's directory would run for `name`.
-fn find_program(bundle: &Bundle, name: &str) -> Result<PathBuf, PackageError> {
+pub(crate) fn find_program(bundle: &Bundle, name: &str) -> Result<PathBuf, PackageError> {
     let is_executable = |path: &Path| {
         path.metadata()
             .is_ok_and(|metadata| metadata.is_file() && metadata.mode() & 0o111 != 0)

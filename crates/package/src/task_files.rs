@@ -10,8 +10,8 @@ use glob::{MatchOptions, Pattern};
 use walkdir::DirEntry;
 
 use crate::bundle::{Bundle, TASK_DIRECTORY, is_under_mount_point};
-use crate::manifest::MANIFEST_FILE_NAME;
-use crate::{Manifest, PackageError};
+use crate::manifest::{MANIFEST_FILE_NAME, Runtime};
+use crate::{Manifest, PackageError, node};
 
 const EXCLUDED_NAMES: [&str; 13] = [
     ".cache",
@@ -62,7 +62,11 @@ pub(crate) fn add_task_files(
         }
     };
     let is_excluded = |entry: &DirEntry| {
+        // The Node runtime adds that directory itself.
+        let is_node_modules = manifest.runtime == Some(Runtime::Node)
+            && entry.path() == directory.join(node::MODULE_DIRECTORY_NAME);
         record_if_secret(entry.path())
+            || is_node_modules
             || is_development_file(entry)
             || pinned_root.as_deref() == Some(entry.path())
     };
@@ -170,6 +174,7 @@ fn is_secret(path: &Path) -> bool {
     CLUSTER_SECRET_NAMES.contains(&&*name)
         || CLUSTER_FILE_NAMES.contains(&&*name) && is_private_file(path)
         || name == ".envrc"
+        || name == ".npmrc"
         || name.starts_with(".env.")
         || name.ends_with(".env")
 }

@@ -15,7 +15,9 @@ const RUST_SDK_DIRECTORY: &str = "clonesafe-sdk";
 /// A language that has a template.
 #[derive(Clone, Copy, Debug)]
 pub enum Language {
+    Node,
     Rust,
+    Java,
     Python,
 }
 
@@ -26,7 +28,9 @@ pub fn write_template(
     name: &FunctionName,
 ) -> Result<(), PackageError> {
     let (template, sdk) = match language {
+        Language::Node => (embedded::NODE_TEMPLATE, &[][..]),
         Language::Rust => (embedded::RUST_TEMPLATE, embedded::RUST_SDK),
+        Language::Java => (embedded::JAVA_TEMPLATE, &[][..]),
         Language::Python => (embedded::PYTHON_TEMPLATE, &[][..]),
     };
     let template_files = template

@@ -92,6 +92,8 @@ async fn function_examples_run() {
         &["docs/functions/snapstart.md"],
         &["docs/functions/python-sdk.md"],
         &["docs/functions/rust-sdk.md"],
+        &["docs/functions/java-sdk.md"],
+        &["docs/functions/node-sdk.md"],
     ];
     join_all(pages.iter().map(|pages| run_pages(pages, Some(&cluster)))).await;
 }

@@ -31,7 +31,7 @@ pub fn count_executions(cluster: &Cluster, prefix: &str) -> usize {
     logs.matches(&format!("running <{prefix}")).count()
 }
 
-fn find_barrier_path(worker: &Worker) -> PathBuf {
+pub fn find_barrier_path(worker: &Worker) -> PathBuf {
     format!("/proc/{}/root/tmp/barrier", worker.pid).into()
 }
 

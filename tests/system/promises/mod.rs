@@ -15,6 +15,7 @@ mod hooks;
 mod image_state;
 mod lease_outage;
 mod paused_worker;
+mod runtimes;
 mod unique_values;
 mod versions;
 

@@ -75,7 +75,7 @@ pub struct DumpReport {
     /// The threads besides the one that reseeds, or besides the main thread.
     pub other_thread_names: Vec<String>,
     pub memory_bytes: u64,
-    pub foreign_runtime: Option<ForeignRuntime>,
+    pub foreign_runtimes: Vec<ForeignRuntime>,
     pub generators: Generators,
     /// A file whose static data has the shape of a clock that depends on this host's time-stamp counter.
     pub calibrated_clock_path: Option<String>,
@@ -113,6 +113,8 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     };
     let modules = Modules::read_from_process(pid)?;
     madvise_retry::make_madvise_retry(&tracer, &modules)?;
+    generators::go::disable_forced_collections(&tracer.memory, &modules)
+        .context("disable Go's periodic collection")?;
     // The areas are read first, because reading the threads maps a scratch page.
     let areas = proc_maps::read_areas(&format!("/proc/{pid}/smaps"))?;
     threads::dump_threads(&tracer, &mut image)?;
@@ -160,7 +162,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     Ok(DumpReport {
         other_thread_names,
         memory_bytes: image.data_length,
-        foreign_runtime: runtimes::find_foreign_runtime(&modules),
+        foreign_runtimes: runtimes::find_foreign_runtimes(&modules),
         generators,
         calibrated_clock_path,
     })

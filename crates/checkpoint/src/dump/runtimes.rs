@@ -5,6 +5,7 @@
 
 use object::{Object, ObjectSymbol};
 
+use super::generators::go::is_supported_program;
 use super::modules::Modules;
 
 /// Each runtime with an ELF section that its compiler emits.
@@ -32,15 +33,15 @@ const RUNTIME_SYMBOLS: [(&str, &str); 12] = [
     ("Lua", "lua_newstate"),
 ];
 
-/// A runtime that the function must reseed itself.
+/// A runtime that its SDK or the function must reseed.
 pub struct ForeignRuntime {
     pub name: &'static str,
     /// The executable or library that contains it.
     pub path: String,
 }
 
-pub(super) fn find_foreign_runtime(modules: &Modules) -> Option<ForeignRuntime> {
-    modules.list_all_modules().find_map(|module| {
+pub(super) fn find_foreign_runtimes(modules: &Modules) -> Vec<ForeignRuntime> {
+    let runtimes = modules.list_all_modules().filter_map(|module| {
         let name = modules.inspect_file(module, |file| {
             let mut sections = RUNTIME_SECTIONS.iter();
             let mut symbols = file.dynamic_symbols().filter(ObjectSymbol::is_definition);
@@ -50,6 +51,8 @@ pub(super) fn find_foreign_runtime(modules: &Modules) -> Option<ForeignRuntime> 
                 .map(|runtime| runtime.0)
         })?;
         let path = modules.find_path(modules.get_first_area(module).start);
-        Some(ForeignRuntime { name, path })
-    })
+        (name != "Go" || !is_supported_program(modules, module))
+            .then_some(ForeignRuntime { name, path })
+    });
+    runtimes.collect()
 }

@@ -22,6 +22,8 @@ pub struct Arguments {
 enum LanguageOption {
     Rust,
     Python,
+    Java,
+    Node,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
@@ -31,7 +33,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         name,
     } = arguments;
     let language = match language {
+        LanguageOption::Node => Language::Node,
         LanguageOption::Rust => Language::Rust,
+        LanguageOption::Java => Language::Java,
         LanguageOption::Python => Language::Python,
     };
     let name = name

@@ -27,7 +27,8 @@ impl Build {
         let root = directory.get_root_path();
         let mut selected = self.checkpoint_function(directory).await?;
         let report = &selected.1;
-        if let Some(runtime) = &report.foreign_runtime
+        let mut runtimes = report.foreign_runtimes.iter();
+        if let Some(runtime) = runtimes.find(|runtime| runtime.name != self.settings.sdk_runtime)
             && !self.settings.reseeds_itself
         {
             return Err(BuildError::Function(describe_foreign_runtime(runtime)));
@@ -107,9 +108,15 @@ fn add_generators(
 }
 
 fn describe_foreign_runtime(ForeignRuntime { name, path }: &ForeignRuntime) -> String {
+    let remedy = match *name {
+        "Java" => r#"Set `runtime = "java"` and `handler` instead of `command`. Or replace"#,
+        "JavaScript" => r#"Set `runtime = "node"` and `handler` instead of `command`. Or replace"#,
+        "Go" => "Build it with Go 1.22 to 1.26. Or replace",
+        _ => "Replace",
+    };
     format!(
         "{path} contains the {name} runtime, whose random generators a restore cannot reseed, so all \
-         workers would produce the same IDs and nonces. No `org.crac` hook runs either. Replace every \
+         workers would produce the same IDs and nonces. {remedy} every \
          generator and prefetched random byte after `restore/next` returns, or take all random \
          values directly from the kernel, and then set `reseeds_itself = true` in function.toml"
     )

@@ -145,7 +145,8 @@ impl RequestParser {
                 let error = ParseError::Header("Clonesafe-Reseed-Thread");
                 request.reseed_thread_id = Some(value.parse().or(Err(error))?);
             } else if is_named("Clonesafe-Background-Work") {
-                request.has_background_work = value == "running";
+                request.has_background_work =
+                    value == "running" && !clonesafe_faults::is_injected("ignore_background_work");
             }
         }
         self.expected = match is_chunked {

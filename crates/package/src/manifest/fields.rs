@@ -120,42 +120,6 @@ impl TryFrom<toml::Value> for CommandLine {
 
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
-pub(super) enum Runtime {
-    Python,
-}
-
-impl TryFrom<String> for Runtime {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        let is_python = text.trim().eq_ignore_ascii_case("python");
-        is_python
-            .then_some(Self::Python)
-            .ok_or(r#"expected "python"; for any other runtime, set `command`"#)
-    }
-}
-
-#[derive(Deserialize)]
-#[serde(try_from = "String")]
-pub(super) struct Handler(pub String);
-
-impl TryFrom<String> for Handler {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        let handler = text.trim();
-        let is_valid = handler.contains('.')
-            && !handler.split('.').any(str::is_empty)
-            && !handler
-                .contains(|character: char| character.is_whitespace() || character.is_control());
-        is_valid
-            .then(|| Self(handler.to_owned()))
-            .ok_or(r#"expected "MODULE.FUNCTION", such as "app.handler""#)
-    }
-}
-
-#[derive(Deserialize)]
-#[serde(try_from = "String")]
 pub(super) struct JsonPointer(pub String);
 
 impl TryFrom<String> for JsonPointer {

@@ -1,6 +1,7 @@
 //! `function.toml`.
 
 mod fields;
+mod runtime;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,8 +13,9 @@ use clonesafe_protocol::outbound::{OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig, HttpConfig, OutboundDestination};
 use serde::Deserialize;
 
-use self::fields::{Address, CommandLine, ErrorStatus, Handler, JsonPointer, Runtime, Timeout};
+use self::fields::{Address, CommandLine, ErrorStatus, JsonPointer, Timeout};
 pub use self::fields::{FunctionName, SecretName, VariableName, VariableValue};
+pub(crate) use self::runtime::Runtime;
 
 const DEFAULT_HANDLER_TIMEOUT_MS: u32 = 5_000;
 pub(crate) const MANIFEST_FILE_NAME: &str = "function.toml";
@@ -52,8 +54,8 @@ pub struct Manifest {
     pub name: FunctionName,
     pub(crate) build: Option<CommandLine>,
     command: Option<CommandLine>,
-    runtime: Option<Runtime>,
-    handler: Option<Handler>,
+    pub(crate) runtime: Option<Runtime>,
+    handler: Option<toml::Spanned<String>>,
     pub(crate) include: Option<Vec<String>>,
     pub(crate) root_filesystem: Option<PathBuf>,
     #[serde(default, rename = "env")]
@@ -175,8 +177,16 @@ impl Manifest {
             toml::Deserializer::parse(text).map_err(|error| locate_error(text, &error, "."))?;
         let manifest: Self = serde_path_to_error::deserialize(deserializer)
             .map_err(|error| locate_error(text, error.inner(), &error.path().to_string()))?;
-        match (&manifest.command, &manifest.runtime, &manifest.handler) {
-            (Some(_), _, None) | (None, Some(Runtime::Python), Some(_)) => {}
+        match (&manifest.command, manifest.runtime, &manifest.handler) {
+            (Some(_), None | Some(Runtime::Python), None) => {}
+            (None, Some(runtime), Some(handler)) => {
+                runtime
+                    .check_handler(manifest.get_handler())
+                    .map_err(|expected_form| ManifestError::InvalidLine {
+                        line_number: find_line_number(text, handler.span().start),
+                        message: format!("`handler`: expected {expected_form}"),
+                    })?
+            }
             _ => return Err(ManifestError::AmbiguousEntryPoint),
         }
         if manifest.clone_check.enabled && manifest.probes.is_empty() {
@@ -187,18 +197,20 @@ impl Manifest {
     }
 
     pub(crate) fn uses_python_runtime(&self) -> bool {
-        self.runtime.is_some()
+        self.runtime == Some(Runtime::Python)
+    }
+
+    /// Returns `handler`, which is empty if the manifest has `command` instead.
+    pub(crate) fn get_handler(&self) -> &str {
+        (self.handler.as_ref()).map_or("", |handler| handler.get_ref().trim())
     }
 
     /// Returns the command as the user would type it in the function's directory. It is not empty.
     pub(crate) fn get_command(&self) -> Vec<String> {
-        let python_command = self
-            .handler
-            .iter()
-            .flat_map(|handler| ["python3", "-m", "clonesafe.bootstrap", &handler.0]);
+        let python_command = ["python3", "-m", "clonesafe.bootstrap", self.get_handler()];
         match &self.command {
             Some(command) => command.0.clone(),
-            None => python_command.map(String::from).collect(),
+            None => python_command.map(String::from).into(),
         }
     }
 
@@ -284,6 +296,7 @@ impl Manifest {
                 .map(SecretName::to_string)
                 .collect(),
             reseeds_itself: self.reseeds_itself,
+            sdk_runtime: self.runtime.map_or("", Runtime::get_name).into(),
             skip_clone_check: !self.clone_check.enabled,
             intended_repeats: copy_pointers(&self.clone_check.intended_repeats),
         }
@@ -294,14 +307,14 @@ fn copy_pointers(pointers: &[JsonPointer]) -> Vec<String> {
     pointers.iter().map(|pointer| pointer.0.clone()).collect()
 }
 
+fn find_line_number(text: &str, offset: usize) -> usize {
+    let preceding_bytes = text.bytes().take(offset);
+    1 + preceding_bytes.filter(|&byte| byte == b'\n').count()
+}
+
 /// Names the line and the field of `error` without quoting the file. `field_path` is "." at the top.
 fn locate_error(text: &str, error: &toml::de::Error, field_path: &str) -> ManifestError {
-    let offset = error.span().map_or(0, |span| span.start);
-    let line_number = 1 + text
-        .bytes()
-        .take(offset)
-        .filter(|&byte| byte == b'\n')
-        .count();
+    let line_number = find_line_number(text, error.span().map_or(0, |span| span.start));
     let mut message = match error.message().rsplit_once(", expected ") {
         Some((found, expected)) if found.starts_with("invalid ") => {
             format!(

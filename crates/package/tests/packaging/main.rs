@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod fixture;
+mod node;
 mod pinned_root;
 mod programs;
 mod python;

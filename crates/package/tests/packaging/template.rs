@@ -8,7 +8,12 @@ use crate::fixture::Fixture;
 
 #[test]
 fn a_template_is_named_and_overwrites_nothing() {
-    for language in [Language::Rust, Language::Python] {
+    for language in [
+        Language::Rust,
+        Language::Python,
+        Language::Java,
+        Language::Node,
+    ] {
         let fixture = Fixture::new("touch function.toml");
         let name = "orders".parse().unwrap();
         let result = write_template(&fixture.directory, language, &name);

@@ -5,6 +5,7 @@
 
 mod chacha;
 mod fastrand;
+pub(super) mod go;
 mod lazy_statics;
 mod ml_libraries;
 mod python_random;
@@ -80,6 +81,7 @@ impl Generators {
         }
         let mut generators = chacha::find_generators(memory, modules, &image.mappings)?;
         generators.extend(fastrand::find_generators(memory, modules, &image.threads));
+        generators.extend(go::find_generators(memory, modules, &image.mappings)?);
         generators.extend(lazy_statics::find_generators(memory, modules));
         generators.extend(lazy_statics::find_stripped_crates(modules));
         generators.extend(stripped_libc::find_generators(memory, modules)?);

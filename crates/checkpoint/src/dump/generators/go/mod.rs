@@ -1,0 +1,66 @@
+//! Go's generators. Its runtime has no at-fork handler and no call that reseeds.
+
+mod chacha8;
+mod program;
+mod sources;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use self::program::Program;
+pub(in crate::dump) use self::program::is_supported_program;
+use super::Generator;
+use crate::dump::modules::Modules;
+use crate::format::Mapping;
+
+/// 73 years. The runtime adds it to the monotonic time, which must not overflow.
+const DISABLED_PERIOD_NS: u64 = 1 << 61;
+/// That of the first thread, and the one that seeds new threads.
+const MIN_RUNTIME_GENERATOR_COUNT: usize = 2;
+const LAYOUT_REFUSAL: &str = "the process has a Go runtime with an unknown layout";
+
+/// Yields `None` for a program whose `moduledata` is not found.
+fn list_programs(memory: &File, modules: &Modules) -> impl Iterator<Item = Option<Program>> {
+    (modules.list_all_modules())
+        .filter(|module| is_supported_program(modules, *module))
+        .map(|module| Program::find_in_module(memory, modules, module))
+}
+
+pub(super) fn find_generators(
+    memory: &File,
+    modules: &Modules,
+    mappings: &[Mapping],
+) -> io::Result<Vec<Generator>> {
+    let Some(programs) = list_programs(memory, modules).collect::<Option<Vec<_>>>() else {
+        return Ok(vec![Generator::create_refusal(LAYOUT_REFUSAL)]);
+    };
+    if programs.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut generators = chacha8::find_generators(memory, mappings)?;
+    if generators.len() < MIN_RUNTIME_GENERATOR_COUNT * programs.len() {
+        generators.push(Generator::create_refusal(LAYOUT_REFUSAL));
+    }
+    for program in &programs {
+        generators.extend(sources::find_generators(
+            memory, modules, mappings, program,
+        )?);
+    }
+    Ok(generators)
+}
+
+/// The monotonic clock includes the image's age, so each worker would start with a collection.
+pub(in crate::dump) fn disable_forced_collections(
+    memory: &File,
+    modules: &Modules,
+) -> io::Result<()> {
+    for program in list_programs(memory, modules).flatten() {
+        if let Some(address) = program.find_forced_collection_period(memory)
+            && !clonesafe_faults::is_injected("keep_forced_collection")
+        {
+            memory.write_all_at(&DISABLED_PERIOD_NS.to_le_bytes(), address)?;
+        }
+    }
+    Ok(())
+}

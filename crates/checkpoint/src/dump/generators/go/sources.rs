@@ -1,0 +1,149 @@
+//! The sources of `rand.Seed`, `rand.NewSource` and `rand.NewPCG`.
+//!
+//! Any bytes can be such a state, so they are found by the interface values that point to them. A
+//! value in freed memory can point to other data. A source is therefore overwritten only if a
+//! package-level variable keeps it alive, and otherwise refused.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+use super::program::{Program, read_bytes};
+use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, read_word};
+use crate::dump::memory_scan::{scan_ranges, scan_words};
+use crate::dump::modules::Modules;
+use crate::format::Mapping;
+
+const REFUSAL: &str = "initialization has seeded a Go `rand.Rand` that is not in a package-level \
+    variable. Store it in one, or use the top-level functions of math/rand";
+/// `rngSource` has two indexes and then this many words.
+const FIBONACCI_WORD_COUNT: u64 = 607;
+/// Of `readVal` in math/rand's `Rand`, after two interface values for its source.
+const READ_BUFFER_OFFSET: u64 = 32;
+
+#[derive(Clone, Copy, PartialEq)]
+enum SourceType {
+    Fibonacci,
+    LockedFibonacci,
+    Pcg,
+}
+
+/// The first method in each type's method table.
+const FIRST_METHODS: [(SourceType, &[u8]); 3] = [
+    (SourceType::Fibonacci, b"math/rand.(*rngSource).Int63\0"),
+    (
+        SourceType::LockedFibonacci,
+        b"math/rand.(*lockedSource).Int63\0",
+    ),
+    (SourceType::Pcg, b"math/rand/v2.(*PCG).Uint64\0"),
+];
+const FIRST_METHOD_OFFSET: u64 = 24;
+
+struct Source {
+    pointer: u64,
+    state: Range<u64>,
+}
+
+pub(super) fn find_generators(
+    memory: &File,
+    modules: &Modules,
+    mappings: &[Mapping],
+    program: &Program,
+) -> io::Result<Vec<Generator>> {
+    let sources = find_interface_values(memory, modules, mappings, program)?;
+    let mut live_addresses = HashSet::new();
+    // A variable is an interface value, or points to a `Rand`, which starts with one.
+    scan_ranges(
+        memory,
+        program.pointer_variables.clone(),
+        |address, [word]| {
+            let candidates = [address, word].into_iter();
+            live_addresses.extend(candidates.filter(|address| sources.contains_key(address)));
+        },
+    )?;
+    let mut generators = BTreeMap::new();
+    for (address, Source { pointer, state }) in sources {
+        let generator = generators.entry(state.start).or_insert_with(|| Generator {
+            seed: read_bytes(memory, &state),
+            ..Generator::create_refusal(REFUSAL)
+        });
+        if live_addresses.contains(&address) {
+            if generator.refusal.take().is_some() {
+                generator.state_ranges.push(state);
+            }
+            let buffer_address = address + READ_BUFFER_OFFSET;
+            if is_legacy_rand(memory, address, pointer) {
+                generator
+                    .state_ranges
+                    .push(buffer_address..buffer_address + 8);
+            }
+        }
+    }
+    Ok(generators.into_values().collect())
+}
+
+/// Such a `Rand` has its source under two interface types, and then a count of buffered bytes.
+fn is_legacy_rand(memory: &File, address: u64, pointer: u64) -> bool {
+    let read_field = |index: u64| read_word(memory, address + 8 * index);
+    read_field(2) != read_field(0)
+        && read_field(3) == Some(pointer)
+        && matches!(read_field(5), Some(1..8))
+}
+
+/// Returns each source by the address of an interface value that holds it.
+fn find_interface_values(
+    memory: &File,
+    modules: &Modules,
+    mappings: &[Mapping],
+    program: &Program,
+) -> io::Result<BTreeMap<u64, Source>> {
+    let types_by_method: HashMap<_, _> = (FIRST_METHODS.iter())
+        .filter_map(|(source_type, name)| {
+            Some((program.find_function(memory, name)?.start, *source_type))
+        })
+        .collect();
+    let (mut types_by_table, mut sources) = (HashMap::new(), BTreeMap::new());
+    let find_type = |table| types_by_method.get(&read_word(memory, table + FIRST_METHOD_OFFSET)?);
+    scan_words(memory, mappings, |address, [table, pointer]| {
+        if program.constants.contains(&table)
+            && modules.has_access(table, libc::PROT_READ)
+            && let Some(source_type) = types_by_table
+                .entry(table)
+                .or_insert_with(|| find_type(table))
+            && modules.has_access(pointer, libc::PROT_WRITE)
+            && let Some(state) = locate_state(memory, program, **source_type, pointer)
+            && sources.len() < MAX_GENERATOR_COUNT
+        {
+            sources.insert(address, Source { pointer, state });
+        }
+    })?;
+    match sources.len() {
+        MAX_GENERATOR_COUNT => Err(io::Error::other(
+            "the process has too many sources of math/rand",
+        )),
+        _ => Ok(sources),
+    }
+}
+
+fn locate_state(
+    memory: &File,
+    program: &Program,
+    source_type: SourceType,
+    pointer: u64,
+) -> Option<Range<u64>> {
+    let (first_word, second_word) = (read_word(memory, pointer)?, read_word(memory, pointer + 8)?);
+    match source_type {
+        SourceType::LockedFibonacci => {
+            locate_state(memory, program, SourceType::Fibonacci, second_word)
+        }
+        // The indexes have a fixed distance.
+        SourceType::Fibonacci => (first_word < FIBONACCI_WORD_COUNT
+            && second_word == (first_word + 334) % FIBONACCI_WORD_COUNT)
+            .then_some(pointer + 16..pointer + 16 + 8 * FIBONACCI_WORD_COUNT),
+        // In the runtime's hash table, a method table is followed by another, which starts with a type.
+        SourceType::Pcg => {
+            (!program.constants.contains(&first_word)).then_some(pointer..pointer + 16)
+        }
+    }
+}

@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Runs Checkstyle and javac's lints on all Java sources, and rustfmt and Clippy on the native library.
+set -euo pipefail
+shopt -s globstar
+cd "$(dirname "$0")/.."
+
+sources=({sdk/java,examples/*-java,tests/functions/java-*}/**/*.java)
+checkstyle -c sdk/java/checkstyle.xml "${sources[@]}"
+# Debian's jars name optional ones that are not installed, which the `path` lint reports.
+javac --release 17 -Xlint:all,-path -Werror -d target/java/lint \
+    -classpath "$(printf '/usr/share/java/%s.jar:' HikariCP bcprov)" "${sources[@]}"
+
+rustfmt --check --edition 2024 sdk/java/native/lib.rs
+clippy-driver --edition 2024 --crate-type cdylib -C panic=abort --emit metadata --out-dir target/java/lint \
+    -D warnings -D clippy::undocumented_unsafe_blocks sdk/java/native/lib.rs

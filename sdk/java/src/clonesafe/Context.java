@@ -1,0 +1,50 @@
+package clonesafe;
+
+/** Describes one execution of a request, with the method names of AWS Lambda's context. */
+public final class Context {
+    static final int MEMORY_LIMIT_MIB =
+            Integer.parseInt(System.getenv().getOrDefault("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "0"));
+
+    private final HostResponse invocation;
+
+    Context(HostResponse invocation) {
+        this.invocation = invocation;
+    }
+
+    /** Returns the client's idempotency key. It is the same in every attempt. */
+    public String getRequestId() {
+        return invocation.findHeader("clonesafe-request-id");
+    }
+
+    /** Returns the caller of the client's credential, or null for the API token and for a probe. */
+    public String getCaller() {
+        return invocation.findHeader("clonesafe-caller");
+    }
+
+    /** Returns the ID of this one execution. */
+    public String getAwsRequestId() {
+        return invocation.findHeader("lambda-runtime-aws-request-id");
+    }
+
+    public String getFunctionName() {
+        return System.getenv("AWS_LAMBDA_FUNCTION_NAME");
+    }
+
+    public String getFunctionVersion() {
+        return System.getenv("AWS_LAMBDA_FUNCTION_VERSION");
+    }
+
+    public String getInvokedFunctionArn() {
+        return invocation.findHeader("lambda-runtime-invoked-function-arn");
+    }
+
+    public int getMemoryLimitInMB() {
+        return MEMORY_LIMIT_MIB;
+    }
+
+    /** Returns the time until the host terminates the handler. */
+    public int getRemainingTimeInMillis() {
+        long deadline = Long.parseLong(invocation.findHeader("lambda-runtime-deadline-ms"));
+        return (int) Math.min(Integer.MAX_VALUE, Math.max(0, deadline - System.currentTimeMillis()));
+    }
+}

@@ -1,0 +1,6 @@
+package clonesafe.crac;
+
+/** {@code org.crac} requires this class. See {@link Core}. */
+public final class CheckpointException extends Exception {
+    private static final long serialVersionUID = 1;
+}

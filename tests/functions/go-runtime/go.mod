@@ -1,0 +1,3 @@
+module go-runtime
+
+go 1.22

@@ -1,0 +1,97 @@
+//! The Node runtime's hooks, handlers, connections and error reports.
+
+use serde_json::json;
+
+use super::try_deploy_files;
+use crate::harness::{CARD_NUMBER, Cluster, wait_for_value};
+
+const NAME: &str = "node-sdk";
+const FUNCTION_DIRECTORY: &str = "tests/functions/node-sdk";
+
+#[tokio::test]
+async fn worker_runs_hooks_in_order_and_commits_only_successes() {
+    let cluster = Cluster::start_with_faults(&["backdate_image_30_days"]).await;
+    let output = cluster.set_secret(NAME, "api-key", "key-1").await;
+    output.assert_success();
+    cluster.deploy_directory(FUNCTION_DIRECTORY, &[]).await;
+    let client = cluster.get_client();
+
+    let payload = json!({"action": "describe"});
+    let response = client
+        .invoke_until_acknowledged(NAME, "describe", payload)
+        .await;
+    let expected = json!({
+        "events": ["before_2", "before_1", "after_1", "after_2"],
+        "identity": [response.get_generation().to_string(), response.get_header("clonesafe-worker-id")],
+        "request_id": "describe",
+        "function_name": NAME,
+        "has_time_left": true,
+        "has_image_credential": false,
+        "has_own_pid": true,
+        "secret": "key-1",
+        "interfaces": ["lo"],
+        "socket_error": "ECONNRESET",
+        "fetch_status": 204,
+    });
+    assert_eq!(response.parse_json(), expected);
+
+    for (payload, expected_type) in [
+        (
+            json!({"action": "write", "name": "a", "count": 2, "error": CARD_NUMBER}),
+            "RangeError",
+        ),
+        (
+            json!({"action": "write", "name": "b", "count": 1001}),
+            "HostRefusedError",
+        ),
+        (json!({"action": "callBackWithError"}), "URIError"),
+        (
+            json!({"action": "throwInTimer", "error": CARD_NUMBER}),
+            "EvalError",
+        ),
+    ] {
+        let invoke = async || {
+            let response = client.invoke_function(NAME, expected_type, &payload).await;
+            (response.status == 200).then_some(response)
+        };
+        let response = wait_for_value("a function error", invoke).await;
+        assert!(response.is_function_error(), "{response:?}");
+        assert_eq!(response.parse_json()["errorType"], expected_type);
+    }
+    let echo = json!({"action": "echo", "text": "é".to_owned() + &"x".repeat(5_900_000)});
+    for (payload, expected) in [
+        (
+            json!({"action": "write", "name": "c", "count": 50}),
+            json!([{"name": "c"}]),
+        ),
+        (json!({"action": "callBack"}), json!("result")),
+        (echo.clone(), echo),
+    ] {
+        let action = payload["action"].as_str().unwrap();
+        let response = client
+            .invoke_until_acknowledged(NAME, action, &payload)
+            .await;
+        assert!(response.parse_json() == expected, "{response:?}");
+    }
+    assert_eq!(cluster.count_ledger_entries().await, 50);
+    assert!(!cluster.read_all_logs().contains(CARD_NUMBER));
+
+    let output = cluster.try_deploy(FUNCTION_DIRECTORY, &["--env=FAILING_PHASE=before_1"]);
+    output.await.assert_failure("before_1 failed on purpose");
+}
+
+#[tokio::test]
+async fn result_of_a_callback_waits_for_an_empty_event_loop() {
+    let cluster = Cluster::start_default().await;
+    let source = "exports.handler = (event, context, callback) => {
+        const events = [];
+        setTimeout(() => events.push(new Date(0).getHours()), 10);
+        callback(null, events);
+    };";
+    let settings = "runtime = 'node'\nhandler = 'index.handler'\nenv.TZ = 'Asia/Tokyo'";
+    (try_deploy_files(&cluster, settings, &[("index.cjs", source)]).await).assert_success();
+    let response = cluster
+        .get_client()
+        .invoke_until_acknowledged("inline", "request", "{}");
+    assert_eq!(response.await.parse_json(), json!([9]));
+}

@@ -1,0 +1,62 @@
+//! Each generator of docs/functions/node-sdk.md on three threads, with its negative control. A row's name has
+//! a word for each mechanism that it needs.
+
+use super::{CLONE_COUNT, assert_slots_were_reused};
+use crate::harness::Cluster;
+
+const CONTROL_CLONE_COUNT: usize = 4;
+
+/// Returns each row of a new image, and whether its value repeats.
+async fn compare_clones(
+    cluster: &Cluster,
+    disabled_reseeder: &str,
+    clone_count: usize,
+) -> Vec<(String, bool)> {
+    let name = format!("generators{disabled_reseeder}");
+    let variable = format!("DISABLED_RESEEDER={disabled_reseeder}");
+    let options = ["--name", &name, "--env", &variable];
+    (cluster.deploy_directory("tests/functions/node-generators", &options)).await;
+    let rows = cluster.collect_clone_values(&name, r#"{"generate": true}"#, clone_count);
+    let (kept_rows, rows): (Vec<_>, Vec<_>) =
+        (rows.await.into_iter()).partition(|(row, _)| row.starts_with("kept_"));
+    assert_eq!((kept_rows.len(), rows.len()), (9, 119));
+    for (row, values) in kept_rows {
+        assert_eq!(values.len(), 1, "{row}");
+    }
+    Vec::from_iter(
+        rows.into_iter()
+            .map(|(row, values)| (row, values.len() < clone_count)),
+    )
+}
+
+#[tokio::test]
+async fn every_generator_is_distinct_in_200_clones() {
+    let cluster = Cluster::start_default().await;
+    for (row, repeats) in compare_clones(&cluster, "", CLONE_COUNT).await {
+        assert!(!repeats, "{row}");
+    }
+    assert_slots_were_reused(&cluster).await;
+}
+
+#[tokio::test]
+async fn each_reseeder_is_needed_by_exactly_its_rows() {
+    let cluster = Cluster::start_default().await;
+    for (reseeder, word) in [
+        ("discardMathRandomState", "math_"),
+        ("discardCryptoCaches", "cache_"),
+        ("refillPools", "pool_"),
+        ("inserted", "edited_"),
+    ] {
+        for (row, repeats) in compare_clones(&cluster, reseeder, CONTROL_CLONE_COUNT).await {
+            assert_eq!(repeats, row.contains(word), "{row} without {reseeder}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_generator_repeats_with_the_pid_and_the_generation_of_the_image() {
+    let cluster = Cluster::start_with_faults(&["keep_pid", "skip_reseed"]).await;
+    for (row, repeats) in compare_clones(&cluster, "", CONTROL_CLONE_COUNT).await {
+        assert!(repeats, "{row}");
+    }
+}
