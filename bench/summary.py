@@ -23,6 +23,15 @@ TARGETS: dict[tuple[str, str], tuple[float, float]] = {
     ("drift", "refusals"): (0, 0),
     ("spike", "goodput_percent"): (90, 90),
     ("overload", "goodput_percent"): (90, 90),
+    ("failover", "kill_primary_p99_ms"): (500, 250),
+    ("failover", "kill_primary_refusals"): (0, 0),
+    ("failover", "pause_primary_gap_ms"): (1000, 500),
+    ("failover", "restart_primary_gap_ms"): (500, 200),
+    ("failover", "restart_primary_retries"): (0, 0),
+    **{
+        ("node-kills", f"kill_{role}_p99_ms"): (200, 100)
+        for role in ("standby", "host", "gateway", "lease", "ledger")
+    },
 }
 
 

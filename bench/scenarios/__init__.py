@@ -4,7 +4,16 @@ from __future__ import annotations
 
 from typing import Callable
 
-from bench.scenarios import endurance, fleet, languages, latency, operations, sql, throughput
+from bench.scenarios import (
+    endurance,
+    failover,
+    fleet,
+    languages,
+    latency,
+    operations,
+    sql,
+    throughput,
+)
 from bench.settings import Metrics, Settings
 
 SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
@@ -29,6 +38,9 @@ SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "starvation": throughput.measure_starvation,
     "operations": operations.measure_operations,
     "fairness": fleet.measure_fairness,
+    "failover": failover.measure_failover,
+    "node-kills": failover.measure_node_kills,
+    "node-pauses": failover.measure_node_pauses,
     "fleet": fleet.measure_fleet,
     "sql-staged": sql.measure_staged,
     "sql": sql.measure_endpoint,
