@@ -51,6 +51,12 @@ pub(crate) fn check_binding(path: &Path, saved: &SavedHostIdentity) -> Result<()
     )))
 }
 
+/// Returns whether `path` is a valid identity file of a host that a cluster has admitted.
+pub fn has_joined_cluster(path: &Path) -> bool {
+    let content = std::fs::read(path).unwrap_or_default();
+    decode_file(&content).is_some_and(|(saved, _)| saved.certificate.is_some())
+}
+
 /// Declares that the copied identity file `path` replaces its original.
 pub async fn accept_moved_identity(path: &Path) -> Result<(), MembershipError> {
     save_file(path, &open_file(path).await?.0).await

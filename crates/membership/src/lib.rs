@@ -17,7 +17,7 @@ mod view;
 pub use authority::Authority;
 pub use error::MembershipError;
 pub use host_member::{HostMember, HostMemberConfig};
-pub use identity_file::{accept_moved_identity, forget_saved_addresses};
+pub use identity_file::{accept_moved_identity, forget_saved_addresses, has_joined_cluster};
 pub use join_token::JoinToken;
 pub use registry::Registry;
 pub use service_member::{ServiceMember, ServiceMemberConfig};

@@ -162,3 +162,28 @@ async fn revoked_host_keeps_its_workers_and_connections_without_the_checks() {
     assert!(scenario.try_register().await);
     cluster.allow_error("was revoked or removed");
 }
+
+#[tokio::test]
+async fn up_replaces_the_identity_of_a_host_whose_disk_was_emptied() {
+    let cluster = Cluster::start_default().await;
+    deploy_function(&cluster, "f", &[]).await;
+    cluster.allow_error("join token");
+    let directory = cluster.get_data_directory().join("hosts/host-0");
+    for round_count in 1..=2 {
+        cluster.signal_node("host-0", Signal::STOP);
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::fs::create_dir(&directory).unwrap();
+        cluster.signal_node("host-0", Signal::KILL);
+        let count_joins = || {
+            cluster
+                .read_all_logs()
+                .matches("has joined with a new key")
+                .count()
+        };
+        wait_until("the host joins", async || count_joins() == round_count).await;
+        let (client, request_id) = (cluster.get_client(), format!("request-{round_count}"));
+        client
+            .invoke_until_acknowledged("f", &request_id, "{}")
+            .await;
+    }
+}

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clonesafe_database::Database;
+use clonesafe_membership::has_joined_cluster;
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_transport::Role;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::data_directory::DataDirectory;
 use super::database::LocalDatabase;
-use super::membership::LocalMembership;
+use super::membership::{LocalMembership, get_identity_path};
 use super::ports::PortTable;
-use super::readiness::ReadinessCheck;
+use super::readiness::{ReadinessCheck, wait_until_ready};
 use super::services::Services;
 use super::supervisor::{NodeStates, Supervisor};
 use crate::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
@@ -42,11 +44,60 @@ impl LocalCluster {
                 format!("the cluster did not start; see {}", self.directory.get_path("logs").display())
             })?,
         }
-        self.maintain_cluster_file(supervisor).await
+        tokio::select! {
+            result = self.maintain_cluster_file(supervisor.watch_nodes()) => result,
+            result = self.handle_refused_hosts(supervisor) => result,
+        }
     }
 
-    async fn maintain_cluster_file(&self, supervisor: &Supervisor) -> Result<Infallible> {
+    async fn handle_refused_hosts(&self, supervisor: &mut Supervisor) -> Result<Infallible> {
         let mut states = supervisor.watch_nodes();
+        loop {
+            for name in supervisor.take_refused_names() {
+                match self.restart_emptied_host(supervisor, &name).await {
+                    Ok(true) => tracing::warn!(
+                        "{name} has lost its identity file, and has joined with a new key"
+                    ),
+                    Ok(false) => tracing::warn!(
+                        "the cluster refuses {name}; the next `up` admits it again, unless it is revoked"
+                    ),
+                    Err(error) => tracing::error!("cannot admit {name} again: {error:#}"),
+                }
+            }
+            states.changed().await?;
+        }
+    }
+
+    /// Returns whether the refused host `name` lacked only its identity file, and has joined again.
+    async fn restart_emptied_host(&self, supervisor: &mut Supervisor, name: &str) -> Result<bool> {
+        let identity_path = get_identity_path(&self.directory, name);
+        let Some(services) = self
+            .services
+            .as_ref()
+            .filter(|_| !has_joined_cluster(&identity_path))
+        else {
+            return Ok(false);
+        };
+        let database = Database::connect_pool(&self.database.format_url(), 1).await?;
+        let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
+        let Some(token) = membership.readmit_host(name).await? else {
+            return Ok(false);
+        };
+        let mut specs = services.build_specs(&[Role::Host], &self.directory, &token.token)?;
+        specs.retain(|spec| spec.name == name);
+        supervisor.start_nodes(specs);
+        let result = wait_until_ready(name, async || {
+            has_joined_cluster(&identity_path).then_some(())
+        })
+        .await;
+        membership.revoke_token(&token).await?;
+        result.map(|()| true)
+    }
+
+    async fn maintain_cluster_file(
+        &self,
+        mut states: watch::Receiver<NodeStates>,
+    ) -> Result<Infallible> {
         let mut postmasters = BTreeMap::new();
         let mut list_nodes = |states: &NodeStates| {
             // A postmaster that is being restarted keeps its previous record.
@@ -100,6 +151,7 @@ impl LocalCluster {
         let (url, directory) = (&self.database.format_url(), &self.directory);
         let database = Database::connect_pool(url, 1).await?;
         let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
+        membership.forget_addresses().await?;
         // In this order, each node knows all of its dependencies from its start.
         for roles in [&[Role::Lease, Role::Ledger][..], &[Role::Gateway]] {
             supervisor.start_nodes(services.build_specs(roles, directory, url)?);

@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clonesafe_database::{Database, Keys};
-use clonesafe_membership::{Registry, forget_saved_addresses};
+use clonesafe_membership::{Registry, forget_saved_addresses, has_joined_cluster};
 use clonesafe_protocol::api::{HostState, NewJoinToken};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_transport::{NodeIdentity, Role};
@@ -19,18 +20,25 @@ use crate::commands::IDENTITY_FILE_NAME;
 /// The token is revoked once the hosts have joined, so this matters only after a crash.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(600);
 
+pub fn get_identity_path(directory: &DataDirectory, host_name: &str) -> PathBuf {
+    directory.get_path(&format!("hosts/{host_name}/{IDENTITY_FILE_NAME}"))
+}
+
 pub struct LocalMembership {
     registry: Registry,
 }
 
 impl LocalMembership {
-    /// The data directory can be a copy whose original still runs, at the addresses that the database
-    /// and the hosts have saved. So those are forgotten, here and in [`Self::prepare_hosts`].
     pub async fn connect(database: &Database, root_keys: RootKeys) -> Result<Self> {
         let keys = Keys::follow(database.clone(), root_keys).await?;
         let registry = Registry::new(database.clone(), keys);
-        registry.forget_addresses().await?;
         Ok(Self { registry })
+    }
+
+    /// The data directory can be a copy whose original still runs, at the addresses that the database
+    /// and the hosts have saved. So those are forgotten, here and in [`Self::prepare_hosts`].
+    pub async fn forget_addresses(&self) -> Result<()> {
+        Ok(self.registry.forget_addresses().await?)
     }
 
     /// Waits until the nodes that start next would discover every one of `addresses`.
@@ -55,9 +63,9 @@ impl LocalMembership {
         let known_hosts = registry.list_hosts().await?;
         for node in services.list_nodes(Role::Host) {
             let name = &node.name;
-            let path = directory.get_path(&format!("hosts/{name}/{IDENTITY_FILE_NAME}"));
+            let path = get_identity_path(directory, name);
             let known_host = known_hosts.iter().find(|host| host.name == *name);
-            match (known_host.map(|host| host.state), path.exists()) {
+            match (known_host.map(|host| host.state), has_joined_cluster(&path)) {
                 (Some(HostState::Active), true) | (Some(HostState::Revoked), _) | (None, false) => {
                 }
                 (Some(HostState::Drained), true) => {
@@ -65,16 +73,11 @@ impl LocalMembership {
                         .set_host_state(name, HostState::Active, Instant::now())
                         .await?;
                 }
-                (state, has_file) => {
+                (state, _) => {
                     if state.is_some() {
-                        registry
-                            .set_host_state(name, HostState::Revoked, Instant::now())
-                            .await?;
-                        registry
-                            .set_host_state(name, HostState::Removed, Instant::now())
-                            .await?;
+                        self.release_name(name).await?;
                     }
-                    if has_file {
+                    if path.exists() {
                         fs::remove_file(&path)?;
                     }
                 }
@@ -84,6 +87,25 @@ impl LocalMembership {
             }
         }
         Ok(registry.create_token(TOKEN_LIFETIME).await?)
+    }
+
+    /// Returns a token for the host `name`, which has lost its identity file, unless an operator has
+    /// drained, revoked or removed it.
+    pub async fn readmit_host(&self, name: &str) -> Result<Option<NewJoinToken>> {
+        let hosts = self.registry.list_hosts().await?;
+        if !(hosts.iter()).any(|host| host.name == name && host.state == HostState::Active) {
+            return Ok(None);
+        }
+        self.release_name(name).await?;
+        Ok(Some(self.registry.create_token(TOKEN_LIFETIME).await?))
+    }
+
+    /// Fences the previous host with `name`, and lets another key join under it.
+    async fn release_name(&self, name: &str) -> Result<()> {
+        for state in [HostState::Revoked, HostState::Removed] {
+            (self.registry.set_host_state(name, state, Instant::now())).await?;
+        }
+        Ok(())
     }
 
     /// Returns the local hosts that are not revoked.

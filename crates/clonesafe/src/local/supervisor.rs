@@ -53,6 +53,8 @@ pub struct NodeStates {
     /// The most recent process of each node, by name.
     records: BTreeMap<String, NodeRecord>,
     exit_counts: BTreeMap<String, usize>,
+    /// The hosts that have exited because the cluster refuses them.
+    refused_names: Vec<String>,
 }
 
 impl NodeStates {
@@ -92,6 +94,16 @@ impl Supervisor {
 
     pub fn watch_nodes(&self) -> watch::Receiver<NodeStates> {
         self.states.subscribe()
+    }
+
+    /// Returns the hosts that the cluster has refused since the last call. They are not restarted.
+    pub fn take_refused_names(&self) -> Vec<String> {
+        let mut names = Vec::new();
+        self.states.send_if_modified(|states| {
+            names.append(&mut states.refused_names);
+            false
+        });
+        names
     }
 
     /// Completes, with the end of its log, when some node has exited repeatedly.
@@ -153,10 +165,8 @@ async fn supervise_node(
                 states.send_modify(|states| drop(states.records.insert(name.clone(), record)));
                 match stop.run_until_cancelled(child.wait()).await {
                     Some(Ok(status)) if status.code() == Some(REFUSED_EXIT_CODE.into()) => {
-                        tracing::warn!(
-                            "the cluster refuses {name}; the next `up` admits it again, unless it is revoked"
-                        );
                         return states.send_modify(|states| {
+                            states.refused_names.push(name.clone());
                             (states.exit_counts).insert(name.clone(), MAX_STARTUP_EXIT_COUNT);
                         });
                     }
