@@ -63,8 +63,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .await;
     tracing::info!("stopping the cluster");
     supervisor.stop_nodes().await;
-    cluster.database.finish_shutdown()?;
-    result.transpose().map(drop)
+    result.transpose().and(cluster.database.finish_shutdown())
 }
 
 fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
