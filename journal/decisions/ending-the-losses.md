@@ -5,7 +5,7 @@ Each earlier fix searched for damage, and left a narrower case. These were repla
 
 | Known issue | Outcome | Decision |
 |---|---|---|
-| A primary overwrites a lost page | Fixed. Open if the disk also loses the map, and for unlogged tables | [Page guard](page-guard.md) |
+| A primary overwrites a lost page | Fixed | [Page guard](page-guard.md) |
 | A restore from an archive ends early; an unchecked base backup; a stopped copy with a gap | Refused | [Restore command](restore-command.md) |
 | A migration's undo section | Refused | [Effects](migration-data-loss.md) |
 | A trial host with a live identity file | Refused. Boundary: a disk image | [Restore command](restore-command.md) |
@@ -54,11 +54,3 @@ With the testers' fixes too:
 
 The commit rate is 15% lower, and outside the old range. It has not been profiled. The suspects are the page guard, which cost pgbench 2 to 8% before it tracked
 recent writes, and the single thread for marker syncs: a commit can now wait for a running sync and then for its own, while it holds its batch's permit.
-
-## Left to try
-
-- A page that is lost together with its map or the maps' marker: treat lost map entries as damage, and tell a lost marker from a run without the guard by `pg_control`.
-- Unlogged tables, whose pages have no LSN: give an initialized page a minimum version.
-- A damaged `pg_filenode.map` or `PG_VERSION`: verify both in each round.
-
-None of these has an expected-failure test yet.

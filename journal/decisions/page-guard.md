@@ -17,20 +17,21 @@ read the whole database before each start, and had to explain every shorter file
 
 ## Rules
 
-Each segment has a map with one word for each page. The map never claims more than the file has.
+A *table* in memory has each page's version: its LSN, or a hash. A segment's *map* on disk has the versions at the file's last sync. Neither claims more than the file has.
 
-1. A write raises the entry afterwards, without a sync. A lower entry, a truncation or a removal is synced to the map first.
-2. A read that returns a lower LSN, or a file that is shorter than its map, ends the process. A page with a wrong checksum does not, because PostgreSQL refuses it anyway.
-3. A sync of the file records its page count and highest LSN in the map's header, and syncs the map. So a checkpoint makes both durable.
-4. Before a start, the agent suspends the entries above the redo LSN or outside the header. Replay restores those pages without reading them.
-5. A report only restarts the server. The agent then reads that file under rule 4, so a page that replay restores costs no copy, and neither would a race in the guard.
+1. A read that contradicts the table, or a file that is shorter than it says, ends the process. A page with a wrong checksum does not, because PostgreSQL refuses it anyway.
+2. A write raises the table afterwards, and a sync replaces the map. A lower version, a truncation or a removal is synced to the map first.
+3. A map has a checksum and a generation. A *manifest* lists the generations, and is replaced before each checkpoint's `pg_control`, which has its generation as a *stamp*.
+   Under a stamp, a missing, corrupt or older map or manifest is damage.
+4. Before a start, the agent loads the table from the maps, without the LSNs above the redo LSN. Replay restores those pages without reading them.
+5. A report only restarts the server. The agent then reads that file under rule 4, so a race in the guard would cost no copy.
 6. Commit log, multixact and visibility map pages have a hash instead of an LSN, and each write of one is synced.
-   Subtransaction pages and temporary tables have one too, without syncs, because a restart discards them. A zeroed page of `pg_subtrans` had made committed rows count as aborted.
+   Subtransaction pages and temporary and unlogged tables have one too, without syncs, because a restart discards them. A zeroed page of `pg_subtrans` had made committed rows count as aborted.
 7. `pg_basebackup` and `pg_rewind` run under the guard too, so their result has maps from its first moment.
 
 ## What the first design got wrong
 
-| First design | Fault | Now |
+| First design | Fault | Second design |
 |---|---|---|
 | Entries below the redo LSN are durable | An index build and `CREATE DATABASE` write files that no checkpoint syncs, so a power loss would have counted as damage. | The header of rule 3 |
 | Shared mappings of 1 MiB for each segment | A full disk raises SIGBUS, and `tar` of an empty database's 700 maps takes 700 MiB. | Plain files that grow with the segment |
@@ -44,7 +45,7 @@ Each segment has a map with one word for each page. The map never claims more th
 
 A model tester then found five more:
 
-| Fault | Now |
+| Fault | Second design |
 |---|---|
 | A running primary's disk lost every write of an interval, so pages and entries agreed, and an update removed 10 rows from all members. The scans had kept their versions in memory. | A table of 64 MiB in memory has the server's recent entries. A map that is behind it is damage. A restart first dropped that table unchecked, so the agent compares it every 5 s and after each server. |
 | `nextval` changes a page 32 times under one LSN, so a lost write repeated IDs 6 to 10. | A sequence's version includes its count of reserved values. |
@@ -52,9 +53,31 @@ A model tester then found five more:
 | A base backup reads a tablespace by its absolute path, unchecked. | The guard resolves the links in `pg_tblspc`. |
 | A page with its first 4 KiB zeroed passed as unreadable, but a base backup takes it for a new one. | It counts as zeroed. |
 
+## Lost evidence
+
+The second design still accepted a page that was lost together with its map entry, its map or the marker. The cause was one: an entry of zeros, a missing map and a missing marker
+all meant "unknown", and a map that changes in place cannot have a checksum that survives a power loss. Rules 1 to 4 replaced it.
+
+| Option | Result |
+|---|---|
+| A checksum in each entry | It finds a zeroed entry, but not one that has reverted with its page. |
+| One file with all versions at each checkpoint | 1 GB for each checkpoint of a 1 TB database, and a log of truncations |
+| Keep the marker, and record `pg_control`'s contents beside the maps | That record is lost with the maps. |
+| **A stamp in the padding of `pg_control`'s first sector** | Chosen. Every unguarded program writes zeros there, also `pg_resetwal` and release 0.2.0. A disk that reverts it reverts the checkpoint too, which is an old disk. |
+
+That removed the marker, the suspended entries, the comparison of the maps with memory, and the report "lost writes to the page maps", which a concurrent report could overwrite.
+Each path now has its own report, and a lost one hides nothing. A read opens no file. The price is 16 bytes of memory for each page and 4 KiB for each file, and four syncs instead of two when a
+commit log or visibility map page is overwritten. Two paths share a region of the table with a probability of 2^-40, and then hide each other's versions.
+
+A minimum version for unlogged pages would have found a zeroed page but not an old one, so they are hashed. `pg_basebackup` writes a tablespace before its link, so those versions have a provisional path until the copy ends.
+
+A server with a damaged `pg_filenode.map` or `PG_VERSION` keeps its sessions, so the agent's probe saw nothing. Each round now verifies the four such files that a node's connection needs.
+
+## Pages that are newer than the WAL
+
 After a power loss, a page can be on disk without its entry. If the disk has also lost the end of a primary's WAL, that page is the only evidence, so a crashed
-primary still reads every page if the kernel's boot ID has changed. A flag for each segment, synced before its first write after a checkpoint, would limit that to the changed files. It was left out,
-because clearing it needs a lock on every write.
+primary still reads every page if the kernel's boot ID has changed. A synced flag for each segment, or a synced bound on the written LSNs, would avoid that read. Both are unsound:
+a disk that has lost synced WAL can have lost that write too. Not tried: let the guard refuse, at its first read, a page that is newer than both its version and the WAL's end at the crash.
 
 The agent no longer syncs a running server's files, so it cannot [consume a write error](../bugs/consumed-write-error.md).
 
@@ -69,7 +92,7 @@ pgbench at scale 10 with 8 clients, on PostgreSQL 15 and four cores of a machine
 | Point reads, 16 MB of buffers | −6, −8, −8% | +25, +24, +27%, or 9 to 11 µs |
 
 Alternating runs were too noisy: the first row ranged from −25% to +412%, the second from −12 to 0%, and the third from −30 to +1%. A prototype with shared mappings measured −3 to +6%.
-The table of recent entries came later, and adds one `pread` of memory. Each read opens, reads and closes its map. Keeping some maps open would save two of those calls, and was not tried.
+These figures and the next section's are of the second design, in which each read opened, read and closed its map.
 
 ## False reports
 

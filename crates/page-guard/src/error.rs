@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 #[derive(Debug)]
 pub enum GuardError {
     /// The file at `path`, relative to the data directory, has lost something that was written to it.
-    /// If that is [`crate::MAP_DIRECTORY`], no later check can tell which other files are affected.
     Damage {
         path: String,
         description: String,
@@ -27,4 +26,9 @@ pub fn skip_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Filesystems report a bad block or a failed checksum as `EIO`, `EBADMSG` or `EUCLEAN`.
+pub fn is_unreadable(cause: &io::Error) -> bool {
+    matches!(cause.raw_os_error(), Some(5 | 74 | 117))
 }

@@ -4,9 +4,11 @@ use crate::page::Versioning;
 
 /// Because of its name's prefix, `pg_basebackup` and `pg_rewind` do not copy it.
 pub const MAP_DIRECTORY: &str = "global/pgsql_tmp_clonesafe_page_maps";
-/// An empty directory that exists while the maps describe the data. Each start of PostgreSQL durably
-/// removes it before it changes a page, as the remains of a replication slot, unless the guard is loaded.
-pub const VALIDITY_MARKER: &str = "pg_replslot/clonesafe_page_maps.tmp";
+/// The subdirectories of [`MAP_DIRECTORY`], with the segments' LSN files and reports.
+pub const MAP_SUBDIRECTORIES: [&str; 2] = [LSN_DIRECTORY, REPORT_DIRECTORY];
+pub(crate) const LSN_DIRECTORY: &str = "lsns";
+pub(crate) const REPORT_DIRECTORY: &str = "reports";
+pub(crate) const CONTROL_FILE: &str = "global/pg_control";
 
 const STATUS_DIRECTORIES: [&str; 3] = ["pg_xact", "pg_multixact/offsets", "pg_multixact/members"];
 const VOLATILE_DIRECTORIES: [&str; 3] = ["pg_subtrans", "pg_serial", "pg_notify"];

@@ -8,22 +8,25 @@
 //! member's agent links it to check and build them. See journal/decisions/page-guard.md.
 
 mod error;
+mod files;
 mod layout;
+mod manifest;
 mod map;
 mod page;
 #[doc(hidden)]
 pub mod preload;
-mod recent_writes;
+mod record;
 mod recovery;
 mod scan;
 mod segment;
 mod store;
+mod table;
 mod temporary_file;
 #[cfg(test)]
 mod tests;
 
-pub use error::{GuardError, skip_missing};
-pub use layout::{MAP_DIRECTORY, VALIDITY_MARKER, parse_relation_path};
+pub use error::{GuardError, is_unreadable, skip_missing};
+pub use layout::{MAP_DIRECTORY, MAP_SUBDIRECTORIES, parse_relation_path};
 pub use page::PAGE_BYTES;
 pub use segment::Segment;
 pub use store::Store;

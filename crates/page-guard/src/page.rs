@@ -3,8 +3,10 @@
 pub const PAGE_BYTES: usize = 8192;
 pub(crate) type Page = [u8; PAGE_BYTES];
 
-/// Marks a map entry whose page may be older until replay has restored it. Every version is even.
-pub(crate) const SUSPENDED_FLAG: u64 = 1;
+/// Marks a version that is a hash, and so must match exactly.
+const HASH_FLAG: u64 = 1 << 63;
+/// The version of an initialized page without an LSN. A GiST build's pages have the LSN 1.
+pub(crate) const MINIMUM_VERSION: u64 = 1;
 const HASH_PAGE_ID: u16 = 0xFF80;
 /// The initial values of the 32 lanes of PostgreSQL's page checksum.
 const CHECKSUM_SEEDS: [u32; 32] = [
@@ -25,35 +27,49 @@ pub(crate) enum Versioning {
 
 impl Versioning {
     pub(crate) fn compute_version(self, page: &Page) -> u64 {
-        let version = match self {
+        match self {
             // A hash index writes an unused page at its new end before it flushes that WAL record.
-            Self::Lsn if is_unused_hash_page(page) => 0,
+            Self::Lsn if is_unused_hash_page(page) || is_marked_as_new(page) => 0,
             Self::Lsn => {
                 // The upper half comes first.
-                let lsn = u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32);
-                lsn.saturating_sub(2 * count_reserved_values(page))
+                let lsn = u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32) & !HASH_FLAG;
+                (lsn.saturating_sub(2 * count_reserved_values(page))).max(MINIMUM_VERSION)
             }
-            Self::Hash => hash_words(mix_lanes(page).map(u64::from)) | 2,
-        };
-        version & !SUSPENDED_FLAG
+            Self::Hash => hash_words(mix_lanes(page).map(u64::from)) | HASH_FLAG,
+        }
     }
 
-    /// Returns whether a page with `version` satisfies the map's `entry`.
-    pub(crate) fn is_acceptable(self, entry: u64, version: u64) -> bool {
+    /// Returns a map's entry for `version`. A relation's page without an LSN has its hash only in
+    /// memory, because its writes are not synced.
+    pub(crate) fn get_durable_version(self, version: u64) -> u64 {
         match self {
-            Self::Lsn => version >= get_enforced_version(entry),
-            Self::Hash => entry == 0 || entry == version,
+            Self::Lsn if is_hash(version) => MINIMUM_VERSION,
+            _ => version,
         }
     }
 }
 
-/// Returns 0 if `entry` accepts any page.
-pub(crate) fn get_enforced_version(entry: u64) -> u64 {
-    if entry & SUSPENDED_FLAG == 0 {
-        entry
+/// Returns whether a page with `version` satisfies `entry`.
+pub(crate) fn is_acceptable(entry: u64, version: u64) -> bool {
+    entry == 0 || entry == version || (version > entry && !is_hash(version))
+}
+
+pub(crate) fn satisfies_entry(page: &Page, entry: u64) -> bool {
+    let versioning = if is_hash(entry) {
+        Versioning::Hash
     } else {
-        0
-    }
+        Versioning::Lsn
+    };
+    is_acceptable(entry, versioning.compute_version(page))
+}
+
+/// Returns 0 if `version` is a hash.
+pub(crate) fn get_lsn(version: u64) -> u64 {
+    if is_hash(version) { 0 } else { version }
+}
+
+fn is_hash(version: u64) -> bool {
+    version & HASH_FLAG != 0
 }
 
 /// FNV-1a over words.

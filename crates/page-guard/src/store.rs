@@ -4,21 +4,23 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fs, io};
 
-use crate::error::{Result, skip_missing};
-use crate::layout::{MAP_DIRECTORY, classify_file, is_guarded_directory, is_volatile_file};
-use crate::map::open_file;
+use crate::error::Result;
+use crate::files::{list_names, open_file};
+use crate::layout::{
+    LSN_DIRECTORY, MAP_DIRECTORY, REPORT_DIRECTORY, classify_file, is_guarded_directory,
+    is_volatile_file,
+};
 use crate::page::Versioning;
-use crate::recent_writes::RecentWrites;
 use crate::segment::Segment;
+use crate::table::{Region, hash_path, list_paths};
 
 const DATA_VARIABLE: &str = "CLONESAFE_GUARD_DATA_DIRECTORY";
 const MAP_VARIABLE: &str = "CLONESAFE_GUARD_MAP_DIRECTORY";
-const TABLE_VARIABLE: &str = "CLONESAFE_GUARD_RECENT_WRITES";
+const TABLE_VARIABLE: &str = "CLONESAFE_GUARD_TABLE";
 const CHECKSUM_VARIABLE: &str = "CLONESAFE_GUARD_HAS_CHECKSUMS";
 
 #[derive(Clone, Debug)]
@@ -26,9 +28,10 @@ pub struct Store {
     pub data_directory: PathBuf,
     /// A map's name is its segment's path, with hyphens for slashes.
     pub map_directory: PathBuf,
-    /// The table in memory that a server shares with its agent.
-    pub recent_writes: Option<Arc<File>>,
+    /// The table in memory that a guarded program shares with its agent.
+    pub table: Option<Arc<File>>,
     has_checksums: bool,
+    is_staged: bool,
 }
 
 impl Store {
@@ -36,16 +39,17 @@ impl Store {
         Self {
             map_directory: data_directory.join(MAP_DIRECTORY),
             data_directory,
-            recent_writes: None,
+            table: None,
             has_checksums,
+            is_staged: false,
         }
     }
 
     /// Returns the environment that activates the preloaded library for this store. The program must
-    /// inherit the descriptor of `recent_writes`.
+    /// inherit the descriptor of `table`.
     pub fn list_variables(&self) -> [(&'static str, OsString); 4] {
         let table_path = self
-            .recent_writes
+            .table
             .as_ref()
             .map(|file| format!("/proc/self/fd/{}", file.as_raw_fd()));
         [
@@ -56,33 +60,35 @@ impl Store {
         ]
     }
 
-    pub(crate) fn read_environment() -> Option<Self> {
+    pub(crate) fn read_environment(is_staged: bool) -> Option<Self> {
         let table_path = env::var_os(TABLE_VARIABLE).filter(|path| !path.is_empty());
         let table = table_path.map(|path| File::options().read(true).write(true).open(path));
         Some(Self {
-            recent_writes: table
-                .map(|file| Arc::new(file.expect("the table's descriptor is inherited"))),
+            table: table.map(|file| Arc::new(file.expect("the table's descriptor is inherited"))),
             data_directory: env::var_os(DATA_VARIABLE)?.into(),
             map_directory: env::var_os(MAP_VARIABLE)?.into(),
             has_checksums: env::var_os(CHECKSUM_VARIABLE)? == "true",
+            is_staged,
         })
     }
 
-    /// Returns the file that has the path of a segment in which a running server had damage.
-    pub fn get_report_path(&self) -> PathBuf {
-        self.map_directory.join("report")
+    pub fn get_manifest_path(&self) -> PathBuf {
+        self.map_directory.join("manifest")
     }
 
-    /// Makes the next start read the segment at `path`.
+    /// Returns the file that exists if a running server had damage in the segment at `path`.
+    pub fn get_report_path(&self, path: &str) -> PathBuf {
+        self.locate_own_file(REPORT_DIRECTORY, path)
+    }
+
+    /// Makes the next start read the segment at `path`. If the report is lost, the next read repeats it.
     pub fn write_report(&self, path: &str) -> io::Result<()> {
-        let file = open_file(&self.get_report_path(), true)?;
-        // No other report may replace this one, which no check can repeat.
-        if io::read_to_string(&file).is_ok_and(|text| text.trim_end() == MAP_DIRECTORY) {
-            return Ok(());
-        }
-        // One write replaces a longer path too.
-        file.write_all_at(format!("{path:128}").as_bytes(), 0)?;
-        file.sync_data()
+        open_file(&self.get_report_path(path), true).map(drop)
+    }
+
+    pub fn remove_reports(&self) -> io::Result<()> {
+        let directory = self.map_directory.join(REPORT_DIRECTORY);
+        (list_names(&directory)?.iter()).try_for_each(|name| fs::remove_file(directory.join(name)))
     }
 
     /// Returns `None` unless `path`, relative to the data directory, is that of a guarded file.
@@ -92,19 +98,27 @@ impl Store {
         Some(Segment {
             path: path.to_owned(),
             data_path: self.data_directory.join(path),
-            map_path: self.map_directory.join(path.replace('/', "-")),
+            map_path: self.locate_own_file("", path),
+            lsn_path: self.locate_own_file(LSN_DIRECTORY, path),
             versioning,
-            recent_writes: RecentWrites::new(self.recent_writes.clone(), path),
+            region: Region::new(self.table.clone(), path),
             is_volatile: is_volatile_file(path),
+            is_staged: self.is_staged,
             first_checksummed_block: is_checksummed.then_some(first_block),
         })
     }
 
-    /// Returns the segments that have a map or a file.
+    /// Returns the segments that have a file, a map or a region.
     pub fn list_all_segments(&self) -> io::Result<Vec<Segment>> {
         let version = fs::read_to_string(self.data_directory.join("PG_VERSION"))?;
         let tablespace_prefix = format!("PG_{}_", version.trim());
         let (mut paths, mut directories) = (self.list_mapped_paths()?, vec![String::new()]);
+        paths.extend(
+            self.list_loaded_segments()?
+                .into_iter()
+                .map(|segment| segment.path),
+        );
+        paths.extend(self.list_own_files(LSN_DIRECTORY)?);
         while let Some(directory) = directories.pop() {
             for name in list_names(&self.data_directory.join(&directory))? {
                 let path = format!("{directory}{name}");
@@ -121,45 +135,85 @@ impl Store {
                 }
             }
         }
-        Ok(self.locate_segments(&paths))
+        Ok(self.locate_segments(paths))
     }
 
     /// Checks the size of each segment whose path starts with `prefix`.
     pub fn check_sizes(&self, prefix: &str) -> Result<()> {
-        let mut paths = self.list_mapped_paths()?;
-        paths.retain(|path| path.starts_with(prefix));
-        (self.locate_segments(&paths).iter()).try_for_each(Segment::check_size)
+        let mut segments = self.list_loaded_segments()?;
+        segments.retain(|segment| segment.path.starts_with(prefix));
+        segments.iter().try_for_each(Segment::check_size)
     }
 
-    /// Fails if any map is behind the recent writes. It reads no page.
-    pub fn check_maps(&self) -> Result<()> {
-        for segment in self.list_all_segments()? {
-            let indexes = 0..segment.count_pages()? + 1;
-            segment.check_entries(indexes.clone(), &vec![0; indexes.len()])?;
+    /// Moves the versions that were recorded under provisional links to the links that now exist.
+    pub fn resolve_provisional_links(&self) -> io::Result<()> {
+        for (link, location) in self.list_tablespace_links()? {
+            let prefix = format_provisional_link(&location) + "/";
+            for source in self.list_loaded_segments()? {
+                let path = source
+                    .path
+                    .strip_prefix(&prefix)
+                    .map(|suffix| format!("{link}/{suffix}"));
+                if let Some(target) = path.and_then(|path| self.locate_segment(&path)) {
+                    let versions = source.region.read_all_versions()?;
+                    source.region.truncate_pages(0)?;
+                    target.record_versions(&target.open_lsn_file()?, 0, &versions)?;
+                }
+            }
         }
         Ok(())
     }
 
-    /// Returns the path of the link to the tablespace at `location`.
+    /// Returns the path of the link to the tablespace at `location`. `pg_basebackup` creates that link
+    /// after the tablespace's files, which have a provisional one until then.
     pub(crate) fn find_tablespace_link(&self, location: &Path) -> io::Result<Option<String>> {
+        let mut links = self.list_tablespace_links()?.into_iter();
+        let link = links.find_map(|(link, target)| (target == location).then_some(link));
+        Ok(link.or_else(|| self.is_staged.then(|| format_provisional_link(location))))
+    }
+
+    pub(crate) fn list_loaded_segments(&self) -> io::Result<Vec<Segment>> {
+        let paths = self.table.as_deref().map(list_paths).transpose()?;
+        Ok(self.locate_segments(paths.unwrap_or_default()))
+    }
+
+    pub(crate) fn list_mapped_paths(&self) -> io::Result<BTreeSet<String>> {
+        self.list_own_files("")
+    }
+
+    pub(crate) fn locate_segments(&self, paths: impl IntoIterator<Item = String>) -> Vec<Segment> {
+        Vec::from_iter(
+            paths
+                .into_iter()
+                .filter_map(|path| self.locate_segment(&path)),
+        )
+    }
+
+    fn list_tablespace_links(&self) -> io::Result<Vec<(String, PathBuf)>> {
         let names = list_names(&self.data_directory.join("pg_tblspc"))?;
-        let mut paths = names.iter().map(|name| format!("pg_tblspc/{name}"));
-        Ok(paths.find(|path| {
-            fs::read_link(self.data_directory.join(path)).is_ok_and(|target| target == location)
-        }))
+        let links = names.iter().map(|name| format!("pg_tblspc/{name}"));
+        Ok(Vec::from_iter(links.filter_map(|link| {
+            let location = fs::read_link(self.data_directory.join(&link)).ok()?;
+            Some((link, location))
+        })))
     }
 
-    fn list_mapped_paths(&self) -> io::Result<BTreeSet<String>> {
-        let names = list_names(&self.map_directory)?;
+    /// Returns the guard's file in `subdirectory` for the segment at `path`.
+    fn locate_own_file(&self, subdirectory: &str, path: &str) -> PathBuf {
+        (self.map_directory.join(subdirectory)).join(path.replace('/', "-"))
+    }
+
+    /// Returns the paths of the segments for which the guard has a file in `subdirectory`.
+    fn list_own_files(&self, subdirectory: &str) -> io::Result<BTreeSet<String>> {
+        let names = list_names(&self.map_directory.join(subdirectory))?;
         Ok(names.iter().map(|name| name.replace('-', "/")).collect())
-    }
-
-    fn locate_segments(&self, paths: &BTreeSet<String>) -> Vec<Segment> {
-        Vec::from_iter(paths.iter().filter_map(|path| self.locate_segment(path)))
     }
 }
 
-fn list_names(directory: &Path) -> io::Result<Vec<String>> {
-    let entries = skip_missing(fs::read_dir(directory))?.into_iter().flatten();
-    (entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))).collect()
+/// No real link has a leading zero.
+fn format_provisional_link(location: &Path) -> String {
+    format!(
+        "pg_tblspc/0{}",
+        hash_path(&location.to_string_lossy()) >> 32
+    )
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::FileExt;
 
-use crate::map::fill_buffer;
+use crate::files::fill_buffer;
 use crate::page::{PAGE_BYTES, Page, Versioning, hash_words};
 
 /// Each file has a region of the sparse table: its key, its size, and one hash for each block.

@@ -2,19 +2,22 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
 
 use crate::error::Result;
+use crate::layout::CONTROL_FILE;
 use crate::page::Page;
-use crate::{GuardError, PAGE_BYTES, Segment, Store};
+use crate::{GuardError, MAP_SUBDIRECTORIES, PAGE_BYTES, Segment, Store};
 
 const TABLE_PATH: &str = "base/5/16384";
 const COMMIT_LOG_PATH: &str = "pg_xact/0000";
 
 struct Fixture {
+    store: Store,
     segment: Segment,
     file: File,
     _directory: TempDir,
@@ -24,18 +27,45 @@ impl Fixture {
     /// Returns a synced segment with one page for each of `lsns`.
     fn new(path: &str, lsns: &[u64]) -> Self {
         let directory = TempDir::new().unwrap();
-        let store = Store::new(directory.path().to_owned(), false);
+        let mut store = Store::new(directory.path().to_owned(), false);
+        store.table = Some(create_table());
         let segment = store.locate_segment(path).unwrap();
         fs::create_dir_all(segment.data_path.parent().unwrap()).unwrap();
-        fs::create_dir_all(&store.map_directory).unwrap();
+        for name in MAP_SUBDIRECTORIES {
+            fs::create_dir_all(store.map_directory.join(name)).unwrap();
+        }
+        fs::write(directory.path().join("PG_VERSION"), "15").unwrap();
+        fs::write(directory.path().join(CONTROL_FILE), [0; 512]).unwrap();
         let fixture = Self {
             file: File::create_new(&segment.data_path).unwrap(),
+            store,
             segment,
             _directory: directory,
         };
         (lsns.iter().enumerate()).for_each(|(index, lsn)| fixture.write_page(index, *lsn));
         fixture.sync_file();
+        fixture.write_control_file(8);
         fixture
+    }
+
+    fn write_control_file(&self, redo_lsn: u64) {
+        let (path, mut contents) = (self.store.data_directory.join(CONTROL_FILE), [0; 512]);
+        contents[40..48].copy_from_slice(&redo_lsn.to_le_bytes());
+        (self
+            .store
+            .stamp_contents(&File::open(&path).unwrap(), &mut contents))
+        .unwrap();
+        fs::write(path, contents).unwrap();
+    }
+
+    /// Replaces the table with one that is loaded from the disk.
+    fn restart_server(&mut self, redo_lsn: u64, reads_pages: bool) -> Result<Option<u64>> {
+        self.store.table = Some(create_table());
+        self.segment = self.store.locate_segment(&self.segment.path).unwrap();
+        self.store.load_manifest()?;
+        (self.store.list_all_segments()?.iter()).try_fold(None, |highest_lsn, segment| {
+            Ok(segment.recover_map(redo_lsn, reads_pages)?.max(highest_lsn))
+        })
     }
 
     fn write_page(&self, index: usize, lsn: u64) {
@@ -49,12 +79,17 @@ impl Fixture {
     }
 
     fn sync_file(&self) {
-        self.segment.sync_file(&self.file, true).unwrap();
+        self.store.sync_segment(&self.segment, &self.file).unwrap();
     }
 
     fn read_all_pages(&self) -> Result<usize> {
         (self.segment).read_pages(&self.file, &mut vec![0; 8 * PAGE_BYTES], 0)
     }
+}
+
+/// Only tmpfs has files of the table's size.
+fn create_table() -> Arc<File> {
+    Arc::new(tempfile::tempfile_in("/dev/shm").unwrap())
 }
 
 fn build_page(lsn: u64) -> Page {
@@ -75,27 +110,27 @@ fn assert_damage<T: std::fmt::Debug>(result: Result<T>, expected_text: &str) {
 fn zeroed_old_and_missing_pages_are_damage_before_and_after_a_restart() {
     for path in [TABLE_PATH, COMMIT_LOG_PATH] {
         for old_lsn in [0, 16] {
-            let fixture = Fixture::new(path, &[8, 1 << 32]);
+            let mut fixture = Fixture::new(path, &[8, 1 << 32]);
             assert_eq!(fixture.read_all_pages().unwrap(), 2 * PAGE_BYTES);
             fixture.damage_page(1, old_lsn);
             assert_damage(fixture.read_all_pages(), "page 1 of");
             for _ in 0..2 {
-                assert_damage(fixture.segment.recover_map(1 << 32, true), "page 1 of");
+                assert_damage(fixture.restart_server(1 << 32, true), "page 1 of");
             }
             fixture.file.set_len(8192).unwrap();
             let expected_text = "8192 bytes instead of 16384";
             assert_damage(fixture.read_all_pages(), expected_text);
-            assert_damage(fixture.segment.recover_map(0, false), expected_text);
+            assert_damage(fixture.restart_server(0, false), expected_text);
         }
     }
 }
 
 #[test]
 fn page_that_replay_restores_is_no_damage_and_keeps_its_lsn() {
-    let fixture = Fixture::new(TABLE_PATH, &[8, 32]);
+    let mut fixture = Fixture::new(TABLE_PATH, &[8, 32]);
     fixture.damage_page(1, 0);
     for reads_pages in [false, true, false] {
-        let highest_lsn = fixture.segment.recover_map(16, reads_pages).unwrap();
+        let highest_lsn = fixture.restart_server(16, reads_pages).unwrap();
         assert_eq!(highest_lsn, Some(32));
     }
     fixture.write_page(1, 24);
@@ -105,29 +140,124 @@ fn page_that_replay_restores_is_no_damage_and_keeps_its_lsn() {
 
 #[test]
 fn page_whose_entry_a_power_loss_has_lost_shows_its_lsn_when_pages_are_read() {
-    let fixture = Fixture::new(TABLE_PATH, &[8]);
+    let mut fixture = Fixture::new(TABLE_PATH, &[8]);
     fixture.damage_page(0, 32);
-    assert_eq!(fixture.segment.recover_map(16, false).unwrap(), None);
-    assert_eq!(fixture.segment.recover_map(16, true).unwrap(), Some(32));
+    assert_eq!(fixture.restart_server(16, false).unwrap(), None);
+    assert_eq!(fixture.restart_server(16, true).unwrap(), Some(32));
+}
+
+/// Each bit of a number selects one file.
+#[test]
+fn page_that_is_lost_with_any_subset_of_its_evidence_is_damage() {
+    /// Takes a file's old and new contents. `None` removes the file.
+    type DamageFunction = fn(&[u8], &[u8]) -> Option<Vec<u8>>;
+    let damage_functions: [DamageFunction; 5] = [
+        |_, _| None,
+        |_, _| Some(Vec::new()),
+        |_, new| Some(vec![0; new.len()]),
+        |old, _| Some(old.to_vec()),
+        |old, new| Some([&old[..8], &new[8..]].concat()),
+    ];
+    for path in [TABLE_PATH, COMMIT_LOG_PATH] {
+        for (bits, damage_contents) in
+            (0..8).flat_map(|bits| damage_functions.map(|function| (bits, function)))
+        {
+            let mut fixture = Fixture::new(path, &[8]);
+            let Segment {
+                data_path,
+                map_path,
+                lsn_path,
+                ..
+            } = fixture.segment.clone();
+            let paths = [
+                map_path,
+                lsn_path,
+                fixture.store.get_manifest_path(),
+                data_path,
+            ];
+            let old_contents = paths.each_ref().map(|path| fs::read(path).unwrap());
+            fixture.write_page(0, 16);
+            fixture.sync_file();
+            fixture.write_control_file(16);
+            for index in (0..4).filter(|index| (bits | 8) >> index & 1 == 1) {
+                match damage_contents(&old_contents[index], &fs::read(&paths[index]).unwrap()) {
+                    Some(contents) => fs::write(&paths[index], contents).unwrap(),
+                    None => fs::remove_file(&paths[index]).unwrap(),
+                }
+            }
+            assert_damage(fixture.read_all_pages(), path);
+            for _ in 0..2 {
+                assert_damage(fixture.restart_server(16, true), "");
+            }
+        }
+    }
 }
 
 #[test]
-fn lost_map_is_found_by_the_scan_and_restored_at_the_next_start() {
-    for (path, is_removed) in [TABLE_PATH, COMMIT_LOG_PATH]
-        .into_iter()
-        .flat_map(|path| [(path, false), (path, true)])
-    {
-        let fixture = Fixture::new(path, &[8, 16]);
-        fs::write(&fixture.segment.map_path, [0; 40]).unwrap();
-        if is_removed {
-            fs::remove_file(&fixture.segment.map_path).unwrap();
+fn scan_finds_a_lost_map() {
+    let fixture = Fixture::new(TABLE_PATH, &[8]);
+    fs::remove_file(&fixture.segment.map_path).unwrap();
+    assert_damage(
+        fixture.segment.scan_pages(0..1),
+        "missing, corrupt or outdated",
+    );
+}
+
+#[test]
+fn page_from_before_a_checkpoint_that_is_synced_after_it_needs_its_map() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[]);
+    fixture.write_page(0, 16);
+    fixture.write_control_file(24);
+    fixture.sync_file();
+    fs::remove_file(&fixture.segment.map_path).unwrap();
+    assert_damage(
+        fixture.restart_server(24, false),
+        "missing, corrupt or outdated",
+    );
+}
+
+#[test]
+fn unlogged_page_must_have_its_last_contents_until_a_restart() {
+    for lsn in [1, 16] {
+        let mut fixture = Fixture::new(TABLE_PATH, &[lsn]);
+        fs::write(fixture.segment.data_path.with_file_name("16384_init"), "").unwrap();
+        let mut page = build_page(lsn);
+        page[8000] = 1;
+        fixture
+            .segment
+            .write_pages(&fixture.file, &page, 0)
+            .unwrap();
+        fixture.read_all_pages().unwrap();
+        for old_lsn in [lsn, 0] {
+            fixture.damage_page(0, old_lsn);
+            assert_damage(fixture.read_all_pages(), "page 0 of");
         }
-        assert_damage(fixture.segment.scan_pages(0..2, 16), "lost entries");
-        fixture.segment.recover_map(16, false).unwrap();
-        fixture.segment.scan_pages(0..2, 16).unwrap();
-        fixture.damage_page(1, 8);
-        assert_damage(fixture.segment.recover_map(16, true), "page 1 of");
+        assert_eq!(fixture.restart_server(16, true).unwrap(), None);
     }
+}
+
+#[test]
+fn map_of_a_removed_file_stays_until_the_next_checkpoint() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8]);
+    fixture.segment.remove_file().unwrap();
+    fixture.restart_server(8, true).unwrap();
+    fixture.write_control_file(16);
+    assert!(!fixture.segment.map_path.exists());
+    fixture.restart_server(16, true).unwrap();
+}
+
+#[test]
+fn report_replaces_no_other() {
+    let Fixture { store, .. } = &Fixture::new(TABLE_PATH, &[]);
+    let paths = [TABLE_PATH, COMMIT_LOG_PATH];
+    paths
+        .iter()
+        .for_each(|path| store.write_report(path).unwrap());
+    assert!(
+        paths
+            .iter()
+            .all(|path| store.get_report_path(path).exists())
+    );
 }
 
 #[test]
@@ -135,9 +265,9 @@ fn page_with_a_wrong_checksum_is_unreadable_and_no_damage() {
     let mut fixture = Fixture::new(TABLE_PATH, &[0, 16]);
     fixture.segment.first_checksummed_block = Some(0);
     fixture.damage_page(1, 8);
-    assert_eq!(fixture.segment.scan_pages(0..2, 16).unwrap(), Some(1));
+    assert_eq!(fixture.segment.scan_pages(0..2).unwrap(), Some(1));
     fixture.damage_page(1, 0);
-    assert_damage(fixture.segment.scan_pages(0..2, 16), "page 1 of");
+    assert_damage(fixture.segment.scan_pages(0..2), "page 1 of");
 }
 
 #[derive(Clone, Debug)]
@@ -150,11 +280,14 @@ enum Operation {
     Truncate {
         page_count: usize,
     },
-    Checkpoint,
-    /// Each bit says whether an unsynced size or block of the segment or its map survives.
+    Checkpoint {
+        is_completed: bool,
+    },
+    /// Each bit says whether an unsynced size or block of the segment or its LSN file survives.
     LosePower {
         segment_bits: u16,
-        map_bits: u16,
+        lsn_bits: u16,
+        reverts_map: bool,
     },
 }
 
@@ -163,9 +296,9 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         3 => (0..4_usize).prop_map(|index| Operation::Write { index }),
         1 => Just(Operation::AppendUnregistered),
         1 => (0..4_usize).prop_map(|page_count| Operation::Truncate { page_count }),
-        2 => Just(Operation::Checkpoint),
-        2 => any::<(u16, u16)>()
-            .prop_map(|(segment_bits, map_bits)| Operation::LosePower { segment_bits, map_bits }),
+        3 => any::<bool>().prop_map(|is_completed| Operation::Checkpoint { is_completed }),
+        2 => any::<(u16, u16, bool)>()
+            .prop_map(|(segment_bits, lsn_bits, reverts_map)| Operation::LosePower { segment_bits, lsn_bits, reverts_map }),
     ]
 }
 
@@ -186,14 +319,13 @@ proptest! {
 
     #[test]
     fn power_loss_is_no_damage(operations in prop::collection::vec(generate_operation(), 0..24)) {
-        let fixture = Fixture::new(TABLE_PATH, &[8]);
-        let Fixture { segment, file, .. } = &fixture;
-        let read_data = || fs::read(&segment.data_path).unwrap();
-        let read_map = || fs::read(&segment.map_path).unwrap_or_default();
-        let (mut synced_data, mut synced_map) = (read_data(), read_map());
+        let mut fixture = Fixture::new(TABLE_PATH, &[8]);
+        let Segment { data_path, lsn_path, map_path, .. } = fixture.segment.clone();
+        let read_file = |path| fs::read(path).unwrap_or_default();
+        let (mut synced_data, mut synced_map, synced_lsns) = (read_file(&data_path), read_file(&map_path), read_file(&lsn_path));
         let (mut redo_lsn, mut is_registered) = (8, false);
         for (lsn, operation) in (16..).step_by(8).zip(operations) {
-            let old_count = segment.count_pages().unwrap();
+            let old_count = fixture.segment.count_pages().unwrap();
             match operation {
                 Operation::Write { index } => {
                     fixture.write_page(index, lsn);
@@ -201,24 +333,36 @@ proptest! {
                 }
                 Operation::AppendUnregistered => fixture.write_page(old_count, lsn),
                 Operation::Truncate { page_count } if page_count < old_count => {
-                    let size = page_count * PAGE_BYTES;
-                    segment.truncate_file(size, || file.set_len(size as u64)).unwrap();
-                    (synced_map, is_registered) = (read_map(), true);
+                    let (size, old_map) = (page_count * PAGE_BYTES, read_file(&map_path));
+                    fixture.segment.truncate_file(size, || fixture.file.set_len(size as u64)).unwrap();
+                    if read_file(&map_path) != old_map {
+                        synced_map = read_file(&map_path);
+                    }
+                    is_registered = true;
                 }
                 Operation::Truncate { .. } => {}
-                Operation::Checkpoint => {
+                Operation::Checkpoint { is_completed } => {
                     if std::mem::take(&mut is_registered) {
                         fixture.sync_file();
-                        (synced_data, synced_map) = (read_data(), read_map());
+                        synced_data = read_file(&data_path);
                     }
-                    redo_lsn = lsn;
+                    if is_completed {
+                        fixture.write_control_file(lsn);
+                        (redo_lsn, synced_map) = (lsn, read_file(&map_path));
+                    }
                 }
-                Operation::LosePower { segment_bits, map_bits } => {
-                    synced_data = mix_versions([&synced_data, &read_data()], PAGE_BYTES, segment_bits);
-                    fs::write(&segment.data_path, &synced_data).unwrap();
-                    fs::write(&segment.map_path, mix_versions([&synced_map, &read_map()], 8, map_bits)).unwrap();
-                    segment.recover_map(redo_lsn, false).unwrap();
-                    synced_map = read_map();
+                Operation::LosePower { segment_bits, lsn_bits, reverts_map } => {
+                    synced_data = mix_versions([&synced_data, &read_file(&data_path)], PAGE_BYTES, segment_bits);
+                    fs::write(&data_path, &synced_data).unwrap();
+                    fs::write(&lsn_path, mix_versions([&synced_lsns, &read_file(&lsn_path)], 8, lsn_bits)).unwrap();
+                    if !reverts_map {
+                        synced_map = read_file(&map_path);
+                    }
+                    match synced_map.is_empty() {
+                        true => drop(fs::remove_file(&map_path)),
+                        false => fs::write(&map_path, &synced_map).unwrap(),
+                    }
+                    fixture.restart_server(redo_lsn, false).unwrap();
                 }
             }
             fixture.read_all_pages().unwrap();

@@ -33,7 +33,7 @@ pub enum PostgresError {
     )]
     CopiedData(PathBuf),
     #[error(
-        "the data has lost committed pages ({cause}); copy it again or restore another member's, or remove \
+        "the data has lost committed pages ({cause}); copy it again or restore another member's, or create \
          {marker_path} to accept that loss"
     )]
     DamagedCopy { marker_path: PathBuf, cause: String },

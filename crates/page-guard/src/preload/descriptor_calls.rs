@@ -4,12 +4,12 @@ use std::ffi::c_int;
 use std::io::{self, Seek, SeekFrom};
 use std::{ptr, slice};
 
+use super::control_file::{track_descriptor, write_control_file};
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
 use super::temporary_files::{TemporaryDescriptor, forget_temporary_descriptor};
 use super::wal::{check_page_timeline, forget_descriptor, skip_protected_bytes};
 use super::{EIO, check_result, run_guarded};
 use crate::error::Result;
-use crate::map::Map;
 use crate::page::PAGE_BYTES;
 
 const SEEK_SET: c_int = 0;
@@ -32,6 +32,7 @@ replace_function!([close](number: c_int) -> c_int, |original| {
     set_descriptor(number, None);
     forget_descriptor(number);
     forget_temporary_descriptor(number);
+    track_descriptor(number, None);
     original(number)
 });
 
@@ -42,6 +43,7 @@ replace_function!([read](number: c_int, start: *mut u8, length: usize) -> isize,
 
 replace_function!([write](number: c_int, start: *mut u8, length: usize) -> isize, |original| {
     transfer_bytes(number, &[Buffer { start, length }], None, write_buffers)
+        .or_else(|| write_control_file(number, start, length))
         .unwrap_or_else(|| original(number, start, length))
 });
 
@@ -77,8 +79,7 @@ replace_function!([lseek, lseek64](number: c_int, offset: isize, origin: c_int) 
         return original(number, offset, origin);
     };
     run_guarded(-1, |_| {
-        let expected_count = Map::count_pages_at(&descriptor.segment.map_path)?;
-        descriptor.segment.check_entries(expected_count..expected_count + 1, &[0])?;
+        let expected_count = descriptor.segment.region.read_page_count()?;
         let position = check_result(original(number, offset, origin))?;
         if position.cast_unsigned() / PAGE_BYTES < expected_count {
             descriptor.segment.check_size()?;
@@ -94,7 +95,7 @@ replace_function!([ftruncate, ftruncate64](number: c_int, size: usize) -> c_int,
     let Some(Descriptor { segment, .. }) = find_descriptor(number) else {
         return original(number, size);
     };
-    run_guarded(-1, |_| Ok(segment.truncate_file(size, || check_result(original(number, size)))?))
+    run_guarded(-1, |_| segment.truncate_file(size, || check_result(original(number, size))))
 });
 
 // It returns its error code instead of setting `errno`.
@@ -116,7 +117,7 @@ replace_function!([fsync, fdatasync](number: c_int) -> c_int, |original| {
     let Some(Descriptor { segment, file, .. }) = find_descriptor(number) else {
         return original(number);
     };
-    run_guarded(-1, |guard| Ok(segment.sync_file(file, guard.is_server).map(|()| 0)?))
+    run_guarded(-1, |guard| guard.store.sync_segment(segment, file).map(|()| 0))
 });
 
 /// Calls `transfer` at `offset`, or else at the file's position, which it then advances. Returns `None`

@@ -47,6 +47,7 @@ macro_rules! replace_function {
     };
 }
 
+mod control_file;
 pub mod descriptor_calls;
 mod descriptors;
 pub mod path_calls;
@@ -92,11 +93,12 @@ pub static CONSTRUCTOR: unsafe extern "C" fn() = activate_guard;
 unsafe extern "C" fn activate_guard() {
     // SAFETY: libc sets this string before it runs constructors.
     let program = unsafe { CStr::from_ptr(program_invocation_short_name) };
-    let Some(store) = Store::read_environment().filter(|_| GUARDED_PROGRAMS.contains(&program))
+    let is_server = program == SERVER_PROGRAM;
+    let Some(store) =
+        Store::read_environment(!is_server).filter(|_| GUARDED_PROGRAMS.contains(&program))
     else {
         return;
     };
-    let is_server = program == SERVER_PROGRAM;
     GUARD.get_or_init(|| Guard {
         store,
         is_server,

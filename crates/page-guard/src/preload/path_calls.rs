@@ -7,8 +7,8 @@ use std::ptr::{NonNull, null_mut};
 use super::descriptors::set_descriptor;
 use super::temporary_files::{find_file_key, open_temporary_file, remove_temporary_file};
 use super::wal::register_file;
-use super::{check_result, get_guard, locate_segment, make_path_relative, run_guarded};
-use crate::layout::{VALIDITY_MARKER, is_guarded_directory};
+use super::{check_result, locate_segment, make_path_relative, run_guarded};
+use crate::layout::is_guarded_directory;
 
 const O_TRUNC: c_int = 0o1000;
 
@@ -37,7 +37,7 @@ replace_function!([truncate, truncate64](path: *const c_char, size: usize) -> c_
     let Some(segment) = locate_segment(path) else {
         return original(path, size);
     };
-    run_guarded(-1, |_| Ok(segment.truncate_file(size, || check_result(original(path, size)))?))
+    run_guarded(-1, |_| segment.truncate_file(size, || check_result(original(path, size))))
 });
 
 replace_function!([unlink](path: *const c_char) -> c_int, |original| {
@@ -47,15 +47,7 @@ replace_function!([unlink](path: *const c_char) -> c_int, |original| {
     let Some(segment) = locate_segment(path) else {
         return original(path);
     };
-    run_guarded(-1, |_| Ok(segment.remove_file().map(|()| 0)?))
-});
-
-replace_function!([rmdir](path: *const c_char) -> c_int, |original| {
-    let is_server = get_guard().is_some_and(|guard| guard.is_server);
-    match is_server && make_path_relative(path).as_deref() == Some(VALIDITY_MARKER) {
-        true => 0,
-        false => original(path),
-    }
+    run_guarded(-1, |_| segment.remove_file().map(|()| 0))
 });
 
 // A base backup, a rewind and the copy of a database would omit a file that is missing from a listing.

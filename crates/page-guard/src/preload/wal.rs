@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::mem::transmute;
 use std::os::unix::fs::FileExt;
 
+use super::control_file::track_descriptor;
 use super::{dlsym, make_path_relative, run_guarded};
 use crate::error::skip_missing;
 
@@ -39,6 +40,7 @@ pub(super) unsafe fn register_file(path: *const c_char, number: c_int) -> c_int 
     forget_descriptor(number);
     // SAFETY: The caller passes a C string.
     let path = unsafe { make_path_relative(path) };
+    track_descriptor(number, path.as_deref());
     let name = path
         .as_deref()
         .and_then(|path| path.strip_prefix("pg_wal/"));

@@ -9,11 +9,11 @@ use clonesafe_page_guard::{GuardError, Segment, Store};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::library::create_inherited_file;
-use super::maps::{Inspection, has_valid_maps, recover_maps};
+use super::library::attach_empty_table;
+use super::maps::{Inspection, recover_maps};
+use super::metadata::find_damaged_metadata;
 use crate::account::Account;
 use crate::error::{IoContext, Result};
-use crate::files::remove_path;
 
 /// Each round reads at most 16 MiB.
 const PAGES_PER_ROUND: usize = 2048;
@@ -34,8 +34,6 @@ pub(crate) enum Scope {
     SizesOnly,
     /// Also every size.
     NextPages,
-    /// No size, because a short file that replay restores would hide the graver finding.
-    AllMaps,
 }
 
 /// One read of every page, smallest files first.
@@ -51,39 +49,34 @@ struct Pass {
 #[derive(Clone)]
 pub(crate) struct Checker {
     pub(crate) store: Store,
-    /// The start of a completed checkpoint.
-    pub(crate) redo_lsn: u64,
     pass: Arc<Mutex<Pass>>,
     unreadable_page: Arc<Mutex<Option<UnreadablePage>>>,
 }
 
 impl Checker {
-    /// Continues the pass of `previous`.
-    pub(crate) fn new(store: Store, redo_lsn: u64, previous: Option<Self>) -> Self {
+    /// Gives `store` an empty table, and continues the pass of `previous`.
+    pub(crate) fn new(store: Store, previous: Option<Self>) -> Result<Self> {
+        let store = attach_empty_table(store)?;
         if let Some(previous) = previous {
-            return Self {
-                store,
-                redo_lsn,
-                ..previous
-            };
+            return Ok(Self { store, ..previous });
         }
         let pass = Pass {
             segments: Vec::new(),
             next_index: 0,
             start_time: Instant::now(),
         };
-        Self {
+        Ok(Self {
             store,
-            redo_lsn,
             pass: Arc::new(pass.into()),
             unreadable_page: Arc::default(),
-        }
+        })
     }
 
-    /// Prepares the maps for a start, and runs one round. `has_crashed` applies only to a primary.
+    /// Loads the maps for a replay from `redo_lsn`, and runs one round. `has_crashed` applies only to a primary.
     pub(crate) async fn check_stopped_server(
         &self,
         account: Account,
+        redo_lsn: u64,
         has_crashed: bool,
     ) -> Result<Inspection> {
         let cancellation = CancellationToken::new();
@@ -93,18 +86,18 @@ impl Checker {
             let (store, mut pass) = (&checker.store, checker.pass.lock());
             pass.start_time = pass.start_time.min(Instant::now());
             loop {
-                let inspection = recover_maps(
-                    store,
-                    &account,
-                    checker.redo_lsn,
-                    has_crashed,
-                    &cancellation,
-                )?;
+                let inspection =
+                    recover_maps(store, &account, redo_lsn, has_crashed, &cancellation)?;
                 if inspection.damage.is_some() || cancellation.is_cancelled() {
                     return Ok(inspection);
                 }
                 match checker.scan_pages(&mut pass) {
-                    Ok(()) => return remove_path(&store.get_report_path()).map(|()| inspection),
+                    Ok(()) => {
+                        store
+                            .remove_reports()
+                            .with_path("remove the reports in", &store.map_directory)?;
+                        return Ok(inspection);
+                    }
                     Err(GuardError::Io(cause)) => {
                         return Err(cause).with_path("check", &store.data_directory);
                     }
@@ -112,21 +105,12 @@ impl Checker {
                     Err(GuardError::Damage { path, .. }) => {
                         store
                             .write_report(&path)
-                            .with_path("write", store.get_report_path())?;
+                            .with_path("write", store.get_report_path(&path))?;
                     }
                 }
             }
         };
         self.run_blocking(check).await
-    }
-
-    /// Gives `store` an empty table for the next server's writes.
-    pub(crate) fn track_recent_writes(&mut self) -> Result<()> {
-        let name = "clonesafe-recent-writes";
-        self.store.recent_writes = Some(Arc::new(
-            create_inherited_file(name).with_path("create", name)?,
-        ));
-        Ok(())
     }
 
     /// Returns whether the server must stop. Only [`Self::check_stopped_server`] then declares the data damaged,
@@ -138,8 +122,14 @@ impl Checker {
             if is_injected("skip_page_guard") {
                 return false;
             }
-            if !has_valid_maps(&checker.store) {
+            if checker.store.read_stamp().is_ok_and(|stamp| stamp == 0)
+                || !checker.store.get_manifest_path().exists()
+            {
                 tracing::error!("the server runs without the page guard, or its maps were removed");
+                return true;
+            }
+            if let Some(description) = find_damaged_metadata(&checker.store.data_directory) {
+                tracing::warn!("{description}");
                 return true;
             }
             let check_sizes = || checker.store.check_sizes("");
@@ -148,7 +138,6 @@ impl Checker {
                 Scope::NextPages => {
                     check_sizes().and_then(|()| checker.scan_pages(&mut checker.pass.lock()))
                 }
-                Scope::AllMaps => checker.store.check_maps(),
             };
             // Once the server has stopped, the agent may be changing the maps or replacing the data.
             result.is_err_and(|error| {
@@ -200,7 +189,7 @@ impl Checker {
             }
             let page_count = page_budget.min(segment.count_pages()?.saturating_sub(first_index));
             let indexes = first_index..first_index + page_count;
-            if let Some(index) = segment.scan_pages(indexes.clone(), self.redo_lsn)?
+            if let Some(index) = segment.scan_pages(indexes.clone())?
                 && self.get_unreadable_page().is_none()
             {
                 let path = segment.path.clone();
@@ -223,7 +212,7 @@ impl Checker {
             .store
             .locate_segment(&page.path)
             .expect("a guarded path");
-        let index = segment.scan_pages(page.index..page.index + 1, self.redo_lsn)?;
+        let index = segment.scan_pages(page.index..page.index + 1)?;
         *self.unreadable_page.lock() = index.map(|_| page);
         Ok(())
     }

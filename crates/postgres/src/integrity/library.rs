@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
 use clonesafe_page_guard::Store;
 use clonesafe_page_guard::preload::PROBE_VARIABLE;
@@ -93,8 +94,16 @@ fn write_library() -> io::Result<File> {
     Ok(file)
 }
 
+pub(super) fn attach_empty_table(mut store: Store) -> Result<Store> {
+    let name = "clonesafe-page-versions";
+    store.table = Some(Arc::new(
+        create_inherited_file(name).with_path("create", name)?,
+    ));
+    Ok(store)
+}
+
 /// Returns an empty file in memory, which child processes inherit.
-pub(super) fn create_inherited_file(name: &str) -> io::Result<File> {
+fn create_inherited_file(name: &str) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let descriptor = fcntl_dupfd_cloexec(memfd_create(name, flags)?, MIN_DESCRIPTOR)?;
     fcntl_setfd(&descriptor, FdFlags::empty())?;

@@ -2,21 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::thread;
 
-use clonesafe_page_guard::{
-    GuardError, MAP_DIRECTORY, Segment, Store, VALIDITY_MARKER, skip_missing,
-};
+use clonesafe_page_guard::{GuardError, MAP_DIRECTORY, MAP_SUBDIRECTORIES, Segment, Store};
 use tokio_util::sync::CancellationToken;
 
+use super::library::attach_empty_table;
+use super::metadata::find_damaged_metadata;
 use crate::account::Account;
 use crate::error::{IoContext, Result};
 use crate::files::{
     create_private_directory, remove_path, replace_directory, sync_parent, write_private_file,
 };
 use crate::initdb::STAGING_DIRECTORY;
+use crate::restore::settings::LABEL_FILE;
 
+/// In the data directory. It makes the next check accept the files as they are. Because of its name's
+/// prefix, `pg_basebackup` omits it.
+pub(crate) const LOSS_ACCEPTANCE_FILE: &str = "pgsql_tmp_page_loss_accepted";
+/// The label of a base backup that a member makes under the guard.
+pub(crate) const MEMBER_COPY_LABEL: &str = "clonesafe member copy";
 /// In the map directory. It has the kernel's boot ID from the last check.
 const BOOT_FILE: &str = "boot_id";
 const KERNEL_BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
@@ -43,50 +50,95 @@ pub(crate) struct StagedMaps {
 }
 
 impl StagedMaps {
-    /// Takes the maps out of the staged data in the member's `directory`, or starts empty ones.
-    pub(crate) fn detach(directory: &Path, account: &Account) -> Result<Self> {
-        let mut store = Store::new(directory.join(STAGING_DIRECTORY), true);
-        let map_directory = directory.join(STAGED_MAP_DIRECTORY);
-        remove_path(&map_directory)?;
-        if has_valid_maps(&store) {
-            replace_directory(&store.map_directory, &map_directory)?;
-        }
-        create_private_directory(&map_directory, account)?;
-        store.map_directory = map_directory;
+    /// Starts empty maps for a copy into the member's `directory`.
+    pub(crate) fn create_empty(directory: &Path, account: &Account) -> Result<Self> {
+        let mut store = attach_empty_table(Store::new(directory.join(STAGING_DIRECTORY), true))?;
+        store.map_directory = directory.join(STAGED_MAP_DIRECTORY);
+        remove_path(&store.map_directory)?;
+        create_map_directories(&store, account)?;
         Ok(Self { store })
     }
 
-    /// Moves the maps into the staged data, which the program has completed and synced.
-    pub(crate) fn attach_to_data(self, account: &Account) -> Result<()> {
-        let directory = &self.store.data_directory;
-        replace_directory(&self.store.map_directory, &directory.join(MAP_DIRECTORY))?;
-        validate_maps(directory, account)
+    /// Takes the maps out of the staged data in the member's `directory`. `server_store` has the table of
+    /// the last server on that data.
+    pub(crate) fn detach_from_data(
+        directory: &Path,
+        account: &Account,
+        server_store: &Store,
+    ) -> Result<Self> {
+        let Self { mut store } = Self::create_empty(directory, account)?;
+        if has_valid_maps(&store)? {
+            replace_directory(
+                &store.data_directory.join(MAP_DIRECTORY),
+                &store.map_directory,
+            )?;
+            store.table.clone_from(&server_store.table);
+        }
+        Ok(Self { store })
+    }
+
+    /// Writes the maps into the staged data, which the program has completed and synced.
+    pub(crate) fn attach_to_data(self) -> Result<()> {
+        let (store, directory) = (&self.store, &self.store.data_directory);
+        store
+            .resolve_provisional_links()
+            .with_path("check", directory)?;
+        for (segment, result) in visit_segments(store, Segment::complete_staged_map)? {
+            if let Err(error) = result {
+                let cause = io::Error::other(describe_damage(error, &segment.data_path)?);
+                return Err(cause).with_path("use", directory);
+            }
+        }
+        validate_maps(store)?;
+        replace_directory(&store.map_directory, &directory.join(MAP_DIRECTORY))
     }
 }
 
-/// Returns whether every server since the maps were built has loaded the guard.
-pub(super) fn has_valid_maps(store: &Store) -> bool {
-    store.data_directory.join(VALIDITY_MARKER).exists() && store.map_directory.exists()
+/// Returns whether the data must have maps, and agree with them. No loss of a file makes this false.
+fn has_valid_maps(store: &Store) -> Result<bool> {
+    let directory = &store.data_directory;
+    // An operator's base backup has its source's stamp, but not its maps.
+    let is_foreign_backup = fs::read_to_string(directory.join(LABEL_FILE)).is_ok_and(|text| {
+        text.contains("BACKUP METHOD: streamed") && !text.contains(MEMBER_COPY_LABEL)
+    });
+    let stamp = store
+        .read_stamp()
+        .with_path("read pg_control in", directory)?;
+    Ok(stamp != 0 && !is_foreign_backup && !directory.join(LOSS_ACCEPTANCE_FILE).exists())
 }
 
 /// Makes the next start accept the files in `data_directory` as they are.
-pub(crate) fn invalidate_maps(data_directory: &Path) -> Result<()> {
-    let path = data_directory.join(VALIDITY_MARKER);
-    if path.exists() {
-        remove_path(&path)?;
-        sync_parent(&path)?;
-    }
-    Ok(())
+pub(crate) fn invalidate_maps(data_directory: &Path, account: &Account) -> Result<()> {
+    write_private_file(&data_directory.join(LOSS_ACCEPTANCE_FILE), "", account)
 }
 
-fn validate_maps(data_directory: &Path, account: &Account) -> Result<()> {
-    let path = data_directory.join(VALIDITY_MARKER);
-    create_private_directory(&path, account)?;
-    sync_parent(&path)
+fn validate_maps(store: &Store) -> Result<()> {
+    let result = store
+        .write_manifest()
+        .and_then(|stamp| store.write_stamp(stamp));
+    result.with_path("write", store.get_manifest_path())
 }
 
-/// Checks each file's size, and prepares its map for a replay from `redo_lsn`. It reads the pages only of
-/// a reported or new file, of data without maps, and of a primary that `has_crashed` with its kernel.
+fn reset_maps(store: &Store, account: &Account) -> Result<()> {
+    let directory = &store.data_directory;
+    store
+        .write_stamp(0)
+        .with_path("write pg_control in", directory)?;
+    remove_path(&directory.join(LOSS_ACCEPTANCE_FILE))?;
+    sync_parent(&directory.join(LOSS_ACCEPTANCE_FILE))?;
+    remove_path(&directory.join(OBSOLETE_RECORD_FILE))?;
+    remove_path(&store.map_directory)?;
+    create_map_directories(store, account)?;
+    sync_parent(&store.map_directory)
+}
+
+fn create_map_directories(store: &Store, account: &Account) -> Result<()> {
+    let mut names = [""].into_iter().chain(MAP_SUBDIRECTORIES);
+    names.try_for_each(|name| create_private_directory(&store.map_directory.join(name), account))
+}
+
+/// Checks each map and each file's size, and loads the table for a replay from `redo_lsn`. It reads the pages
+/// only of a reported or new file, of data without maps, and of a primary that `has_crashed` with its kernel.
 pub(super) fn recover_maps(
     store: &Store,
     account: &Account,
@@ -94,54 +146,44 @@ pub(super) fn recover_maps(
     has_crashed: bool,
     cancellation: &CancellationToken,
 ) -> Result<Inspection> {
-    let is_new = !has_valid_maps(store);
+    let is_new = !has_valid_maps(store)?;
+    let mut inspection = Inspection {
+        damage: find_damaged_metadata(&store.data_directory),
+        page_lsns: BTreeMap::new(),
+    };
+    if !is_new && let Err(error) = store.load_manifest() {
+        inspection.damage = Some(describe_damage(error, &store.get_manifest_path())?);
+    }
+    if inspection.damage.is_some() {
+        return Ok(inspection);
+    }
     if is_new {
         tracing::info!("reading every page, because the data has no page maps");
-        invalidate_maps(&store.data_directory)?;
-        remove_path(&store.data_directory.join(OBSOLETE_RECORD_FILE))?;
-        remove_path(&store.map_directory)?;
-        create_private_directory(&store.map_directory, account)?;
-        sync_parent(&store.map_directory)?;
+        reset_maps(store, account)?;
+    } else {
+        create_map_directories(store, account)?;
     }
-    let (boot_path, report_path) = (store.map_directory.join(BOOT_FILE), store.get_report_path());
+    let boot_path = store.map_directory.join(BOOT_FILE);
     let boot_id = fs::read(KERNEL_BOOT_FILE).with_path("read", KERNEL_BOOT_FILE)?;
     let has_rebooted = fs::read(&boot_path).unwrap_or_default() != boot_id;
-    // A page can have reached the disk without its entry, and be the only evidence of lost WAL.
+    // A page can have reached the disk without its LSN file, and be the only evidence of lost WAL.
     let reads_all_pages = is_new || (has_crashed && has_rebooted);
-    let reported_path = fs::read_to_string(&report_path).unwrap_or_default();
-
-    let mut inspection = Inspection::default();
-    if reported_path.trim_end() == MAP_DIRECTORY {
-        inspection.damage = Some("the disk has lost writes to the page maps".to_owned());
-    }
-    let recover_segments = |segments: &[Segment]| {
-        let mut results = Vec::new();
-        for segment in segments.iter().take_while(|_| !cancellation.is_cancelled()) {
-            if segment.is_unlogged() {
-                remove_path(&segment.map_path)?;
-                continue;
-            }
-            let reads_pages = reads_all_pages || segment.path == reported_path.trim_end();
-            results.push((segment.clone(), segment.recover_map(redo_lsn, reads_pages)));
-            if segment.map_path.exists() {
-                account.take_ownership(&segment.map_path)?;
-            }
+    let results = visit_segments(store, |segment| {
+        if cancellation.is_cancelled() {
+            return Ok(None);
         }
-        Result::Ok(results)
-    };
-    let segments = (store.list_all_segments()).with_path("list", &store.data_directory)?;
-    let results: Result<Vec<_>> = thread::scope(|scope| {
-        let chunks = segments.chunks(segments.len() / THREAD_COUNT + 1);
-        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| recover_segments(chunk))));
-        let results = threads
-            .into_iter()
-            .map(|thread| thread.join().expect("a check does not panic"));
-        results.collect()
-    });
+        segment.recover_map(
+            redo_lsn,
+            reads_all_pages || store.get_report_path(&segment.path).exists(),
+        )
+    })?;
     if cancellation.is_cancelled() {
         return Ok(inspection);
     }
-    for (segment, result) in results?.into_iter().flatten() {
+    for (segment, result) in results {
+        if segment.lsn_path.exists() {
+            account.take_ownership(&segment.lsn_path)?;
+        }
         match result {
             Ok(lsn) => (inspection.page_lsns).extend(lsn.map(|lsn| (segment.path, lsn))),
             Err(error) => inspection.damage = inspection.damage.or(repair_damage(&segment, error)?),
@@ -152,7 +194,7 @@ pub(super) fn recover_maps(
             write_private_file(&boot_path, boot_id, account)?;
         }
         if is_new {
-            validate_maps(&store.data_directory, account)?;
+            validate_maps(store)?;
         }
     }
     Ok(inspection)
@@ -164,25 +206,52 @@ pub(crate) fn find_lost_page(
     account: &Account,
     redo_lsn: u64,
 ) -> Result<Option<String>> {
-    if !has_valid_maps(store) {
+    if !has_valid_maps(store)? {
         return Ok(None);
     }
     // As after a crash of the kernel, no page is then taken on trust.
     remove_path(&store.map_directory.join(BOOT_FILE))?;
-    Ok(recover_maps(store, account, redo_lsn, true, &CancellationToken::new())?.damage)
+    let store = attach_empty_table(store.clone())?;
+    Ok(recover_maps(&store, account, redo_lsn, true, &CancellationToken::new())?.damage)
+}
+
+/// Calls `visit_segment` concurrently for each segment of `store`.
+fn visit_segments<T: Send>(
+    store: &Store,
+    visit_segment: impl Fn(&Segment) -> T + Sync,
+) -> Result<Vec<(Segment, T)>> {
+    let segments = (store.list_all_segments()).with_path("list", &store.data_directory)?;
+    let results: Vec<T> = thread::scope(|scope| {
+        let chunks = segments.chunks(segments.len() / THREAD_COUNT + 1);
+        let threads =
+            chunks.map(|chunk| scope.spawn(|| Vec::from_iter(chunk.iter().map(&visit_segment))));
+        let threads = Vec::from_iter(threads).into_iter();
+        threads
+            .flat_map(|thread| thread.join().expect("a check does not panic"))
+            .collect()
+    });
+    Ok(segments.into_iter().zip(results).collect())
 }
 
 /// Returns the description of the damage in `error`, unless the stopped server can do without that file.
 fn repair_damage(segment: &Segment, error: GuardError) -> Result<Option<String>> {
-    let description = match error {
-        GuardError::Damage { description, .. } => description,
-        GuardError::Io(cause) => return Err(cause).with_path("check", &segment.data_path),
-    };
+    let description = describe_damage(error, &segment.data_path)?;
     if !segment.path.ends_with("_vm") {
         return Ok(Some(description));
     }
     // A table without a visibility map has no all-visible page, until a vacuum creates another.
     tracing::warn!("removing a visibility map: {description}");
-    skip_missing(segment.remove_file()).with_path("remove", &segment.data_path)?;
-    sync_parent(&segment.data_path).map(|()| None)
+    match segment.remove_file() {
+        Err(GuardError::Io(cause)) if cause.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => describe_damage(error, &segment.data_path).map(Some),
+        Ok(()) => sync_parent(&segment.data_path).map(|()| None),
+    }
+}
+
+/// Fails if `error`, from a check of `path`, is not damage.
+fn describe_damage(error: GuardError, path: &Path) -> Result<String> {
+    match error {
+        GuardError::Damage { description, .. } => Ok(description),
+        GuardError::Io(cause) => Err(cause).with_path("check", path),
+    }
 }

@@ -3,7 +3,11 @@
 mod checker;
 mod library;
 mod maps;
+mod metadata;
 
 pub(crate) use checker::{Checker, Scope, UnreadablePage};
 pub(crate) use library::GuardLibrary;
-pub(crate) use maps::{StagedMaps, find_lost_page, invalidate_maps};
+pub(crate) use maps::{
+    LOSS_ACCEPTANCE_FILE, MEMBER_COPY_LABEL, StagedMaps, find_lost_page, invalidate_maps,
+};
+pub(crate) use metadata::has_checksum_at;

@@ -1,6 +1,9 @@
 //! Creates, replaces and inspects a member's data directory while its server is stopped.
 
+use std::path::Path;
 use std::process::Command;
+
+use clonesafe_page_guard::Store;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE, SEED_MARKER};
 use super::control_data::read_control_data;
@@ -9,7 +12,8 @@ use super::timeline::parse_lsn;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, rename_directory, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
-use crate::integrity::StagedMaps;
+use crate::integrity::{MEMBER_COPY_LABEL, StagedMaps};
+use crate::restore::settings::LABEL_FILE;
 use crate::settings::ServerSize;
 
 /// Keeps the damaged data in `directory` beside the data directory.
@@ -46,17 +50,17 @@ pub(super) async fn initialize_data(context: &Context) -> Result<()> {
 }
 
 /// Stages the data of the member `source_index` by a rewind, if the local data was stopped cleanly on
-/// `diverged_timeline`. Returns whether that worked.
+/// the timeline in `diverged_server`, which also has that server's store. Returns whether that worked.
 pub(super) async fn try_rewind(
     context: &Context,
     source_index: usize,
-    diverged_timeline: Option<u32>,
+    diverged_server: Option<(u32, &Store)>,
 ) -> bool {
-    let Some(timeline) = diverged_timeline else {
+    let Some((timeline, store)) = diverged_server else {
         return false;
     };
     tracing::warn!(source_index, "rewinding the data, which has diverged");
-    let result = rewind_data(context, source_index, timeline).await;
+    let result = rewind_data(context, source_index, timeline, store).await;
     result
         .inspect_err(|error| tracing::warn!(%error, "cannot rewind the data"))
         .is_ok()
@@ -68,12 +72,12 @@ pub(super) async fn copy_data(context: &Context, source_index: usize) -> Result<
     let mut command = context.create_client_command("pg_basebackup", source_index);
     command.args(["--checkpoint=fast", "--no-manifest", "--no-password"]);
     // A backup with the default label is refused without a manifest.
-    command.arg("--label=clonesafe member copy");
+    command.arg(format!("--label={MEMBER_COPY_LABEL}"));
     remove_path(&context.get_path(STAGING_DIRECTORY))?;
-    let maps = StagedMaps::detach(&context.get_path(""), &context.account)?;
+    let maps = StagedMaps::create_empty(&context.get_path(""), &context.account)?;
     (context.guard_library).guard_command(&mut command, &maps.store);
     fill_staging_directory(context, "pg_basebackup", command).await?;
-    maps.attach_to_data(&context.account)
+    maps.attach_to_data()
 }
 
 /// Stages a copy of a standby that starts at a new checkpoint of its primary. Like a copy of the
@@ -100,14 +104,11 @@ pub(super) async fn copy_standby(
     ProcessGroup::run_command("psql", command).await?;
     copy_data(context, standby_index).await?;
 
-    let label_path = context.get_path(STAGING_DIRECTORY).join("backup_label");
-    let label = std::fs::read_to_string(&label_path).with_path("read", &label_path)?;
-    let get_field = |name| label.split_once(name)?.1.split_whitespace().next();
-    let start_lsn = get_field("START WAL LOCATION:").and_then(parse_lsn);
-    let is_current = start_lsn
-        .zip(parse_lsn(redo_lsn))
-        .is_some_and(|(start, redo)| start >= redo);
-    if is_current && get_field("START TIMELINE:") == Some(timeline) {
+    let backup_start = read_backup_start(&context.get_path(STAGING_DIRECTORY));
+    if let Some(((start_timeline, start_lsn), redo_lsn)) = backup_start.zip(parse_lsn(redo_lsn))
+        && start_lsn >= redo_lsn
+        && timeline.parse() == Ok(start_timeline)
+    {
         return Ok(());
     }
     Err(PostgresError::ProgramFailed {
@@ -116,10 +117,24 @@ pub(super) async fn copy_standby(
     })
 }
 
+/// Returns the timeline and the LSN at which replay starts, if `data_directory` has a backup label.
+pub(super) fn read_backup_start(data_directory: &Path) -> Option<(u32, u64)> {
+    let label = std::fs::read_to_string(data_directory.join(LABEL_FILE)).ok()?;
+    let get_field = |name| label.split_once(name)?.1.split_whitespace().next();
+    // The label of `pg_rewind` has its timeline only in the name of its first segment.
+    let timeline = u32::from_str_radix(get_field("(file")?.get(..8)?, 16).ok()?;
+    Some((timeline, parse_lsn(get_field("START WAL LOCATION:")?)?))
+}
+
 /// Rewinds cleanly stopped data that ends on `timeline` to the history of `source_index`.
 ///
 /// The data moves to the staging directory, so an interrupted rewind leaves the member empty.
-async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> Result<()> {
+async fn rewind_data(
+    context: &Context,
+    source_index: usize,
+    timeline: u32,
+    store: &Store,
+) -> Result<()> {
     // Before version 16, `pg_rewind` takes each side's timeline from its last checkpoint, and
     // silently does too little if that checkpoint precedes a timeline switch.
     let control_data = read_control_data(context).await?;
@@ -141,10 +156,10 @@ async fn rewind_data(context: &Context, source_index: usize, timeline: u32) -> R
         "-D",
     ]);
     command.arg(context.get_path(STAGING_DIRECTORY));
-    let maps = StagedMaps::detach(&context.get_path(""), &context.account)?;
+    let maps = StagedMaps::detach_from_data(&context.get_path(""), &context.account, store)?;
     (context.guard_library).guard_command(&mut command, &maps.store);
     ProcessGroup::run_command("pg_rewind", command).await?;
-    maps.attach_to_data(&context.account)?;
+    maps.attach_to_data()?;
     // `pg_rewind` succeeds and does nothing if the diverged records changed no page on disk.
     let label_path = context.get_path(STAGING_DIRECTORY).join("backup_label");
     label_path

@@ -14,7 +14,7 @@ use super::{flush_record, page_lsns};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, remove_path, write_private_file};
-use crate::integrity::invalidate_maps;
+use crate::integrity::{has_checksum_at, invalidate_maps};
 use crate::restore::origin::PENDING_FILE;
 use crate::restore::settings::disable_archiving;
 
@@ -116,7 +116,7 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
     // The archive can have other WAL under the names of this history's terms.
     disable_archiving(directory, account)?;
     // The consent covers files and WAL that are shorter than they were.
-    invalidate_maps(&directory.join(DATA_DIRECTORY))?;
+    invalidate_maps(&directory.join(DATA_DIRECTORY), account)?;
     remove_path(&directory.join(flush_record::RECORD_FILE))?;
     remove_path(&directory.join(page_lsns::RECORD_FILE))?;
     remove_path(&directory.join(DATA_DIRECTORY).join(REPAIR_MARKER))?;
@@ -149,11 +149,7 @@ fn read_marker_length(directory: &Path) -> Option<u64> {
 /// Returns the control file's first field, if the file has its full size and a valid checksum.
 fn parse_system_id(control_file: &[u8]) -> Option<u64> {
     let bytes = control_file.get(..MAX_CONTROL_BYTES)?;
-    let has_checksum_at = |offset: usize| {
-        let (fields, rest) = bytes.split_at(offset);
-        rest.starts_with(&crc_fast::crc32_iscsi(fields).to_ne_bytes())
-    };
     let system_id = bytes.first_chunk().copied().map(u64::from_ne_bytes);
     let mut offsets = (size_of::<u64>()..MAX_CONTROL_BYTES).step_by(size_of::<u32>());
-    system_id.filter(|_| offsets.any(has_checksum_at))
+    system_id.filter(|_| offsets.any(|offset| has_checksum_at(bytes, offset)))
 }

@@ -13,6 +13,7 @@ use super::origin::BINDING_FILE;
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::write_private_file;
+use crate::integrity::LOSS_ACCEPTANCE_FILE;
 
 /// Has a [`StoppedData`] from a clean shutdown until the next start, and `null` otherwise.
 const RECORD_FILE: &str = "clonesafe_file_sizes.json";
@@ -43,8 +44,9 @@ pub(super) fn clear_file_sizes(data_directory: &Path, account: &Account) -> Resu
 
 /// Refuses data that differs from its record. Data without a binding is an earlier release's, and has none.
 pub(super) fn verify_file_sizes(data_directory: &Path) -> Result<()> {
-    let marker_path = data_directory.join(BINDING_FILE);
-    if marker_path.exists()
+    let marker_path = data_directory.join(LOSS_ACCEPTANCE_FILE);
+    if data_directory.join(BINDING_FILE).exists()
+        && !marker_path.exists()
         && let Some(cause) = find_difference(data_directory)?
     {
         return Err(PostgresError::DamagedCopy { marker_path, cause });

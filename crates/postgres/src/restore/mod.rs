@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use clonesafe_page_guard::{Store, VALIDITY_MARKER};
+use clonesafe_page_guard::Store;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
@@ -33,7 +33,7 @@ use crate::files::{
 };
 use crate::initdb::DATA_DIRECTORY;
 use crate::installation::{find_postgres_directory, run_program};
-use crate::integrity::find_lost_page;
+use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page};
 use crate::member::control_data::{ControlData, parse_control_data};
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
@@ -122,6 +122,8 @@ impl RestoreServer {
         // A member would stop its replay at the target, and the next backup would inherit the settings.
         remove_settings(directory, account, &RECOVERY_SETTINGS)?;
         disable_archiving(directory, account)?;
+        // A later copy must not inherit the consent.
+        remove_path(&directory.join(DATA_DIRECTORY).join(LOSS_ACCEPTANCE_FILE))?;
         if is_member {
             start_restored_history(directory, account)?;
         }
@@ -176,7 +178,7 @@ impl RestoredData {
         match find_lost_page(&store, &self.account, control_data.redo_lsn)? {
             None => Ok(()),
             Some(cause) => Err(PostgresError::DamagedCopy {
-                marker_path: store.data_directory.join(VALIDITY_MARKER),
+                marker_path: store.data_directory.join(LOSS_ACCEPTANCE_FILE),
                 cause,
             }),
         }

@@ -12,7 +12,7 @@ const SETTINGS_FILE: &str = "data/postgresql.auto.conf";
 pub(super) const RECOVERY_SIGNAL: &str = "data/recovery.signal";
 /// The prefixes of the settings that only an archive recovery needs.
 pub(super) const RECOVERY_SETTINGS: [&str; 2] = ["restore_command", "recovery_target"];
-pub(super) const LABEL_FILE: &str = "backup_label";
+pub(crate) const LABEL_FILE: &str = "backup_label";
 pub(super) const USED_LABEL_FILE: &str = "backup_label.old";
 const ARCHIVING_OFF: &str = "\narchive_mode = off\n";
 

@@ -24,7 +24,8 @@ pub fn assert_no_damage(cluster: &Cluster) {
             "is damaged",
             "is zeroed",
             "bytes instead of",
-            "lost entries",
+            "corrupt or outdated",
+            "missing or invalid",
         ]
         .iter()
         .any(|text| log.contains(text));

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use clonesafe_page_guard::{Store, skip_missing};
+use clonesafe_page_guard::Store;
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use tokio_postgres::Client;
@@ -44,9 +44,7 @@ pub fn stop_members(cluster: &mut Cluster, indexes: &[usize]) {
 pub fn read_page_versions(cluster: &Cluster, index: usize, path: &str) -> Vec<u64> {
     let store = Store::new(cluster.get_directory(index).join("data"), true);
     let segment = store.locate_segment(path).unwrap();
-    skip_missing(segment.read_synced_versions())
-        .unwrap()
-        .unwrap_or_default()
+    segment.read_synced_versions().unwrap()
 }
 
 /// Waits until each member has recorded a synced page of the file at `path`.

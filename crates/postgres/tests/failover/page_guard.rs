@@ -174,7 +174,7 @@ fn read_table_and_map(scenario: &Scenario, index: usize) -> [(Vec<u8>, PathBuf);
     [segment.data_path, segment.map_path].map(|path| (fs::read(&path).unwrap(), path))
 }
 
-async fn wait_for_damage(scenario: &Scenario, index: usize, log_offset: usize) {
+pub async fn wait_for_damage(scenario: &Scenario, index: usize, log_offset: usize) {
     let is_damaged = async || scenario.cluster.read_log(index)[log_offset..].contains("is damaged");
     POLLER.wait_until("the report of damage", is_damaged).await;
 }

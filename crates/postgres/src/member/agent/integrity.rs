@@ -11,7 +11,8 @@ use crate::election::{Position, ServerState};
 use crate::error::Result;
 use crate::integrity::{Checker, Scope, UnreadablePage};
 use crate::member::context::{Context, DATA_DIRECTORY};
-use crate::member::control_data::{ControlData, read_control_data};
+use crate::member::control_data::ControlData;
+use crate::member::data::read_backup_start;
 use crate::member::identity::is_seed;
 use crate::member::page_lsns::record_page_lsns;
 use crate::member::process_group::ProcessGroup;
@@ -19,8 +20,6 @@ use crate::member::timeline::trim_history_files;
 use crate::member::wal_files::WalFiles;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-const ROUNDS_PER_MAP_CHECK: u64 = 5;
-const ROUNDS_PER_CONTROL_READ: u64 = 10;
 /// The default of `checkpoint_timeout`.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(300);
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,21 +46,18 @@ impl Integrity {
             && !is_seed(&context.get_path(""))
             && !WalFiles::new(context, &control_data).is_backup(&control_data);
         let store = Store::new(context.get_path(DATA_DIRECTORY), control_data.has_checksums);
-        let checker = Checker::new(store, control_data.redo_lsn, self.checker.take());
+        // A copy's control file can name a later checkpoint than the one at which its replay starts.
+        let backup_start = read_backup_start(&store.data_directory);
+        let redo_lsn = backup_start.map_or(control_data.redo_lsn, |(_, lsn)| lsn);
+        let checker = Checker::new(store, self.checker.clone())?;
         self.checked_position = None;
         let checker = self.checker.insert(checker);
         let inspection =
-            (checker.check_stopped_server(context.account.clone(), has_crashed)).await?;
+            (checker.check_stopped_server(context.account.clone(), redo_lsn, has_crashed)).await?;
         if has_crashed {
             record_page_lsns(context, timeline, &inspection.page_lsns)?;
         }
-        checker.track_recent_writes()?;
         Ok(inspection.damage)
-    }
-
-    /// Reports the lost writes of a server that has just stopped, while its recent writes are still known.
-    pub(super) async fn check_final_maps(&self) {
-        self.get_checker().find_damage(Scope::AllMaps).await;
     }
 
     pub(super) fn get_checker(&self) -> &Checker {
@@ -76,20 +72,8 @@ impl Integrity {
         let (checker, confirmed_page) = (self.get_checker().clone(), self.confirmed_page.clone());
         async move {
             let run_rounds = async {
-                let mut checker = checker.clone();
-                for round_number in 1_u64.. {
-                    let checks_maps = round_number.is_multiple_of(ROUNDS_PER_MAP_CHECK);
-                    if checker.find_damage(Scope::NextPages).await
-                        || (checks_maps && checker.find_damage(Scope::AllMaps).await)
-                    {
-                        break;
-                    }
+                while !checker.find_damage(Scope::NextPages).await {
                     sleep(ROUND_INTERVAL).await;
-                    if round_number.is_multiple_of(ROUNDS_PER_CONTROL_READ)
-                        && let Ok(control_data) = read_control_data(context).await
-                    {
-                        checker.redo_lsn = control_data.redo_lsn;
-                    }
                 }
             };
             let confirm_pages = async {

@@ -143,7 +143,6 @@ impl<'a> Agent<'a> {
         if let Some(postmaster) = &mut self.postmaster {
             postmaster.send_signal(Signal::CONT);
             postmaster.stop_server(SHUTDOWN_GRACE_PERIOD).await;
-            self.integrity.check_final_maps().await;
         }
     }
 }

@@ -37,7 +37,6 @@ impl Agent<'_> {
                     Duration::ZERO
                 })
                 .await;
-            self.integrity.check_final_maps().await;
             self.postmaster = None;
         }
         let context = self.context;
@@ -64,7 +63,13 @@ impl Agent<'_> {
             _ => return Ok(()),
         };
         let rebuild = async {
-            match data::try_rewind(context, source.member_index, timeline).await {
+            match data::try_rewind(
+                context,
+                source.member_index,
+                timeline.map(|timeline| (timeline, &self.integrity.get_checker().store)),
+            )
+            .await
+            {
                 true => Ok(true),
                 false => self.copy_data(source).await.map(|()| false),
             }

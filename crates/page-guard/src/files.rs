@@ -1,0 +1,52 @@
+//! Reads and opens files. The guard keeps none open, so it holds none of PostgreSQL's limited descriptors.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use crate::error::skip_missing;
+
+pub(crate) const WORD_BYTES: usize = 8;
+/// `O_NOFOLLOW`. The database account owns the directory, and the agent may be root.
+const NO_FOLLOW: i32 = 0o400_000;
+
+/// Opens the file at `path` for reading and writing.
+pub(crate) fn open_file(path: &Path, may_create: bool) -> io::Result<File> {
+    let mut options = File::options();
+    options.read(true).write(true).create(may_create);
+    options.mode(0o600).custom_flags(NO_FOLLOW).open(path)
+}
+
+/// Reads from `offset` until `buffer` is full or `file` ends, and returns the number of bytes.
+pub(crate) fn fill_buffer(file: &File, buffer: &mut [u8], offset: usize) -> io::Result<usize> {
+    let mut byte_count = 0;
+    while byte_count < buffer.len() {
+        match file.read_at(&mut buffer[byte_count..], (offset + byte_count) as u64)? {
+            0 => break,
+            length => byte_count += length,
+        }
+    }
+    Ok(byte_count)
+}
+
+/// Returns the size in bytes of the file at `path`, or 0 if there is none.
+pub(crate) fn measure_file(path: &Path) -> io::Result<usize> {
+    let size = skip_missing(path.metadata())?.map_or(0, |metadata| metadata.len());
+    Ok(usize::try_from(size).expect("a 64-bit machine"))
+}
+
+/// A missing `directory` counts as empty.
+pub(crate) fn list_names(directory: &Path) -> io::Result<Vec<String>> {
+    let entries = skip_missing(fs::read_dir(directory))?.into_iter().flatten();
+    (entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))).collect()
+}
+
+pub(crate) fn encode_words(words: &[u64]) -> Vec<u8> {
+    Vec::from_iter(words.iter().map(|word| word.to_le_bytes())).into_flattened()
+}
+
+/// Ignores an incomplete last word.
+pub(crate) fn decode_words(bytes: &[u8]) -> Vec<u64> {
+    Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes))
+}
