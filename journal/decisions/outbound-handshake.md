@@ -13,6 +13,8 @@ the connection or accepted none. Its request committed and its message was lost,
 **Details.** After its own timeout, the host sends nothing. The guest's next SYN starts another attempt, so the guest's timeout applies, and an abandoned `connect` stops by itself.
 Closing a socket in `SYN_SENT` sends no packet. The host learns of it from the reset that answers the SYN-ACK, and then resets the destination's connection.
 
+The first version refused the 129th connection once the others were 250 ms old. That failed one of ten runs on a busy machine, where the guest had not yet used them. Such a `connect` now blocks.
+
 **Removed.** The 60 s of retries, the shared turn of ended workers, and the pace's part in the limit of pending deliveries. An ended worker now has only established connections.
 
 **Cost.** A resume with destinations creates one raw socket, and one filter for it and for each listener. `connect` takes a round trip and the wait for the pace, as on a plain server. A host that runs as root needs `CAP_NET_RAW`.

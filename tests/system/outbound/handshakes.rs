@@ -21,6 +21,7 @@ ADDRESS = ("api.example.test", 80)
 
 async def send_message():
     _, writer = await asyncio.open_connection(socket.gethostbyname(ADDRESS[0]), 80)
+    await asyncio.sleep(0.5)
     writer.write(b"paid")
     writer.close()
     await writer.wait_closed()

@@ -285,9 +285,11 @@ impl Outbound {
             }
             None => {}
         }
-        match self.is_open && self.make_room() {
-            true => self.start_handshake(socket, route_index, segment),
-            false => socket.get_ref().refuse_connection(&segment),
+        // Without room, the SYN is dropped, as by a full backlog, and the guest retransmits it.
+        if !self.is_open {
+            socket.get_ref().refuse_connection(&segment);
+        } else if self.make_room() {
+            self.start_handshake(socket, route_index, segment);
         }
     }
 
@@ -370,7 +372,7 @@ impl Outbound {
         });
     }
 
-    /// Returns whether a new connection would be refused, although an earlier one may only be waiting
+    /// Returns whether a new connection would be dropped, although an earlier one may only be waiting
     /// for its turn.
     fn must_delay_connection(&self) -> bool {
         let connections = || (self.connections.iter()).filter(|item| !item.task.is_finished());
