@@ -22,6 +22,8 @@ const DATA_VARIABLE: &str = "CLONESAFE_GUARD_DATA_DIRECTORY";
 const MAP_VARIABLE: &str = "CLONESAFE_GUARD_MAP_DIRECTORY";
 const TABLE_VARIABLE: &str = "CLONESAFE_GUARD_TABLE";
 const CHECKSUM_VARIABLE: &str = "CLONESAFE_GUARD_HAS_CHECKSUMS";
+/// No real link to a tablespace has a leading zero.
+const PROVISIONAL_PREFIX: &str = "pg_tblspc/0";
 
 #[derive(Clone, Debug)]
 pub struct Store {
@@ -31,7 +33,7 @@ pub struct Store {
     /// The table in memory that a guarded program shares with its agent.
     pub table: Option<Arc<File>>,
     has_checksums: bool,
-    is_staged: bool,
+    pub(crate) is_staged: bool,
 }
 
 impl Store {
@@ -141,7 +143,9 @@ impl Store {
     /// Checks the size of each segment whose path starts with `prefix`.
     pub fn check_sizes(&self, prefix: &str) -> Result<()> {
         let mut segments = self.list_loaded_segments()?;
-        segments.retain(|segment| segment.path.starts_with(prefix));
+        segments.retain(|segment| {
+            segment.path.starts_with(prefix) && !segment.path.starts_with(PROVISIONAL_PREFIX)
+        });
         segments.iter().try_for_each(Segment::check_size)
     }
 
@@ -210,10 +214,9 @@ impl Store {
     }
 }
 
-/// No real link has a leading zero.
 fn format_provisional_link(location: &Path) -> String {
     format!(
-        "pg_tblspc/0{}",
+        "{PROVISIONAL_PREFIX}{}",
         hash_path(&location.to_string_lossy()) >> 32
     )
 }

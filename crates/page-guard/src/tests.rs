@@ -247,6 +247,30 @@ fn map_of_a_removed_file_stays_until_the_next_checkpoint() {
 }
 
 #[test]
+fn page_of_a_tablespace_that_is_copied_before_its_link_gets_its_version() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[]);
+    let store = &mut fixture.store;
+    store.is_staged = true;
+    let [location, link_directory] =
+        ["tablespace", "pg_tblspc"].map(|name| store.data_directory.join(name));
+    let link = store.find_tablespace_link(&location).unwrap().unwrap();
+    let segment = store
+        .locate_segment(&format!("{link}/PG_15_1/5/9"))
+        .unwrap();
+    segment.record_copied_pages(0, &[build_page(8)]).unwrap();
+    fs::create_dir_all(location.join("PG_15_1/5")).unwrap();
+    fs::write(location.join("PG_15_1/5/9"), build_page(0)).unwrap();
+    fs::create_dir(&link_directory).unwrap();
+    std::os::unix::fs::symlink(location, link_directory.join("7")).unwrap();
+    store.check_sizes("pg_tblspc/").unwrap();
+    store.resolve_provisional_links().unwrap();
+    for segment in store.list_all_segments().unwrap() {
+        segment.complete_staged_map().unwrap();
+    }
+    assert_damage(fixture.restart_server(8, true), "page 0 of pg_tblspc/7/");
+}
+
+#[test]
 fn report_replaces_no_other() {
     let Fixture { store, .. } = &Fixture::new(TABLE_PATH, &[]);
     let paths = [TABLE_PATH, COMMIT_LOG_PATH];
