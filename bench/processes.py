@@ -57,14 +57,6 @@ def read_private_mib(pid: int) -> float:
     return 0
 
 
-def read_cpu_seconds(pid: int) -> float:
-    """Returns the CPU time of `pid` and of the children that it has waited for."""
-    with suppress(*EXIT_ERRORS):
-        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-        return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
-    return 0
-
-
 def read_steal_seconds() -> float:
     """Returns how long this machine's virtual CPUs have waited for physical ones since boot."""
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")

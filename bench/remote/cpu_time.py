@@ -6,7 +6,7 @@ import time
 from typing import Callable
 
 from bench.cluster import Cluster
-from bench.processes import list_tree, read_cpu_seconds, read_stat_fields
+from bench.processes import list_children_by_parent, read_cpu_seconds, read_stat_fields
 from bench.remote.target import COLD_FUNCTION, FRAUD_FUNCTION, WARM_FUNCTION, Target
 from bench.settings import BenchmarkError, Metrics
 
@@ -18,10 +18,14 @@ def read_role_seconds(cluster: Cluster) -> Metrics:
     nodes = cluster.read_cluster_file().get("nodes")
     if not nodes:
         raise BenchmarkError("the cluster file lists no nodes; use that of `clonesafe up`")
-    nodes.append({"role": "up", "pid": int(read_stat_fields(cluster.list_pids("gateway")[0])[1])})
-    trees = [(node["role"], list_tree([node["pid"]])) for node in nodes]
-    trees.sort(key=lambda tree: -len(tree[1]))
-    roles = {pid: role for role, pids in trees for pid in pids}
+    supervisor_pid = int(read_stat_fields(cluster.list_pids("gateway")[0])[1])
+    nodes.append({"role": "up", "pid": supervisor_pid})
+    roles = {node["pid"]: node["role"] for node in nodes}
+    children = list_children_by_parent()
+    for pid in (pids := [supervisor_pid]):
+        for child_pid in children.get(pid, []):
+            roles.setdefault(child_pid, roles[pid])
+            pids.append(child_pid)
     seconds = dict.fromkeys(sorted(roles.values()), 0.0)
     for pid, role in roles.items():
         seconds[role] += read_cpu_seconds(pid)
