@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use clonesafe_protocol::SPECULATION_METADATA_KEY;
 use clonesafe_protocol::deadline::TimeBudget;
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
 use clonesafe_protocol::rpc::host_server::Host;
@@ -10,7 +11,7 @@ use clonesafe_protocol::rpc::{
     BuildImageEvent, BuildImageRequest, FunctionVersion, InvokeCall, InvokeRequest, InvokeResponse,
     InvokeResult, LoadImageResponse, PingRequest, PingResponse, ReadLogsRequest, ReadLogsResponse,
 };
-use clonesafe_transport::{Role, authorize_peer, serve_calls};
+use clonesafe_transport::{CallMessage, Confirmation, Role, authorize_peer, serve_calls};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_stream::StreamExt;
@@ -46,7 +47,11 @@ impl HostService {
         }
     }
 
-    async fn run_invocation(&self, message: InvokeRequest) -> Result<InvokeResponse, Status> {
+    async fn run_invocation(
+        &self,
+        message: InvokeRequest,
+        lookup_miss: Confirmation,
+    ) -> Result<InvokeResponse, Status> {
         let received_at = Instant::now();
         let version_id = message.version_id;
         // The request ID becomes a header value.
@@ -66,6 +71,7 @@ impl HostService {
                     requires_new_worker: message.requires_new_worker,
                     log_tail: log_tail.clone(),
                     received_at,
+                    lookup_miss,
                     budget: TimeBudget::from_dispatch_timeout(message.timeout_ms),
                     deadline_unix_ms: message.deadline_unix_ms,
                 };
@@ -100,7 +106,7 @@ impl Host for HostService {
         &self,
         call: Request<InvokeRequest>,
     ) -> Result<Response<InvokeResponse>, Status> {
-        self.run_invocation(accept_call(call)?)
+        self.run_invocation(accept_call(call)?, Confirmation::default())
             .await
             .map(Response::new)
     }
@@ -109,15 +115,16 @@ impl Host for HostService {
         &self,
         call: Request<Streaming<InvokeCall>>,
     ) -> Result<Response<Self::InvokeManyStream>, Status> {
-        let calls =
-            accept_call(call)?.map_while(|call| call.ok().map(|call| (call.call_id, call.request)));
+        let calls = accept_call(call)?.map_while(|call| call.ok().map(decode_call));
         let service = self.clone();
-        let results = serve_calls(calls, move |request| {
+        let results = serve_calls(calls, move |request, lookup_miss| {
             let service = service.clone();
-            async move { service.run_invocation(request).await.ok() }
+            async move { service.run_invocation(request, lookup_miss).await.ok() }
         });
         let results = results.map(|(call_id, response)| Ok(InvokeResult { call_id, response }));
-        Ok(Response::new(Box::pin(results)))
+        let mut response = Response::<Self::InvokeManyStream>::new(Box::pin(results));
+        (response.metadata_mut()).insert(SPECULATION_METADATA_KEY, 1.into());
+        Ok(response)
     }
 
     async fn ping(&self, call: Request<PingRequest>) -> Result<Response<PingResponse>, Status> {
@@ -190,6 +197,16 @@ impl Host for HostService {
         self.images.replace_versions(accept_call(call)?).await?;
         Ok(Response::new(LoadImageResponse {}))
     }
+}
+
+fn decode_call(call: InvokeCall) -> (u64, CallMessage<InvokeRequest>) {
+    let message = match (call.speculative_request, call.request) {
+        (Some(request), _) => CallMessage::Speculate(request),
+        (None, Some(request)) => CallMessage::Start(request),
+        (None, None) if call.is_confirmation => CallMessage::Confirm,
+        (None, None) => CallMessage::Cancel,
+    };
+    (call.call_id, message)
 }
 
 fn accept_call<Message>(call: Request<Message>) -> Result<Message, Status> {

@@ -16,7 +16,7 @@ use clonesafe_protocol::rpc::{
     SqlRequest, SqlResponse, SqlStatement,
 };
 use clonesafe_sql::{BackendPool, CommitAttempt, SqlError, Transaction};
-use clonesafe_transport::{Role, authorize_peer, serve_calls};
+use clonesafe_transport::{CallMessage, Role, authorize_peer, serve_calls};
 use futures::future::ready;
 use futures::stream::{BoxStream, StreamExt};
 use parking_lot::Mutex;
@@ -55,10 +55,13 @@ impl Sql for SqlService {
         let host_id: Arc<str> = authorize_peer(&request, Role::Host)?.into();
         self.drain.has_served_host.store(true, Ordering::Relaxed);
         let calls = request.into_inner().scan((), |(), call| {
-            ready(call.ok().map(|call| (call.call_id, call.request)))
+            ready(
+                call.ok()
+                    .map(|call| (call.call_id, CallMessage::from_request(call.request))),
+            )
         });
         let (service, transactions) = (self.clone(), Arc::default());
-        let replies = serve_calls(calls, move |request| {
+        let replies = serve_calls(calls, move |request, _| {
             service.start_call(&host_id, &transactions, request)
         });
         let replies = replies.map(|(call_id, response)| {

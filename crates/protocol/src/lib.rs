@@ -17,6 +17,9 @@ pub mod status;
 pub mod time;
 pub mod versions;
 
+/// A host that serves speculative requests sets this in its response to `InvokeMany`.
+pub const SPECULATION_METADATA_KEY: &str = "clonesafe-speculation";
+
 /// The gRPC services between nodes, generated from `proto/`.
 #[allow(clippy::all, clippy::pedantic, clippy::restriction)]
 pub mod rpc {

@@ -7,9 +7,9 @@ use std::time::Duration;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::sql_client::SqlClient as RpcClient;
 use clonesafe_protocol::rpc::{SqlCall, SqlReply, SqlRequest, SqlResponse};
-use clonesafe_transport::{CallStream, ReplicaSet};
+use clonesafe_transport::{CallMessage, CallStream, ReplicaSet};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -186,9 +186,12 @@ impl Links {
         channel: Channel,
     ) {
         loop {
-            let open = |messages: BoxStream<'static, _>| {
-                let calls = messages.map(|(call_id, request)| SqlCall { call_id, request });
-                open_stream(channel.clone(), calls.boxed())
+            let open = |messages: BoxStream<'static, (u64, CallMessage<_>)>| {
+                let calls = messages.map(|(call_id, message)| SqlCall {
+                    call_id,
+                    request: message.into_request(),
+                });
+                open_stream(channel.clone(), calls.boxed()).map_ok(|responses| (responses, false))
             };
             stream.run_stream(open).await;
             self.set_health(&address, Health::Stalled);

@@ -22,7 +22,7 @@ mod role;
 pub use backoff::Backoff;
 pub use batcher::{BatchError, BatchLimits, Batcher, ExtraBatches};
 pub use byte_shares::{BytePermit, ByteShares};
-pub use call_stream::{CallMessage, CallStream, serve_calls};
+pub use call_stream::{CallMessage, CallStream, Confirmation, StreamedCall, serve_calls};
 pub use certificate::{CertificateAuthority, DEFAULT_CERTIFICATE_LIFETIME, Peer, check_node_name};
 pub use connection::{
     accept_connections, accept_join_connections, authorize_peer, build_server, check_address,

@@ -72,7 +72,7 @@ pub async fn release_barriers_during<T>(cluster: &Cluster, future: impl Future<O
 
 /// Calls one host in the role of a gateway, so that no hedge or retry hides an outcome.
 pub struct Dispatcher {
-    host: HostClient<Channel>,
+    pub host: HostClient<Channel>,
     function_name: String,
     version_id: u64,
 }
@@ -90,12 +90,8 @@ impl Dispatcher {
         }
     }
 
-    pub fn spawn_dispatch(
-        &self,
-        request_id: &str,
-        action: &str,
-    ) -> JoinHandle<Result<Outcome, Status>> {
-        let request = InvokeRequest {
+    pub fn build_request(&self, request_id: &str, action: &str) -> InvokeRequest {
+        InvokeRequest {
             requests_log_tail: false,
             key: Some(build_request_key(&self.function_name, request_id)),
             version_id: self.version_id,
@@ -103,7 +99,15 @@ impl Dispatcher {
             timeout_ms: TIMEOUT.as_millis().try_into().unwrap(),
             requires_new_worker: false,
             deadline_unix_ms: None,
-        };
+        }
+    }
+
+    pub fn spawn_dispatch(
+        &self,
+        request_id: &str,
+        action: &str,
+    ) -> JoinHandle<Result<Outcome, Status>> {
+        let request = self.build_request(request_id, action);
         let mut host = self.host.clone();
         tokio::spawn(async move { Ok(host.invoke(request).await?.into_inner().outcome.unwrap()) })
     }

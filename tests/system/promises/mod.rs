@@ -16,6 +16,7 @@ mod image_state;
 mod lease_outage;
 mod paused_worker;
 mod runtimes;
+mod speculation;
 mod unique_values;
 mod versions;
 

@@ -10,7 +10,9 @@ use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::build_image_event::Event;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::*;
-use clonesafe_transport::{NodeIdentity, accept_connections, build_server, serve_calls};
+use clonesafe_transport::{
+    CallMessage, NodeIdentity, accept_connections, build_server, serve_calls,
+};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
@@ -193,7 +195,7 @@ impl host_server::Host for TestHost {
             .into_inner()
             .scan((), |(), call| std::future::ready(call.ok()));
         let host = self.clone();
-        let start_call = move |request| {
+        let start_call = move |request, _| {
             let host = host.clone();
             async move {
                 host.invoke(Request::new(request))
@@ -202,7 +204,10 @@ impl host_server::Host for TestHost {
                     .map(Response::into_inner)
             }
         };
-        let results = serve_calls(calls.map(|call| (call.call_id, call.request)), start_call);
+        let results = serve_calls(
+            calls.map(|call| (call.call_id, CallMessage::from_request(call.request))),
+            start_call,
+        );
         let results = results.map(|(call_id, response)| Ok(InvokeResult { call_id, response }));
         Ok(Response::new(results.boxed()))
     }

@@ -7,6 +7,7 @@ use clonesafe_faults::is_injected;
 use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
+use clonesafe_transport::Confirmation;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -20,6 +21,8 @@ pub struct Request {
     pub requires_new_worker: bool,
     /// Receives the handler's output, if the caller has asked for it.
     pub log_tail: Option<Arc<OnceLock<String>>>,
+    /// No handler gets the request before the gateway has confirmed that its ID is not committed.
+    pub lookup_miss: Confirmation,
     pub received_at: Instant,
     pub budget: TimeBudget,
     /// By the database's clock. A gateway of release 0.1.0 sends none.

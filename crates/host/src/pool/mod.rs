@@ -56,7 +56,18 @@ impl Pool {
     /// Dropping the future withdraws a request that no handler has seen. A handler that has started
     /// runs to its end in the worker's task, and its result is committed.
     pub async fn run_request(self: &Arc<Self>, mut request: Request) -> Result<Outcome, Refusal> {
+        // Only a resume gains from an early start, and a warm worker has other requests to serve.
+        let mut may_start_early = request.lookup_miss.is_pending()
+            && !self.scheduler.lock().reuses_workers(request.version.id);
         loop {
+            let deadline = request.get_queue_deadline();
+            if !std::mem::take(&mut may_start_early)
+                && !request.lookup_miss.wait_until(deadline).await
+            {
+                return Ok(Outcome::Refused(
+                    "the lookup did not finish in time".to_owned(),
+                ));
+            }
             match self.submit_request(request).await? {
                 Reply::Finished(outcome) => return Ok(outcome),
                 Reply::Declined(declined) => request = declined,

@@ -306,6 +306,10 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         }
     }
 
+    pub fn reuses_workers(&self, version_id: u64) -> bool {
+        (self.versions.get(&version_id)).is_some_and(|version| version.reuses_workers)
+    }
+
     pub fn count_idle_workers(&self, version_id: u64) -> usize {
         let version = self.versions.get(&version_id);
         version.map_or(0, |version| version.idle.len())

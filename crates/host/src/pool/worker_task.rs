@@ -32,6 +32,9 @@ const START_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 /// its client has the response is the one that serves that client's next request.
 const READY_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
+/// A worker whose request's lookup takes longer terminates, so that a stalled gateway holds no slots.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Under the fault `crash_before_response`, the host exits after it commits such a request ID.
 const CRASH_REQUEST_ID_PREFIX: &str = "crash-";
 
@@ -146,6 +149,15 @@ impl WorkerTask {
             }
         };
         loop {
+            let lookup_miss = &mut invocation.request.lookup_miss;
+            if lookup_miss.is_pending()
+                && !self
+                    .serve_during(lookup_miss.wait_until(Instant::now() + LOOKUP_TIMEOUT))
+                    .await
+            {
+                invocation.decline_request();
+                return None;
+            }
             let outcome = if invocation.reply.is_closed() {
                 if self.version.limits.max_invocations == 1 {
                     return None;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use clonesafe_protocol::rpc::invoke_response::Outcome as HostOutcome;
 use clonesafe_protocol::rpc::{self, InvokeRequest, InvokeResponse};
+use clonesafe_transport::StreamedCall;
 use serde_json::json;
 use tokio::time::Instant;
 use tonic::{ConnectError, Status};
@@ -15,15 +16,57 @@ use crate::routing::{Host, HostCall, Route};
 /// A larger payload gets a unary call, so that it does not delay the other calls of the stream.
 const MAX_STREAMED_PAYLOAD_BYTES: usize = 16 * 1024;
 
-/// Dropping the future cancels the call.
-pub async fn send_dispatch(
-    route: Arc<Route>,
-    call: HostCall,
-    request: InvokeRequest,
-) -> DispatchResult {
+/// A call on the host's stream, or else the request for a unary call. That also connects, and can
+/// prove that nothing was sent.
+type Transport = Result<StreamedCall<InvokeRequest, InvokeResponse>, Box<InvokeRequest>>;
+
+/// Dropping it cancels the call.
+pub struct Dispatch {
+    pub route: Arc<Route>,
+    pub call: HostCall,
+    transport: Transport,
+}
+
+impl Dispatch {
+    /// If `is_speculative`, the host may resume a worker, but runs no handler before [`Self::confirm_miss`].
+    pub fn start_call(
+        route: &Arc<Route>,
+        call: HostCall,
+        request: InvokeRequest,
+        is_speculative: bool,
+    ) -> Self {
+        let transport = match request.payload.len() {
+            ..=MAX_STREAMED_PAYLOAD_BYTES => {
+                call.get_host().stream.start_call(request, is_speculative)
+            }
+            _ => Err(request),
+        };
+        Self {
+            route: Arc::clone(route),
+            call,
+            transport: transport.map_err(Box::new),
+        }
+    }
+
+    /// Lets a speculative dispatch run its handler. If this returns false, it never does.
+    pub fn confirm_miss(&self) -> bool {
+        self.call.get_host().is_responsive()
+            && self
+                .transport
+                .as_ref()
+                .is_ok_and(StreamedCall::confirm_call)
+    }
+}
+
+pub async fn finish_dispatch(dispatch: Dispatch) -> DispatchResult {
+    let Dispatch {
+        route,
+        call,
+        transport,
+    } = dispatch;
     let host = call.get_host();
     let start_time = Instant::now();
-    let response = match invoke_host(host, request).await {
+    let response = match invoke_host(host, transport).await {
         Ok(response) => response,
         Err(result) => {
             if matches!(result, DispatchResult::Unknown(_)) {
@@ -67,19 +110,16 @@ pub async fn send_dispatch(
     }
 }
 
-/// Prefers the host's stream. A unary call also connects, and can prove that nothing was sent.
-async fn invoke_host(
-    host: &Host,
-    mut request: InvokeRequest,
-) -> Result<InvokeResponse, DispatchResult> {
-    if request.payload.len() <= MAX_STREAMED_PAYLOAD_BYTES {
-        match host.stream.send_call(request).await {
-            Ok(response) => return response.ok_or_else(|| describe_disconnection(host.get_id())),
-            Err(unsent) => request = unsent,
+async fn invoke_host(host: &Host, transport: Transport) -> Result<InvokeResponse, DispatchResult> {
+    let request = match transport {
+        Ok(call) => {
+            let response = call.receive_response().await;
+            return response.ok_or_else(|| describe_disconnection(host.get_id()));
         }
-    }
+        Err(request) => request,
+    };
     // Boxed, so that the state of the rare unary call does not enlarge every dispatch.
-    match Box::pin(host.create_client().invoke(request)).await {
+    match Box::pin(host.create_client().invoke(*request)).await {
         Ok(response) => Ok(response.into_inner()),
         Err(status) => Err(convert_status(&status, host.get_id())),
     }

@@ -1,4 +1,7 @@
 //! Runs the actions of an [`Attempt`] against the ledger and the hosts.
+//!
+//! The first dispatch can start beside the first lookup. The [`Attempt`] learns of it only if it asks
+//! for a dispatch directly after that lookup has missed. In any other case it is cancelled.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,8 +16,8 @@ use tokio::time::Instant;
 
 use super::attempt::{Action, Attempt, Conditions};
 use super::backlog_entry::BacklogEntry;
-use super::dispatch::send_dispatch;
-use super::outcome::{AttemptResult, DispatchResult};
+use super::dispatch::{Dispatch, finish_dispatch};
+use super::outcome::{AttemptResult, DispatchResult, LookupResult};
 use super::{Invocation, Invoker};
 use crate::routing::{BudgetKind, Host, Route, Selection};
 
@@ -79,11 +82,44 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
     let mut dispatches = FuturesUnordered::new();
     let mut lookup = pin!(Fuse::terminated());
     let mut timer = response_margin.create_timer(*deadline);
+    let start_dispatch = |view: &AttemptView, requires_new_worker, is_speculative| {
+        let call = (view.route).start_call(requires_new_worker, |host| view.is_tried(host))?;
+        let timeout = dispatch_deadline - Instant::now();
+        let request = InvokeRequest {
+            key: Some(key.clone()),
+            version_id: view.route.get_version_id(),
+            payload: invocation.payload.clone(),
+            timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
+            deadline_unix_ms: database_clock.convert_to_unix_ms(dispatch_deadline),
+            requires_new_worker,
+            requests_log_tail: invocation.requests_log_tail,
+        };
+        Some(Dispatch::start_call(
+            &view.route,
+            call,
+            request,
+            is_speculative,
+        ))
+    };
+    let budget = &invocation.route.speculation;
+    let permit = (!invocation.is_request_id_new && !view.backlog.is_waiting())
+        .then(|| budget.acquire_permit());
+    let mut speculation =
+        (permit.flatten()).and_then(|permit| Some((start_dispatch(&view, false, true)?, permit)));
     loop {
         if timer.is_due() {
             attempt.expire_deadline();
         }
-        match attempt.choose_action(start_time.elapsed(), &view) {
+        let action = attempt.choose_action(start_time.elapsed(), &view);
+        let speculative_dispatch = speculation
+            .take_if(|_| lookup.is_terminated() && action != Action::LookUp)
+            .map(|(dispatch, _)| dispatch)
+            .filter(|dispatch| {
+                matches!(action, Action::Dispatch { .. })
+                    && Arc::ptr_eq(&dispatch.route, &view.route)
+                    && dispatch.confirm_miss()
+            });
+        match action {
             Action::Respond(outcome) => {
                 if let Some(kind) = attempt.get_refund() {
                     view.route.refund_token(kind);
@@ -104,27 +140,17 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                 requires_new_worker,
             } => {
                 let index = view.hosts.len();
-                let is_tried = |host: &Host| view.is_tried(host);
-                let call = view.route.start_call(requires_new_worker, is_tried);
-                let host = call.as_ref().map(|call| Arc::clone(call.get_host()));
-                view.hosts.push(host);
-                let Some(call) = call else {
+                let dispatch = speculative_dispatch
+                    .or_else(|| start_dispatch(&view, requires_new_worker, false));
+                let host = dispatch.as_ref().map(|dispatch| dispatch.call.get_host());
+                view.hosts.push(host.cloned());
+                let Some(dispatch) = dispatch else {
                     let result = DispatchResult::NotSent("no host is responsive".to_owned());
                     attempt.record_dispatch(start_time.elapsed(), index, result);
                     continue;
                 };
                 view.backlog.record_dispatch();
-                let timeout = dispatch_deadline - Instant::now();
-                let request = InvokeRequest {
-                    key: Some(key.clone()),
-                    version_id: view.route.get_version_id(),
-                    payload: invocation.payload.clone(),
-                    timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
-                    deadline_unix_ms: database_clock.convert_to_unix_ms(dispatch_deadline),
-                    requires_new_worker,
-                    requests_log_tail: invocation.requests_log_tail,
-                };
-                let result = send_dispatch(Arc::clone(&view.route), call, request);
+                let result = finish_dispatch(dispatch);
                 dispatches.push(result.map(move |result| (index, result)));
             }
             Action::WaitUntil(time) => tokio::select! {
@@ -136,6 +162,9 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                     attempt.record_dispatch(start_time.elapsed(), index, result);
                 }
                 result = &mut lookup, if !lookup.is_terminated() => {
+                    if view.hosts.is_empty() {
+                        budget.record_lookup(matches!(result, LookupResult::NotCommitted));
+                    }
                     attempt.record_lookup(start_time.elapsed(), result);
                 }
                 () = view.backlog.wait_for_admission() => attempt.request_poll(),

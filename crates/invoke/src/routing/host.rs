@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::SPECULATION_METADATA_KEY;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::host_client::HostClient;
 use clonesafe_protocol::rpc::{
     InvokeCall, InvokeRequest, InvokeResponse, InvokeResult, PingRequest,
 };
-use clonesafe_transport::{Backoff, CallStream};
+use clonesafe_transport::{Backoff, CallMessage, CallStream};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -192,7 +193,7 @@ async fn keep_stream_open(stream: Arc<InvokeStream>, channel: Channel) {
     loop {
         let client = create_client(channel.clone());
         let open = |messages: BoxStream<'static, _>| {
-            let calls = messages.map(|(call_id, request)| InvokeCall { call_id, request });
+            let calls = messages.map(encode_call);
             open_stream(client, calls.boxed())
         };
         stream.run_stream(open).await;
@@ -200,13 +201,37 @@ async fn keep_stream_open(stream: Arc<InvokeStream>, channel: Channel) {
     }
 }
 
+fn encode_call((call_id, message): (u64, CallMessage<InvokeRequest>)) -> InvokeCall {
+    let mut call = InvokeCall {
+        call_id,
+        ..InvokeCall::default()
+    };
+    match message {
+        CallMessage::Start(request) => call.request = Some(request),
+        CallMessage::Speculate(request) => call.speculative_request = Some(request),
+        CallMessage::Confirm => call.is_confirmation = true,
+        CallMessage::Cancel => {}
+    }
+    call
+}
+
 async fn open_stream(
     mut client: HostClient<Channel>,
     calls: BoxStream<'static, InvokeCall>,
-) -> Result<BoxStream<'static, Result<(u64, InvokeResponse), Status>>, Status> {
-    let results = client.invoke_many(calls).boxed().await?.into_inner();
+) -> Result<
+    (
+        BoxStream<'static, Result<(u64, InvokeResponse), Status>>,
+        bool,
+    ),
+    Status,
+> {
+    let response = client.invoke_many(calls).boxed().await?;
+    let accepts_speculation = response.metadata().contains_key(SPECULATION_METADATA_KEY);
     let convert = |result: InvokeResult| (result.call_id, result.response.unwrap_or_default());
-    Ok(results.map_ok(convert).boxed())
+    Ok((
+        response.into_inner().map_ok(convert).boxed(),
+        accepts_speculation,
+    ))
 }
 
 /// Sends nothing to a host that is idle or that answers its calls.

@@ -11,6 +11,7 @@ mod selection;
 mod selection_tests;
 mod slowdown;
 mod snapshot;
+mod speculation;
 mod table;
 
 pub use backlog::BacklogWindow;

@@ -14,6 +14,7 @@ use super::budget::{Budget, BudgetKind};
 use super::host::{Host, HostCall};
 use super::latency::LatencyEstimate;
 use super::selection::HostSelector;
+use super::speculation::SpeculationBudget;
 use crate::metrics::VersionMetrics;
 
 /// A host that refuses at once has few calls in flight, and would otherwise attract all traffic.
@@ -26,6 +27,7 @@ const SHARED_PHASES: [Phase; 2] = [Phase::Lease, Phase::Commit];
 
 pub struct Route {
     pub backlog: BacklogWindow,
+    pub speculation: SpeculationBudget,
     pub metrics: Arc<VersionMetrics>,
     pub image_id: String,
     /// Whether hosts refuse the image's checkpoint format. It is read only for a version without a host.
@@ -45,6 +47,7 @@ impl Route {
         let now = Instant::now();
         Self {
             backlog: BacklogWindow::default(),
+            speculation: SpeculationBudget::default(),
             metrics: Arc::new(VersionMetrics::new(version)),
             image_id: version.image_id.clone(),
             has_obsolete_format: OnceLock::new(),
@@ -139,6 +142,7 @@ impl Route {
         timings: &[PhaseTiming],
         is_cold_start: bool,
     ) {
+        self.speculation.record_start(is_cold_start);
         let sum_phases = |phases: &[Phase]| {
             (phases.iter())
                 .filter_map(|&phase| find_duration(timings, phase))
