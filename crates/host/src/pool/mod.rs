@@ -1,6 +1,7 @@
 //! The workers of all versions on this host, and the requests that wait for them.
 
 mod invocation;
+mod queue_meter;
 mod scheduler;
 #[cfg(test)]
 mod scheduler_tests;

@@ -5,16 +5,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::queue_meter::QueueMeter;
 use super::slots::SlotAllocator;
-
-/// A queue's service rate is measured for this long before it is used to refuse requests.
-const MIN_MEASURED_BACKLOG: Duration = Duration::from_secs(1);
-/// A queue that has outlasted that measurement is an overload and not a burst. A longer wait then
-/// adds no throughput, and holds memory and connections.
-const MAX_STANDING_WAIT: Duration = Duration::from_secs(1);
-/// No burst leaves a queue for this long. From then on it only has to keep the cores busy.
-const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(3);
-const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimits {
@@ -83,30 +75,7 @@ struct VersionState<Request, Worker> {
     worker_count: usize,
     start_count: usize,
     reuses_workers: bool,
-    backlog_start: Instant,
-    served_since_backlog_start: u32,
-}
-
-impl<Request, Worker> VersionState<Request, Worker> {
-    fn restart_measurement(&mut self, now: Instant) {
-        self.backlog_start = now;
-        self.served_since_backlog_start = 0;
-    }
-
-    /// A queue that is not served at all has no estimate: a stall can end at any moment.
-    fn estimate_wait(&self, now: Instant) -> Option<Duration> {
-        let elapsed = now.saturating_duration_since(self.backlog_start);
-        let interval = elapsed.checked_div(self.served_since_backlog_start)?;
-        let length = u32::try_from(self.queue.len()).ok()?;
-        (elapsed >= MIN_MEASURED_BACKLOG).then(|| interval.saturating_mul(length))
-    }
-
-    fn get_max_wait(&self, now: Instant) -> Duration {
-        match now.saturating_duration_since(self.backlog_start) < MIN_OVERLOAD_DURATION {
-            true => MAX_STANDING_WAIT,
-            false => MAX_OVERLOAD_WAIT,
-        }
-    }
+    meter: QueueMeter,
 }
 
 pub struct Scheduler<Request, Worker> {
@@ -142,7 +111,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     pub fn allow_starts(&mut self, are_allowed: bool, now: Instant) {
         if std::mem::replace(&mut self.are_starts_allowed, are_allowed) != are_allowed {
             let versions = self.versions.values_mut();
-            versions.for_each(|version| version.restart_measurement(now));
+            versions.for_each(|version| version.meter = QueueMeter::new(now));
         }
     }
 
@@ -163,8 +132,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             worker_count: 0,
             start_count: 0,
             reuses_workers: false,
-            backlog_start: now,
-            served_since_backlog_start: 0,
+            meter: QueueMeter::new(now),
         });
         if !demand.skips_idle_workers
             && let Some((_, (worker, _))) = version.idle.pop_last()
@@ -172,7 +140,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             return Admission::Assigned(request, worker);
         }
         if version.queue.is_empty() {
-            version.restart_measurement(now);
+            version.meter = QueueMeter::new(now);
         }
         let free_bytes = self.limits.max_queued_bytes - self.queued_bytes;
         if version.queue.len() >= self.limits.max_queued_requests
@@ -181,7 +149,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             self.forget_unused_version(demand.version_id);
             return Admission::Refused(Refusal::QueueFull);
         }
-        if version.estimate_wait(now) > Some(demand.max_wait.min(version.get_max_wait(now))) {
+        if !(version.meter).admit_request(version.queue.len(), demand.max_wait, now) {
             return Admission::Refused(Refusal::WaitTooLong);
         }
         version.queue.insert(ticket, (request, demand.byte_count));
@@ -352,7 +320,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     fn take_oldest_request(&mut self, version_id: u64) -> Option<Request> {
         let version = self.versions.get_mut(&version_id)?;
         let ticket = *version.queue.first_key_value()?.0;
-        version.served_since_backlog_start = version.served_since_backlog_start.saturating_add(1);
+        version.meter.record_service();
         self.remove_request(version_id, ticket)
     }
 

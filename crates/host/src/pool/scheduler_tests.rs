@@ -6,7 +6,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tokio::time::Instant;
 
-use super::scheduler::{Admission, Demand, Placement, PoolLimits, Refusal, Scheduler};
+use super::scheduler::{Admission, Demand, Placement, PoolLimits, Scheduler};
 
 /// A request is its version ID and a serial number. A worker is its slot index.
 type TestScheduler = Scheduler<(u64, usize), u32>;
@@ -139,46 +139,78 @@ fn one_version_cannot_fill_the_queue_of_another() {
     assert_eq!(fill_queue(2, 1), LIMITS.max_queued_requests);
 }
 
-#[test]
-fn slow_queue_refuses_at_once_and_stalled_queue_does_not() {
-    let mut scheduler = create_scheduler(LIMITS);
-    submit_requests(&mut scheduler, 1, 20);
-    let later = Instant::now() + Duration::from_secs(2);
-    let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
-    assert!(matches!(admission, Admission::Queued(_)));
-    complete_starts(&mut scheduler);
-    let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
-    assert!(matches!(
-        admission,
-        Admission::Refused(Refusal::WaitTooLong)
-    ));
+/// Simulates 30 s of a host that serves one request each millisecond, except during `stall_ms`. Returns
+/// each request's arrival time and its wait, which is `None` after a refusal.
+fn simulate_queue(
+    stall_ms: std::ops::Range<u64>,
+    count_arrivals: impl Fn(u64) -> usize,
+) -> Vec<(u64, Option<u64>)> {
+    let mut scheduler = create_scheduler(PoolLimits {
+        max_queued_requests: 100_000,
+        max_queued_bytes: 1 << 20,
+        ..LIMITS
+    });
+    let (start_time, mut requests) = (Instant::now(), Vec::new());
+    let mut last_index = None;
+    for time_ms in 0..60_000 {
+        let now = start_time + Duration::from_millis(time_ms);
+        for _ in (0..count_arrivals(time_ms)).filter(|_| time_ms < 30_000) {
+            scheduler.submit_request((1, requests.len()), &create_demand(1), now);
+            requests.push((time_ms, None));
+        }
+        if !stall_ms.contains(&time_ms)
+            && let Some(((_, index), slot_index)) = scheduler.take_start()
+        {
+            assert!(
+                last_index.replace(index) < Some(index),
+                "a newer request went first"
+            );
+            requests[index].1 = Some(time_ms - requests[index].0);
+            scheduler.finish_start(1);
+            scheduler.release_slot(slot_index);
+        }
+    }
+    requests
 }
 
 #[test]
-fn burst_is_queued_and_a_standing_queue_is_limited_to_one_second() {
-    let mut scheduler = create_scheduler(LIMITS);
-    submit_requests(&mut scheduler, 1, 8);
-    assert_eq!(complete_starts(&mut scheduler).len(), 4);
-    submit_requests(&mut scheduler, 1, 1);
-    // Five requests wait, and four were served in one second.
-    let later = Instant::now() + Duration::from_secs(1);
-    let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
-    assert!(matches!(
-        admission,
-        Admission::Refused(Refusal::WaitTooLong)
-    ));
+fn backlog_of_a_stall_is_served_without_a_refusal() {
+    // The load is 80% of the capacity.
+    let count_arrivals = |time_ms: u64| usize::from(!time_ms.is_multiple_of(5));
+    let host_stall = simulate_queue(1000..4500, count_arrivals);
+    let gateway_stall = simulate_queue(0..0, |time_ms| match time_ms {
+        1000..4500 => 0,
+        4500 => 2800,
+        _ => count_arrivals(time_ms),
+    });
+    for requests in [host_stall, gateway_stall] {
+        assert!(
+            requests.iter().all(|request| request.1.is_some()),
+            "a backlog was refused"
+        );
+        assert_eq!(requests.last().unwrap().1, Some(0));
+    }
 }
 
 #[test]
-fn queue_of_a_lasting_overload_is_shorter() {
-    for (elapsed_seconds, is_queued) in [(2, true), (3, false)] {
-        let mut scheduler = create_scheduler(LIMITS);
-        submit_requests(&mut scheduler, 1, 5);
-        assert_eq!(complete_starts(&mut scheduler).len(), 4);
-        // The one waiting request takes a quarter of the elapsed time.
-        let later = Instant::now() + Duration::from_secs(elapsed_seconds);
-        let admission = scheduler.submit_request((1, 0), &create_demand(1), later);
-        assert_eq!(matches!(admission, Admission::Queued(_)), is_queued);
+fn backlog_is_refused_without_the_comparison_of_rates() {
+    clonesafe_test_support::assert_test_fails(
+        "pool::scheduler_tests::backlog_of_a_stall_is_served_without_a_refusal",
+        "refuse_draining_backlog",
+        "a backlog was refused",
+    );
+}
+
+#[test]
+fn overload_admits_nothing_beyond_its_deadline_and_then_keeps_a_short_queue() {
+    for load_factor in [2, 5] {
+        let requests = simulate_queue(0..0, |_| load_factor);
+        for &(arrival_ms, wait_ms) in &requests {
+            let max_wait_ms = if arrival_ms < 3000 { 5000 } else { 250 };
+            assert!(wait_ms <= Some(max_wait_ms), "{wait_ms:?} at {arrival_ms}");
+        }
+        let served_count = requests.iter().filter_map(|request| request.1).count();
+        assert!(served_count >= 30_000, "the host was idle: {served_count}");
     }
 }
 
