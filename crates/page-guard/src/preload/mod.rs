@@ -51,6 +51,7 @@ mod control_file;
 pub mod descriptor_calls;
 mod descriptors;
 pub mod path_calls;
+pub mod rewind_source;
 pub mod stream_calls;
 mod temporary_files;
 mod wal;
@@ -62,6 +63,7 @@ const GUARDED_PROGRAMS: [&CStr; 3] = [SERVER_PROGRAM, c"pg_basebackup", c"pg_rew
 const SERVER_PROGRAM: &CStr = c"postgres";
 /// The postmaster takes any exit code above 1 for a crash. A signal would dump payloads into a core file.
 const DAMAGE_EXIT_CODE: c_int = 2;
+const RTLD_DEFAULT: isize = 0;
 const RTLD_NEXT: isize = -1;
 const EIO: c_int = 5;
 

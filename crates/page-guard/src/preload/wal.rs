@@ -12,10 +12,9 @@ use std::mem::transmute;
 use std::os::unix::fs::FileExt;
 
 use super::control_file::track_descriptor;
-use super::{dlsym, make_path_relative, run_guarded};
+use super::{RTLD_DEFAULT, dlsym, make_path_relative, run_guarded};
 use crate::error::skip_missing;
 
-const RTLD_DEFAULT: isize = 0;
 const WAL_PAGE_BYTES: usize = 8192;
 /// The offsets of `xlp_tli` and `xlp_pageaddr` in a page.
 const PAGE_TIMELINE_OFFSET: usize = 4;

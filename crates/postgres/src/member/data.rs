@@ -4,11 +4,13 @@ use std::path::Path;
 use std::process::Command;
 
 use clonesafe_page_guard::Store;
+use clonesafe_page_guard::preload::rewind_source::REWIND_SESSION_PREFIX;
 
 use super::context::{Context, DATA_DIRECTORY, PASSWORD_FILE, SEED_MARKER};
 use super::control_data::read_control_data;
 use super::process_group::ProcessGroup;
 use super::timeline::parse_lsn;
+use super::wal_files::WalFiles;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, rename_directory, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
@@ -49,18 +51,26 @@ pub(super) async fn initialize_data(context: &Context) -> Result<()> {
     fill_staging_directory(context, "initdb", command).await
 }
 
-/// Stages the data of the member `source_index` by a rewind, if the local data was stopped cleanly on
-/// the timeline in `diverged_server`, which also has that server's store. Returns whether that worked.
+/// The stopped server whose data is to be rewound.
+pub(super) struct DivergedServer<'a> {
+    pub(super) timeline: u32,
+    /// Where the source's history leaves `timeline`, if it has that timeline.
+    pub(super) fork_lsn: Option<u64>,
+    pub(super) store: &'a Store,
+}
+
+/// Stages the data of the member `source_index` by a rewind, if `server` was stopped cleanly. Returns
+/// whether that worked.
 pub(super) async fn try_rewind(
     context: &Context,
     source_index: usize,
-    diverged_server: Option<(u32, &Store)>,
+    server: Option<DivergedServer<'_>>,
 ) -> bool {
-    let Some((timeline, store)) = diverged_server else {
+    let Some(server) = server else {
         return false;
     };
     tracing::warn!(source_index, "rewinding the data, which has diverged");
-    let result = rewind_data(context, source_index, timeline, store).await;
+    let result = rewind_data(context, source_index, server).await;
     result
         .inspect_err(|error| tracing::warn!(%error, "cannot rewind the data"))
         .is_ok()
@@ -126,15 +136,19 @@ pub(super) fn read_backup_start(data_directory: &Path) -> Option<(u32, u64)> {
     Some((timeline, parse_lsn(get_field("START WAL LOCATION:")?)?))
 }
 
-/// Rewinds cleanly stopped data that ends on `timeline` to the history of `source_index`.
+/// Rewinds the data of `server` to the history of `source_index`.
 ///
 /// The data moves to the staging directory, so an interrupted rewind leaves the member empty.
 async fn rewind_data(
     context: &Context,
     source_index: usize,
-    timeline: u32,
-    store: &Store,
+    server: DivergedServer<'_>,
 ) -> Result<()> {
+    let DivergedServer {
+        timeline,
+        fork_lsn,
+        store,
+    } = server;
     // Before version 16, `pg_rewind` takes each side's timeline from its last checkpoint, and
     // silently does too little if that checkpoint precedes a timeline switch.
     let control_data = read_control_data(context).await?;
@@ -145,11 +159,24 @@ async fn rewind_data(
         });
     }
     let mut command = context.create_client_command("psql", source_index);
-    command.args(["--no-psqlrc", "--command=CHECKPOINT"]);
-    ProcessGroup::run_command("psql", command).await?;
+    command.args(["-XAtq", "--set=ON_ERROR_STOP=1", "--command=CHECKPOINT"]);
+    command.arg("--command=SELECT pg_current_wal_flush_lsn()");
+    let output = ProcessGroup::run_command("psql", command).await?;
+    // Replay starts at the last checkpoint before the fork, and streams what the source writes from now on.
+    let first_lsn = match Some(control_data.checkpoint_lsn) < fork_lsn {
+        true => control_data.redo_lsn,
+        false => 0,
+    };
+    let wal_files = WalFiles::new(context, &control_data);
+    let segment_numbers = [first_lsn, parse_lsn(output.trim()).unwrap_or(u64::MAX)]
+        .map(|lsn| wal_files.format_name(timeline, lsn).split_off(8));
 
     discard_data(context)?;
     let mut command = context.create_client_command("pg_rewind", source_index);
+    command.env(
+        "PGAPPNAME",
+        REWIND_SESSION_PREFIX.to_owned() + &segment_numbers.concat(),
+    );
     command.args([
         "--no-ensure-shutdown",
         "--source-server=dbname=postgres",

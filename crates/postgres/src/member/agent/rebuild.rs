@@ -10,7 +10,7 @@ use crate::election::{Action, Incarnation, Role};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::member::context::DATA_DIRECTORY;
 use crate::member::control_data::read_control_data;
-use crate::member::data;
+use crate::member::data::{self, DivergedServer};
 use crate::member::retained_wal::append_retained_wal;
 use crate::member::wal_files::WalFiles;
 use crate::orphans::kill_server_processes;
@@ -63,13 +63,8 @@ impl Agent<'_> {
             _ => return Ok(()),
         };
         let rebuild = async {
-            match data::try_rewind(
-                context,
-                source.member_index,
-                timeline.map(|timeline| (timeline, &self.integrity.get_checker().store)),
-            )
-            .await
-            {
+            let server = timeline.map(|timeline| self.describe_divergence(source, timeline));
+            match data::try_rewind(context, source.member_index, server).await {
                 true => Ok(true),
                 false => self.copy_data(source).await.map(|()| false),
             }
@@ -93,6 +88,21 @@ impl Agent<'_> {
             }
         }
         Ok(())
+    }
+
+    fn describe_divergence(&self, source: Incarnation, timeline: u32) -> DivergedServer<'_> {
+        let fork = match self.peers[source.member_index]
+            .as_ref()
+            .map(|peer| &peer.role)
+        {
+            Some(Role::Primary { history, .. }) => history.iter().find(|entry| entry.0 == timeline),
+            _ => None,
+        };
+        DivergedServer {
+            timeline,
+            fork_lsn: fork.map(|(_, lsn)| *lsn),
+            store: &self.integrity.get_checker().store,
+        }
     }
 
     /// Stages a copy of `source` or, if that has an unreadable page or fails, of its standby.
