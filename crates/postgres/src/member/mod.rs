@@ -25,6 +25,7 @@ pub(crate) mod timeline;
 mod wal_end;
 mod wal_files;
 mod wal_reader;
+mod wal_retention;
 
 use std::path::Path;
 

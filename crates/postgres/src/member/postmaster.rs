@@ -15,17 +15,23 @@ use super::context::{CERTIFICATE_FILE, Context, DATA_DIRECTORY, KEY_FILE};
 use super::fence;
 use super::limits::list_raised_limits;
 use super::timeline::trim_history_files;
+use super::wal_retention::RETENTION_FILE;
 use crate::error::{IoContext, Result};
 use crate::restore::settings::remove_settings;
-use crate::settings::{ServerSize, build_settings};
+use crate::settings::build_settings;
 use crate::writeback::TableWriteback;
 
 const HBA_FILE: &str = "data/pg_hba.conf";
 const PROMOTION_FILE: &str = "data/promote";
 pub(super) const SETTINGS_FILE: &str = "data/postgresql.conf";
 /// Prefixes of the settings in a backup or from `ALTER SYSTEM` that would name another upstream or a
-/// missing slot, or would end the recovery without an election.
-const RESERVED_SETTINGS: [&str; 3] = ["primary_", "promote_trigger_file", "recovery_target"];
+/// missing slot, end the recovery without an election, or override the agent's retention.
+const RESERVED_SETTINGS: [&str; 4] = [
+    "primary_",
+    "promote_trigger_file",
+    "recovery_target",
+    "wal_keep_size",
+];
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
@@ -71,9 +77,8 @@ impl Postmaster {
         trim_history_files(context)?;
         context.write_file(HBA_FILE, HBA_RULES)?;
         // Copied data has the source's `primary_conninfo`, which names the source's fence.
-        for path in [SETTINGS_FILE, "data/standby.signal"] {
-            context.write_file(path, "")?;
-        }
+        write_settings(context, "")?;
+        context.write_file("data/standby.signal", "")?;
         remove_settings(&context.get_path(""), &context.account, &RESERVED_SETTINGS)?;
         let options = list_settings(context).map(|(name, value)| format!("--{name}={value}"));
         let options: Vec<String> = options
@@ -115,7 +120,7 @@ impl Postmaster {
             &directory,
             primary_index,
         );
-        context.write_file(SETTINGS_FILE, &setting)?;
+        write_settings(context, &setting)?;
         self.send_signal(Signal::HUP);
         Ok(())
     }
@@ -177,6 +182,12 @@ pub fn read_postmaster_pid(directory: &Path) -> Option<u32> {
     text.split_once('\n')?.0.parse().ok()
 }
 
+fn write_settings(context: &Context, upstream_setting: &str) -> Result<()> {
+    // A backup has this file too, but not the included one.
+    let text = format!("include_if_exists '../{RETENTION_FILE}'\n{upstream_setting}");
+    context.write_file(SETTINGS_FILE, &text)
+}
+
 fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, String)> {
     let address = context.get_address(context.member_index).postgres;
     let name = format_member_name(context.member_index);
@@ -190,10 +201,6 @@ fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, Strin
     } else {
         format!("ANY 1 ({peer_names})")
     };
-    let wal_keep_size = match context.config.size {
-        ServerSize::Small => "64MB",
-        ServerSize::Machine => "4GB",
-    };
     let mut settings = build_settings(context.config.size);
     settings.extend(REPLICATION_SETTINGS.map(|(name, value)| (name, value.to_owned())));
     settings.extend([
@@ -204,7 +211,6 @@ fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, Strin
         ("ssl_cert_file", context.format_path(CERTIFICATE_FILE)),
         ("ssl_key_file", context.format_path(KEY_FILE)),
         ("synchronous_standby_names", standby_names),
-        ("wal_keep_size", wal_keep_size.to_owned()),
     ]);
     settings.into_iter()
 }

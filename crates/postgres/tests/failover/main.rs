@@ -29,5 +29,6 @@ mod temporary_files;
 mod unrecognized_data;
 mod voted_wal;
 mod wal_gaps;
+mod wal_retention;
 mod write_errors;
 mod writer;

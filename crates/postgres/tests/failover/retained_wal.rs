@@ -7,6 +7,7 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, Statuses, find_primary};
 use crate::damaged_files::{invert_byte, locate_lsn, query_text, wait_for_size_records};
+use crate::wal_retention::UNRETAINED_SEGMENT_COUNT;
 use crate::writer::{Writer, start_writing};
 
 /// Returns the path of the writer's table, once each member has recorded its size.
@@ -89,7 +90,7 @@ async fn damaged_member_whose_wal_continues_no_peer_blocks_the_election() {
     let (mut cluster, writer, [primary, old, behind], path) = start_with_one_standby().await;
     // A checkpoint removes the segments beyond `wal_keep_size`.
     let client = cluster.connect_member(primary).await;
-    for _ in 0..40 {
+    for _ in 0..UNRETAINED_SEGMENT_COUNT {
         let statement = "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()";
         client.batch_execute(statement).await.unwrap();
     }

@@ -1,6 +1,8 @@
 //! Controls a running server: observes it, and has it detach, follow or be promoted.
 
 use clonesafe_faults::is_injected;
+use rustix::process::Signal;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::condition::DataCondition;
@@ -19,6 +21,7 @@ use crate::member::probe::{Probe, Problem};
 use crate::member::promotion::{complete_promotion, prepare_promotion};
 use crate::member::timeline::read_history;
 use crate::member::wal_files::WalFiles;
+use crate::member::wal_retention::{are_all_caught_up, maintain_retention, write_retention};
 use crate::orphans::escalate_shutdown;
 
 impl Agent<'_> {
@@ -31,13 +34,17 @@ impl Agent<'_> {
         let (context, reports) = (self.context, self.report.subscribe());
         let store = &self.integrity.get_checker().store;
         let is_hot_standby = !std::mem::take(&mut self.is_lowering_limits);
+        let (retention_sender, retention_mib) =
+            watch::channel(write_retention(context, false, None).await?);
+        let (health_sender, health) = watch::channel(false);
         let postmaster = self
             .postmaster
             .insert(Postmaster::start(context, store, is_hot_standby).await?);
         let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
-            action = self.control_server(wal_files, probe, is_hot_standby) => action,
+            action = self.control_server(wal_files, probe, is_hot_standby, health_sender, retention_mib) => action,
+            () = maintain_retention(context, health, retention_sender) => Ok(Action::Restart),
             () = monitor => Ok(Action::Restart),
             () = record_flushed_lsn(context, reports) => Ok(Action::Restart),
         }
@@ -48,6 +55,8 @@ impl Agent<'_> {
         wal_files: &WalFiles,
         mut probe: Probe<'_>,
         is_hot_standby: bool,
+        health: watch::Sender<bool>,
+        mut retention_mib: watch::Receiver<u64>,
     ) -> Result<Action> {
         let (mut pending_upstream, mut has_followed) = (None, false);
         while let Some(postmaster) = &mut self.postmaster {
@@ -64,6 +73,15 @@ impl Agent<'_> {
             if !probe.has_connected() && !postmaster.has_started(self.context) {
                 sleep(STEP_INTERVAL).await;
                 continue;
+            }
+            let statuses = self
+                .peers
+                .iter()
+                .flatten()
+                .chain([self.elector.get_status()]);
+            health.send_replace(are_all_caught_up(statuses));
+            if retention_mib.borrow_and_update().has_changed() {
+                postmaster.send_signal(Signal::HUP);
             }
             escalate_shutdown(&self.context.get_path(DATA_DIRECTORY));
             let is_trusted = self.elector.get_status().is_trusted;
