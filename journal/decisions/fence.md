@@ -44,7 +44,7 @@ Revoking a host's slots cannot see a row that an uncommitted grant is adding. Gr
 shared advisory lock for each host, and revocations the exclusive one. Advisory locks queue in order,
 whereas a stream of shared row locks can starve a writer, and renewals need no advisory lock at all.
 
-`crates/lease/tests/fence_model.rs` checks these rules in all 17,082 states of a small model, in 0.5 s.
+`crates/lease/tests/fence_model/durable_grants.rs` checks these rules in all 17,082 states of a small model, in 0.5 s.
 It finds a violation for each of six removed protections, including the first two designs above.
 
 ## Detecting lost commits

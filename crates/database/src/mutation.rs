@@ -21,25 +21,54 @@ impl Database {
         procedure_name: &str,
         mutations: &[Mutation],
     ) -> Result<String, DatabaseError> {
-        let original_name = format!("clonesafe.{procedure_name}");
-        let is_injected = |mutation: &&Mutation| clonesafe_faults::is_injected(mutation.fault_name);
-        if !mutations.iter().any(|mutation| is_injected(&mutation)) {
-            return Ok(original_name);
+        self.resolve_call_chain(&[(procedure_name, mutations)])
+            .await
+    }
+
+    /// Like [`Self::resolve_procedure`] for the first of `routines`, each of which calls the next.
+    pub async fn resolve_call_chain(
+        &self,
+        routines: &[(&str, &[Mutation])],
+    ) -> Result<String, DatabaseError> {
+        let (mut callee_name, mut resolved_name) = (String::new(), String::new());
+        for (routine_name, mutations) in routines.iter().rev() {
+            let original_name = format!("clonesafe.{routine_name}");
+            let mut replacements = Vec::new();
+            for mutation in *mutations {
+                if clonesafe_faults::is_injected(mutation.fault_name) {
+                    replacements.push((mutation.original, mutation.replacement));
+                }
+            }
+            if callee_name != resolved_name {
+                replacements.push((&callee_name, &resolved_name));
+            }
+            resolved_name = match replacements.is_empty() {
+                true => original_name.clone(),
+                false => self.copy_routine(&original_name, &replacements).await?,
+            };
+            callee_name = original_name;
         }
+        Ok(resolved_name)
+    }
+
+    async fn copy_routine(
+        &self,
+        original_name: &str,
+        replacements: &[(&str, &str)],
+    ) -> Result<String, DatabaseError> {
         let sql = "SELECT pg_get_functiondef($1::text::regproc)";
-        let parameters = parameters![original_name.clone()];
+        let parameters = parameters![original_name.to_owned()];
         let mut source: String =
             self.query_rows(sql, parameters, MUTATION_TIMEOUT).await?[0].get(0);
-        for mutation in mutations.iter().filter(is_injected) {
+        for (original, replacement) in replacements {
             assert!(
-                source.contains(mutation.original),
-                "fault {} no longer matches {original_name}",
-                mutation.fault_name
+                source.contains(original),
+                "{original_name} no longer contains {original}"
             );
-            source = source.replace(mutation.original, mutation.replacement);
+            source = source.replace(original, replacement);
         }
         let mutated_name = format!("{original_name}_{}", fastrand::u32(..));
-        let source = source.replacen(&original_name, &mutated_name, 1);
+        let source = source.replacen(original_name, &mutated_name, 1);
         self.query_rows(&source, parameters![], MUTATION_TIMEOUT)
             .await?;
         Ok(mutated_name)

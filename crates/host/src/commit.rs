@@ -1,6 +1,7 @@
 //! Sends commits to the ledger service in batches, and resends them until their deadline.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
@@ -70,8 +71,11 @@ impl Rejection {
 }
 
 pub struct CommitClient {
-    /// For small and for large commits, which share no connection.
-    batchers: [Batcher<Arc<CommitItem>, CommitOutcome>; 2],
+    /// For small and for large commits, which share no connection. The output is `None` if the node has
+    /// fenced an item because it ignored its takeover.
+    batchers: [Batcher<Arc<CommitItem>, Option<CommitOutcome>>; 2],
+    /// Whether the last answer came from such a node, which is of release 0.2.0.
+    ignores_takeovers: Arc<AtomicBool>,
     shares: ByteShares,
     reachability: Arc<ReachabilityMonitor>,
 }
@@ -90,12 +94,14 @@ impl CommitClient {
         ));
         // A large commit is slow on any node, so a copy follows only when a small one would time out.
         let large_service = (service.clone_with_new_connections()).with_hedge_delay(CALL_TIMEOUT);
+        let ignores_takeovers = Arc::default();
         let spawn_batcher = |(service, call_timeout)| {
             let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(400));
             let sender = Arc::new(BatchSender {
                 service,
                 call_timeout,
                 reachability: Arc::clone(&reachability),
+                ignores_takeovers: Arc::clone(&ignores_takeovers),
                 backoff: Mutex::new(backoff),
             });
             Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
@@ -103,6 +109,7 @@ impl CommitClient {
         Self {
             batchers: [(service, CALL_TIMEOUT), (large_service, LARGE_CALL_TIMEOUT)]
                 .map(spawn_batcher),
+            ignores_takeovers,
             shares: ByteShares::default(),
             reachability,
         }
@@ -112,7 +119,17 @@ impl CommitClient {
         self.reachability.is_unreachable() && !is_injected("hide_unreachable_ledger")
     }
 
-    pub async fn commit_item(&self, item: CommitItem, deadline: Instant) -> CommitOutcome {
+    pub fn can_carry_takeovers(&self) -> bool {
+        !self.ignores_takeovers.load(Ordering::Relaxed)
+    }
+
+    /// `commit_takeover` commits the item's takeover separately, and returns whether it has succeeded.
+    pub async fn commit_item<Success: Future<Output = bool>>(
+        &self,
+        item: CommitItem,
+        deadline: Instant,
+        commit_takeover: impl Fn() -> Success,
+    ) -> CommitOutcome {
         let byte_count = item.count_content_bytes();
         let is_large = byte_count > MAX_SMALL_COMMIT_BYTES;
         let function_name = item.key.as_ref().map_or("", |key| &key.function_name);
@@ -136,8 +153,16 @@ impl CommitClient {
                 .submit_item(item.clone(), byte_count, deadline)
                 .await
             {
-                Ok(CommitOutcome::Unknown) => was_sent = true,
-                Ok(outcome) => return outcome,
+                Ok(Some(CommitOutcome::Unknown)) => was_sent = true,
+                Ok(Some(outcome)) => return outcome,
+                Ok(None) => {
+                    // A copy at another node could still commit together with the takeover.
+                    if !commit_takeover().await {
+                        return CommitOutcome::Unknown;
+                    }
+                    Arc::make_mut(&mut item).takeover_sequence = 0;
+                    was_sent = true;
+                }
                 Err(BatchError::Expired | BatchError::QueueFull) if !was_sent => {
                     return CommitOutcome::Rejected(Rejection::Deadline);
                 }
@@ -168,12 +193,16 @@ struct BatchSender {
     service: ReplicaSet,
     call_timeout: Duration,
     reachability: Arc<ReachabilityMonitor>,
+    ignores_takeovers: Arc<AtomicBool>,
     backoff: Mutex<Backoff>,
 }
 
 impl BatchSender {
     /// After a failure, the delay occupies an in-flight batch, which paces all waiters.
-    async fn send_batch(self: Arc<Self>, items: Vec<Arc<CommitItem>>) -> Vec<CommitOutcome> {
+    async fn send_batch(
+        self: Arc<Self>,
+        items: Vec<Arc<CommitItem>>,
+    ) -> Vec<Option<CommitOutcome>> {
         let call = self.service.call_any_replica(self.call_timeout, |channel| {
             let items = items.iter().map(|item| CommitItem::clone(item)).collect();
             let mut client =
@@ -188,8 +217,15 @@ impl BatchSender {
                 call.await
             }
         };
+        let mut ignores_takeovers = false;
         let results = match result {
-            Ok(response) => response.into_inner().results,
+            Ok(response) => {
+                ignores_takeovers =
+                    !response.get_ref().applies_takeovers && !is_injected("trust_released_ledger");
+                self.ignores_takeovers
+                    .store(ignores_takeovers, Ordering::Relaxed);
+                response.into_inner().results
+            }
             Err(status) => {
                 self.reachability.request_probe();
                 let (item_count, cause) = (items.len(), status.message());
@@ -207,6 +243,11 @@ impl BatchSender {
         } else {
             self.backoff.lock().reset_delay();
         }
-        outcomes
+        let check_outcome = |(item, outcome): (&Arc<CommitItem>, _)| {
+            let is_ignored = ignores_takeovers && item.takeover_sequence != 0;
+            (!is_ignored || outcome != CommitOutcome::Rejected(Rejection::Fenced))
+                .then_some(outcome)
+        };
+        items.iter().zip(outcomes).map(check_outcome).collect()
     }
 }

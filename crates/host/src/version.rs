@@ -78,6 +78,8 @@ pub struct Version {
     pub limits: LifecycleLimits,
     pub log: Arc<FunctionLog>,
     pub routes: Routes,
+    /// SQL statements or outbound bytes can leave a worker before its first commit.
+    pub has_early_output: bool,
     pub unique_fields: Vec<String>,
     pub http: Option<HttpConfig>,
     pub secrets: Arc<FunctionSecrets>,
@@ -103,11 +105,13 @@ impl Version {
         let secrets =
             FunctionSecrets::load_and_refresh(lease_service, function_name, names, image_values)
                 .await?;
+        let extra_addresses = list_extra_addresses(config, &routes);
         Ok(Arc::new(Self {
             id,
             function_name: function_name.to_owned(),
+            has_early_output: !extra_addresses.is_empty(),
             image: engine
-                .load_image(directory, limits, list_extra_addresses(config, &routes))
+                .load_image(directory, limits, extra_addresses)
                 .await?,
             guest,
             routes,

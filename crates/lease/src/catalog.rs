@@ -23,6 +23,12 @@ impl CatalogCache {
         (update.digest != known_digest).then(|| update.clone())
     }
 
+    pub(crate) fn is_version_revoked(&self, version_id: u64) -> bool {
+        let cached = self.0.read();
+        let catalog = cached.as_ref().and_then(|update| update.catalog.as_ref());
+        catalog.is_some_and(|catalog| catalog.revoked_version_ids.contains(&version_id))
+    }
+
     /// Keeps the last catalog while the database is unavailable.
     pub(crate) async fn follow_database(&self, database: &Database) -> Infallible {
         let mut errors = RepeatFilter::default();

@@ -1,15 +1,17 @@
-//! The lease service: host leases, and the generations that fence workers. It keeps no state of
-//! its own, so any number of replicas can run.
+//! The lease service: host leases, and the generations that fence workers. It keeps no durable
+//! state, so any number of replicas can run.
 
 mod catalog;
 mod expiry;
 mod grants;
 mod hosts;
 mod metrics;
+mod ranges;
 mod registrations;
 mod renewals;
 mod secrets;
 mod service;
+mod takeovers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,14 +31,14 @@ pub const DEFAULT_LEASE_TTL: Duration = Duration::from_secs(10);
 /// Long enough for a call to outlast a database failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Each kind of call has its own limit, so a burst of grants cannot delay a renewal. The last two
-/// connections are for expiry and the catalog.
-const CONNECTION_COUNT: usize = grants::BATCH_LIMITS.max_in_flight
+/// Each kind of call has its own limit, so a burst of grants cannot delay a renewal. The last three
+/// connections are for reservations, expiry and the catalog.
+const CONNECTION_COUNT: usize = takeovers::BATCH_LIMITS.max_in_flight
     + renewals::BATCH_LIMITS.max_in_flight
     + registrations::BATCH_LIMITS.max_in_flight
     + hosts::MAX_UNBATCHED_CALLS
     + secrets::MAX_CONCURRENT_READS
-    + 2;
+    + 3;
 
 pub struct LeaseConfig {
     pub identity: NodeIdentity,
@@ -66,7 +68,8 @@ pub async fn run_service(
         let catalog = Arc::<catalog::CatalogCache>::default();
         let service = service::LeaseService {
             secrets: secrets::Secrets::new(database.clone(), keys.clone()),
-            grants: grants::Grants::start_batcher(database.clone(), keys.clone()).await?,
+            grants: grants::Grants::start_batcher(database.clone(), keys.clone(), catalog.clone())
+                .await?,
             hosts: hosts::Hosts::new(
                 database.clone(),
                 keys.clone(),

@@ -8,6 +8,7 @@ use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
+use crate::fence::{FENCE_ROUTINE, build_takeover_parameters};
 use crate::validation::ValidCommit;
 
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
@@ -25,31 +26,16 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 /// Approximates the bytes of a request's or an entry's row besides its content.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-const MUTATIONS: [Mutation; 9] = [
+const MUTATIONS: [Mutation; 6] = [
     Mutation {
         fault_name: "skip_unique_values",
         original: "cardinality(value_items) > 0",
         replacement: "false",
     },
     Mutation {
-        fault_name: "skip_version_check",
-        original: "AND version_id = version_ids[index]",
-        replacement: "",
-    },
-    Mutation {
-        fault_name: "skip_fence",
-        original: "AND generation = generations[index]",
-        replacement: "",
-    },
-    Mutation {
         fault_name: "skip_fence",
         original: "expires_at <= clock_timestamp()",
         replacement: "false",
-    },
-    Mutation {
-        fault_name: "skip_row_lock",
-        original: "FOR SHARE",
-        replacement: "",
     },
     Mutation {
         fault_name: "skip_deduplication",
@@ -138,7 +124,7 @@ pub(crate) async fn start_batcher(
     database: Database,
 ) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
     let procedure = database
-        .resolve_procedure("commit_requests_v3", &MUTATIONS)
+        .resolve_call_chain(&[("commit_requests_v3", &MUTATIONS), FENCE_ROUTINE])
         .await?;
     Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
         commit_batch(database.clone(), procedure.clone(), rows)
@@ -150,8 +136,11 @@ async fn commit_batch(
     procedure: String,
     rows: Vec<CommitRow>,
 ) -> Result<Vec<Outcome>, Status> {
+    let takeovers = build_takeover_parameters(rows.iter().map(|row| &*row.commit));
+    let mut parameters = build_parameters(rows);
+    parameters.extend(takeovers);
     let row = database
-        .call_procedure(&procedure, build_parameters(rows), CALL_TIMEOUT)
+        .call_procedure(&procedure, parameters, CALL_TIMEOUT)
         .await?;
     let outcomes: Vec<&str> = row.get("outcomes");
     let errors: Vec<Option<String>> = row.get("errors");

@@ -4,6 +4,7 @@
 mod commit;
 mod commit_batch;
 mod fairness;
+mod fence;
 mod lookup;
 mod metrics;
 mod retention;

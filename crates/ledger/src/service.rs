@@ -38,7 +38,10 @@ impl Ledger for LedgerService {
         let start_time = Instant::now();
         let results = commit_in_share(&self.commits, host_id, items).await?;
         record_batch(&results, start_time);
-        Ok(Response::new(CommitResponse { results }))
+        Ok(Response::new(CommitResponse {
+            results,
+            applies_takeovers: true,
+        }))
     }
 
     async fn lookup(

@@ -10,6 +10,7 @@ use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_PAYLOAD_BYTES};
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
+use crate::fence::Takeover;
 use crate::unique_values::{UniqueValue, hash_unique_values};
 
 /// `jsonb` writes a number without its exponent, so the 8 bytes of `1e131071` are read back as 128 KiB.
@@ -19,6 +20,7 @@ const MAX_EXPONENT_SUM: u64 = 64 * 1024 * 1024;
 pub(crate) struct ValidCommit {
     pub(crate) host_id: String,
     pub(crate) slot_index: u32,
+    pub(crate) takeover: Option<Takeover>,
     pub(crate) credential_expiry_ms: i64,
     pub(crate) deadline_ms: i64,
     pub(crate) key: RequestKey,
@@ -78,6 +80,10 @@ pub(crate) fn validate_item(
     Ok(ValidCommit {
         host_id: credential.claims.host_id,
         slot_index: credential.claims.slot_index,
+        takeover: (item.takeover_sequence != 0).then_some(Takeover {
+            epoch: credential.claims.epoch.cast_signed(),
+            sequence: item.takeover_sequence.cast_signed(),
+        }),
         credential_expiry_ms: credential.expires_at_unix_ms.cast_signed(),
         deadline_ms: i64::try_from(item.deadline_unix_ms).unwrap_or(i64::MAX),
         key,

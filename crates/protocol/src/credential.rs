@@ -47,7 +47,7 @@ pub struct ParsedCredential {
     mac: [u8; 32],
 }
 
-/// Returns `Grant.proof` for a committed grant.
+/// Returns `Grant.proof` for a grant.
 pub fn mint_proof(keys: &KeyRing, claims: &Claims) -> Vec<u8> {
     let (version, key) = keys.get_current_key(KeyPurpose::Credential);
     compute_proof(version, key, claims)

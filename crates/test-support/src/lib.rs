@@ -36,3 +36,14 @@ pub fn raise_descriptor_limit() {
     limit.current = limit.maximum;
     setrlimit(Resource::Nofile, limit).expect("cannot raise RLIMIT_NOFILE to its hard limit");
 }
+
+/// Returns SQL that replaces `original` in a routine of the runner's schema.
+pub fn format_routine_mutation(routine_name: &str, original: &str, replacement: &str) -> String {
+    format!(
+        "DO $mutation$ DECLARE source text := pg_get_functiondef('clonesafe.{routine_name}'::regproc);
+         BEGIN
+             ASSERT strpos(source, $text${original}$text$) > 0, 'the mutation no longer matches';
+             EXECUTE replace(source, $text${original}$text$, $text${replacement}$text$);
+         END $mutation$;"
+    )
+}

@@ -4,6 +4,7 @@
 
 #![cfg(test)]
 
+use clonesafe_test_support::format_routine_mutation;
 use std::path::Path;
 use std::process::Command;
 
@@ -226,17 +227,6 @@ fn catches_missing_deduplication() {
     assert_defect_is_caught("skip_deduplication", &[], "P5, WrongResponse");
 }
 
-/// Returns SQL that replaces `original` in a routine of the runner's schema.
-fn format_mutation(routine_name: &str, original: &str, replacement: &str) -> String {
-    format!(
-        "DO $mutation$ DECLARE source text := pg_get_functiondef('clonesafe.{routine_name}'::regproc);
-         BEGIN
-             ASSERT strpos(source, $text${original}$text$) > 0, 'the mutation no longer matches';
-             EXECUTE replace(source, $text${original}$text$, $text${replacement}$text$);
-         END $mutation$;"
-    )
-}
-
 /// Only the function with SQL loses its fence, so the stale writes are its own. The cold function
 /// supplies the successors of its workers.
 #[test]
@@ -244,14 +234,18 @@ fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
     let exempt_sql_function = |condition: &str, operator| {
         let replacement =
             format!("({condition} {operator} (function_names[index] = 'history-sql'))");
-        format_mutation("commit_requests_v3", condition, &replacement)
+        format_routine_mutation("commit_requests_v3", condition, &replacement)
     };
     let script = [
         "ALTER TABLE fn_history_sql.executions SET UNLOGGED;".to_owned(),
-        exempt_sql_function("generation = generations[index]", "OR"),
+        format_routine_mutation(
+            "check_fences",
+            "generation = generations[index]",
+            "(generation = generations[index] OR session_user = 'fn_history_sql')",
+        ),
         exempt_sql_function("host_ids[index] = ANY (expired_host_ids)", "AND NOT"),
         exempt_sql_function("credential_expiries_ms[index] <= now_ms", "AND NOT"),
-        format_mutation("guard_commit", "outcomes[1] <> 'committed'", "false"),
+        format_routine_mutation("guard_commit", "outcomes[1] <> 'committed'", "false"),
     ];
     let script_option = format!("--database-script={}", script.concat());
     let (has_passed, output) = run_with_options(
@@ -278,7 +272,7 @@ fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
 
 #[test]
 fn catches_a_commit_of_a_revoked_version() {
-    let script = format_mutation("revoke_version", "SET state = 'revoked',", "SET");
+    let script = format_routine_mutation("revoke_version", "SET state = 'revoked',", "SET");
     let script_option = format!("--database-script={script}");
     let (has_passed, output) = run_with_options(&[&script_option], "", &["revoke:history:0s"]);
     let is_caught = output.contains("VIOLATION of P4, FencedWrite:");

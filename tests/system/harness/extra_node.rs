@@ -7,7 +7,7 @@ use clonesafe_transport::ReservedPort;
 use tokio::net::TcpStream;
 
 use super::process::{list_workers, stop_child};
-use super::{Client, Cluster, Worker, create_command, logs, wait_until};
+use super::{Binary, Client, Cluster, Worker, logs, wait_until};
 
 /// Nothing restarts it, and dropping it stops it. Its log is named `extra-NAME`.
 pub struct ExtraNode {
@@ -50,9 +50,20 @@ impl Cluster {
         name: &str,
         configure: impl FnOnce(&mut Command),
     ) -> ExtraNode {
+        self.start_node_with_binary(Binary::Current, role, name, configure)
+            .await
+    }
+
+    pub async fn start_node_with_binary(
+        &self,
+        binary: Binary,
+        role: &str,
+        name: &str,
+        configure: impl FnOnce(&mut Command),
+    ) -> ExtraNode {
         let port = ReservedPort::pick().unwrap();
         let directory = self.create_directory(&format!("extra-{}", port.get_address().port()));
-        let mut command = create_command();
+        let mut command = binary.create_command();
         command.current_dir(directory);
         command.args([role, &format!("--listen={}", port.get_address())]);
         if role == "host" {

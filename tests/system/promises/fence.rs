@@ -18,11 +18,22 @@ const HOST_ID: &str = "contested";
 const LIVE_LEASE_QUERY: &str = "SELECT count(*) FROM clonesafe.hosts WHERE expires_at > now()";
 const EPOCH_QUERY: &str = "SELECT epoch FROM clonesafe.hosts";
 
+/// Which of its worker's commits is the stale one. The first carries the takeover.
+#[derive(Clone, Copy, PartialEq)]
+enum Commit {
+    First,
+    Later,
+}
+
+const COMMITS: [Commit; 2] = [Commit::First, Commit::Later];
+/// A host uses its lowest free slot.
+const SLOT_INDEX: u32 = 0;
+
 /// A host with one worker, which has staged the entries of the request `stale` and waits.
 struct Scenario {
     original: ExtraNode,
     worker: Worker,
-    slot_index: i64,
+    history: History,
     cluster: Cluster,
 }
 
@@ -49,7 +60,7 @@ async fn wait_for_live_lease_count(cluster: &Cluster, expected_count: i64) {
 }
 
 impl Scenario {
-    async fn start_cluster(faults: &[&str]) -> Self {
+    async fn start_cluster(commit: Commit, faults: &[&str]) -> Self {
         let faults = [faults, &["skip_credential_check"]].concat();
         let cluster = Cluster::create_builder()
             .set_host_count(0)
@@ -61,11 +72,23 @@ impl Scenario {
         deploy_function(&cluster, "fenced", &[]).await;
         let dispatcher =
             Dispatcher::connect_host(&cluster, &original.get_address(), "fenced").await;
+        let history = History::new(&cluster);
+        if commit == Commit::Later {
+            history
+                .retry_until_acknowledged("fenced", "first", "")
+                .await;
+        }
         dispatcher.spawn_dispatch("stale", "wait");
         let worker = wait_for_barrier(|| original.list_workers()).await;
+        if commit == Commit::Later {
+            assert_eq!(
+                get_slot_index(&cluster, worker.generation).await,
+                i64::from(SLOT_INDEX)
+            );
+        }
         Self {
-            slot_index: get_slot_index(&cluster, worker.generation).await,
             original,
+            history,
             worker,
             cluster,
         }
@@ -74,14 +97,11 @@ impl Scenario {
     /// Lets the worker finish, and waits for the database's decision on its commit.
     async fn check_commit_is_fenced(&self) -> Verdict {
         let Self {
-            cluster,
-            worker,
-            slot_index,
-            ..
+            cluster, worker, ..
         } = self;
         assert!(release_barrier(worker), "the worker did not survive");
         let rejection = format!(
-            "the database fenced a commit host={HOST_ID} slot={slot_index} generation={}",
+            "the database fenced a commit host={HOST_ID} slot={SLOT_INDEX} generation={}",
             worker.generation
         );
         wait_until("the commit is decided", async || {
@@ -104,8 +124,8 @@ enum Lease {
     Live,
 }
 
-async fn check_replaced_host(lease: Lease, faults: &[&str]) -> Verdict {
-    let scenario = Scenario::start_cluster(faults).await;
+async fn check_replaced_host(lease: Lease, commit: Commit, faults: &[&str]) -> Verdict {
+    let scenario = Scenario::start_cluster(commit, faults).await;
     let cluster = &scenario.cluster;
     let pause = Pause::stop_process_tree(scenario.original.get_pid());
     if lease == Lease::Expired {
@@ -117,12 +137,12 @@ async fn check_replaced_host(lease: Lease, faults: &[&str]) -> Verdict {
         database.execute(statement, &[]).await.unwrap();
     }
     let _replacement = start_host(cluster, "").await;
-    let history = History::new(cluster);
+    let history = &scenario.history;
     let response = history
         .retry_until_acknowledged("fenced", "current", "")
         .await;
     let slot_index = get_slot_index(cluster, response.get_generation()).await;
-    assert_eq!(slot_index, scenario.slot_index);
+    assert_eq!(slot_index, i64::from(SLOT_INDEX));
 
     drop(pause);
     scenario.check_commit_is_fenced().await?;
@@ -134,17 +154,19 @@ async fn check_replaced_host(lease: Lease, faults: &[&str]) -> Verdict {
 }
 
 /// The host keeps its epoch and renews its lease. Only the slot's generation changes.
-async fn check_regranted_slot(faults: &[&str]) -> Verdict {
-    let scenario = Scenario::start_cluster(faults).await;
+async fn check_regranted_slot(commit: Commit, faults: &[&str]) -> Verdict {
+    let scenario = Scenario::start_cluster(commit, faults).await;
     let cluster = &scenario.cluster;
     let epoch = cluster.query_count(EPOCH_QUERY).await;
     let request = GrantSlotsRequest {
         epoch: epoch.cast_unsigned(),
         highest_seen_generation: 0,
+        defers_takeovers: false,
         slots: vec![SlotRequest {
             version_id: cluster.find_latest_version_id().await,
-            slot_index: scenario.slot_index.try_into().unwrap(),
+            slot_index: SLOT_INDEX,
             sequence: 1_000_000,
+            generation: 0,
         }],
     };
     let address = cluster.get_node("lease-0").address.unwrap();
@@ -163,33 +185,47 @@ async fn check_regranted_slot(faults: &[&str]) -> Verdict {
 
 #[tokio::test]
 async fn host_replaced_after_its_lease_expired_is_fenced() {
-    check_replaced_host(Lease::Expired, &[]).await.unwrap();
+    for commit in COMMITS {
+        check_replaced_host(Lease::Expired, commit, &[])
+            .await
+            .unwrap();
+    }
 }
 
 #[tokio::test]
 async fn host_replaced_after_its_lease_expired_commits_without_the_fence() {
-    let verdict = check_replaced_host(Lease::Expired, &["skip_fence"]).await;
-    assert_violation(verdict, "stale write was committed");
+    for commit in COMMITS {
+        let verdict = check_replaced_host(Lease::Expired, commit, &["skip_fence"]).await;
+        assert_violation(verdict, "stale write was committed");
+    }
 }
 
 #[tokio::test]
 async fn host_replaced_under_a_live_lease_is_fenced() {
-    check_replaced_host(Lease::Live, &[]).await.unwrap();
+    for commit in COMMITS {
+        check_replaced_host(Lease::Live, commit, &[]).await.unwrap();
+    }
 }
 
 #[tokio::test]
 async fn host_replaced_under_a_live_lease_commits_without_the_fence() {
-    let verdict = check_replaced_host(Lease::Live, &["skip_fence"]).await;
-    assert_violation(verdict, "stale write was committed");
+    for commit in COMMITS {
+        let verdict = check_replaced_host(Lease::Live, commit, &["skip_fence"]).await;
+        assert_violation(verdict, "stale write was committed");
+    }
 }
 
 #[tokio::test]
 async fn superseded_generation_of_the_same_epoch_is_fenced() {
-    check_regranted_slot(&[]).await.unwrap();
+    for commit in COMMITS {
+        check_regranted_slot(commit, &[]).await.unwrap();
+    }
 }
 
 #[tokio::test]
 async fn superseded_generation_of_the_same_epoch_commits_without_the_fence() {
-    let verdict = check_regranted_slot(&["skip_fence"]).await;
-    assert_violation(verdict, "stale write was committed");
+    for commit in COMMITS {
+        let verdict = check_regranted_slot(commit, &["skip_fence"]).await;
+        assert_violation(verdict, "stale write was committed");
+    }
 }

@@ -14,9 +14,11 @@ mod history;
 mod hooks;
 mod image_state;
 mod lease_outage;
+mod lease_ranges;
 mod paused_worker;
 mod runtimes;
 mod speculation;
+mod takeovers;
 mod unique_values;
 mod versions;
 

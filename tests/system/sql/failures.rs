@@ -103,7 +103,7 @@ async fn commit_needs_a_live_generation_and_a_standby() {
     assert!(acknowledges_unreplicated_commit(&cluster).await);
     mutate_routine(
         &cluster,
-        "commit_requests_v3",
+        "check_fences",
         "AND generation = generations[index]",
         "",
     )

@@ -13,5 +13,6 @@ BEGIN
         marker, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,
         encrypted_responses, entry_items, entry_indexes, entry_texts,
-        attempt_ids, canonical_fingerprints, value_items, value_hashes, NULL, outcomes, errors);
+        attempt_ids, canonical_fingerprints, value_items, value_hashes, NULL, NULL, NULL,
+        outcomes, errors);
 END $$;

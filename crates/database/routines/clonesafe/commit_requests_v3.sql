@@ -12,7 +12,8 @@ CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v3(
     fingerprints bytea[], encrypted_responses bytea[],
     entry_items integer[], entry_indexes integer[], entry_texts text[],
     attempt_ids bigint[], canonical_fingerprints bytea[], value_items integer[], value_hashes uuid[],
-    callers text[], INOUT outcomes text[] DEFAULT NULL, INOUT errors text[] DEFAULT NULL
+    callers text[], takeover_epochs bigint[], takeover_sequences bigint[],
+    INOUT outcomes text[] DEFAULT NULL, INOUT errors text[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 DECLARE
     item_count integer := cardinality(host_ids);
@@ -30,24 +31,8 @@ BEGIN
     SELECT * INTO entries, errors
     FROM clonesafe.parse_entries(entry_texts, entry_items, entry_indexes, item_count);
 
-    -- The fence. A takeover that started earlier makes this statement wait and then read the new
-    -- generation. One that starts later waits until this transaction is replicated.
-    outcomes := ARRAY(
-        SELECT outcome FROM (
-            SELECT index, CASE
-                WHEN errors[index] IS NOT NULL THEN 'invalid_entry'
-                WHEN (
-                    SELECT true FROM clonesafe.slots
-                    WHERE host_id = host_ids[index] AND slot_index = slot_indexes[index]
-                        AND generation = generations[index] AND version_id = version_ids[index]
-                    FOR SHARE
-                ) THEN 'duplicate'
-                ELSE 'fenced' END AS outcome
-            FROM (
-                SELECT index FROM generate_series(1, item_count) AS index
-                ORDER BY host_ids[index] COLLATE "C", slot_indexes[index] OFFSET 0
-            ) AS in_lock_order OFFSET 0
-        ) AS locked ORDER BY index);
+    outcomes := clonesafe.check_fences(
+        host_ids, slot_indexes, generations, version_ids, takeover_epochs, takeover_sequences, errors);
 
     commit_time := clock_timestamp();
     commit_tick := clonesafe.get_retention_tick();

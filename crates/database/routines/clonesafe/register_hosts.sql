@@ -1,4 +1,4 @@
--- Takes the advisory locks in the order of grant_slots, and the rows in the order of renew_hosts
+-- Takes the advisory locks in the order of apply_takeovers, and the rows in the order of renew_hosts
 -- and of commits.
 CREATE OR REPLACE PROCEDURE clonesafe.register_hosts(
     INOUT marker bigint[], host_ids text[], instance_ids text[], previous_epochs bigint[],

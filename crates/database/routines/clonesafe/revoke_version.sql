@@ -1,5 +1,5 @@
--- Ends the version's traffic and grants, and then revokes its slots, so commits need no lock on the
--- version. A grant reads the state under its host's shared lock: it has either committed before
+-- Ends the version's traffic and takeovers, and then revokes its slots, so commits need no lock on the
+-- version. A takeover reads the state under its host's shared lock: it has either committed before
 -- lock_host returns here, or it sees the new state.
 CREATE OR REPLACE PROCEDURE clonesafe.revoke_version(INOUT marker bigint[], target_version_id bigint)
 LANGUAGE plpgsql AS $$

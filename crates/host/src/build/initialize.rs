@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::{Build, BuildError, compute_grant_deadline};
 use crate::guest::{Call, FunctionLog, Response, ServerError, Session};
+use crate::lease::GrantKind;
 use crate::outbound::{Outbound, Routes};
 use crate::secrets::FunctionSecrets;
 use crate::version::{
@@ -44,7 +45,12 @@ impl Build {
         let secrets = self.load_secrets().await?;
         let slot = self.pool.reserve_slot();
         let grant = grants
-            .acquire_grant(slot.index, self.version_id, compute_grant_deadline())
+            .acquire_grant(
+                slot.index,
+                self.version_id,
+                GrantKind::Durable,
+                compute_grant_deadline(),
+            )
             .await?;
         let routes = Routes::new(&self.config).map_err(VersionError::Outbound)?;
         let spec = InitializerSpec {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::probed_clone::{ProbedClone, probe_concurrently};
 use super::{Build, BuildError, compute_grant_deadline};
 use crate::guest::{HandlerResult, describe_error_document, encode_error_document};
+use crate::lease::GrantKind;
 use crate::version::Version;
 use crate::worker::{HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
 
@@ -155,7 +156,12 @@ impl Build {
         slot_index: u32,
     ) -> Result<Worker, BuildError> {
         let grants = &self.pool.grants;
-        let grant = grants.acquire_grant(slot_index, self.version_id, compute_grant_deadline());
+        let grant = grants.acquire_grant(
+            slot_index,
+            self.version_id,
+            GrantKind::Durable,
+            compute_grant_deadline(),
+        );
         let result = Worker::resume(image, &self.pool.sql, grant).await;
         Ok(result.map_err(BuildError::Worker)?.0)
     }

@@ -25,12 +25,35 @@ const BATCH_LIMITS: BatchLimits = BatchLimits {
     queue_capacity: 65_536,
 };
 
-/// A committed assignment of a generation to a slot.
+/// The assignment of a generation to a slot.
 #[derive(Clone)]
 pub struct Grant {
     pub claims: Claims,
     pub proof: Bytes,
     pub epoch: Arc<Epoch>,
+    /// Set for a deferred grant.
+    pub takeover: Option<Takeover>,
+}
+
+/// What gives a slot to a deferred grant. Until it is durable, only the worker's log may leave the host.
+#[derive(Clone)]
+pub struct Takeover {
+    epoch: Arc<Epoch>,
+    request: SlotRequest,
+}
+
+impl Takeover {
+    pub fn get_sequence(&self) -> u64 {
+        self.request.sequence
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GrantKind {
+    /// Its takeover has committed.
+    Durable,
+    /// It needs no transaction. A lease node of release 0.2.0 gives a durable one instead.
+    Deferred,
 }
 
 impl Grant {
@@ -48,14 +71,17 @@ pub enum GrantError {
     Timeout,
     #[error("the version is revoked")]
     VersionRevoked,
+    #[error("the database fenced the worker's generation")]
+    Fenced,
 }
 
 pub struct GrantClient {
     host_id: String,
     pub service: ReplicaSet,
     current_epoch: watch::Receiver<Option<Arc<Epoch>>>,
-    /// Items carry their epoch number. `None` means that the item can be submitted again.
-    batcher: Batcher<(u64, SlotRequest), Option<rpc::Grant>>,
+    /// One for each `GrantKind`. Items carry their epoch number. `None` means that the item can be
+    /// submitted again.
+    batchers: [Batcher<(u64, SlotRequest), Option<rpc::Grant>>; 2],
     /// One counter for all slots, which increases for each of them.
     next_sequence: AtomicU64,
     /// Set only under the fault `serve_without_grant`.
@@ -68,17 +94,22 @@ impl GrantClient {
         service: ReplicaSet,
         current_epoch: watch::Receiver<Option<Arc<Epoch>>>,
     ) -> Self {
-        let sender = Arc::new(BatchSender {
-            service: service.clone(),
-            highest_generation: AtomicU64::new(0),
-            is_failing: AtomicBool::new(false),
-            backoff: tokio::sync::Mutex::new(create_backoff()),
+        let highest_generation = Arc::default();
+        let batchers = [GrantKind::Durable, GrantKind::Deferred].map(|kind| {
+            let sender = Arc::new(BatchSender {
+                service: service.clone(),
+                kind,
+                highest_generation: Arc::clone(&highest_generation),
+                is_failing: AtomicBool::new(false),
+                backoff: tokio::sync::Mutex::new(create_backoff()),
+            });
+            Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
         });
         Self {
             host_id: host_id.to_owned(),
             service,
             current_epoch,
-            batcher: Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items)),
+            batchers,
             next_sequence: AtomicU64::new(1),
             reusable_grant: Mutex::new(None),
         }
@@ -89,6 +120,7 @@ impl GrantClient {
         &self,
         slot_index: u32,
         version_id: u64,
+        kind: GrantKind,
         deadline: Instant,
     ) -> Result<Grant, GrantError> {
         loop {
@@ -97,10 +129,10 @@ impl GrantClient {
                 slot_index,
                 sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed),
                 version_id,
+                generation: 0,
             };
-            let answer = self
-                .batcher
-                .submit_item((epoch.number, request), 0, deadline);
+            let answer =
+                self.batchers[kind as usize].submit_item((epoch.number, request), 0, deadline);
             if let Some(granted) = answer.await.or(Err(GrantError::Timeout))? {
                 if granted.is_version_revoked {
                     return Err(GrantError::VersionRevoked);
@@ -111,11 +143,20 @@ impl GrantClient {
                     slot_index,
                     generation: granted.generation,
                 };
-                let proof = granted.proof;
+                // A hedged copy of the request can have used its sequence at a node of release 0.2.0.
+                let takeover = granted.is_deferred.then(|| Takeover {
+                    epoch: epoch.clone(),
+                    request: SlotRequest {
+                        sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed),
+                        generation: granted.generation,
+                        ..request
+                    },
+                });
                 let grant = Grant {
                     claims,
-                    proof,
+                    proof: granted.proof,
                     epoch,
+                    takeover,
                 };
                 if is_injected("serve_without_grant") {
                     *self.reusable_grant.lock() = Some(grant.clone());
@@ -126,6 +167,27 @@ impl GrantClient {
                 return Ok(grant);
             }
         }
+    }
+
+    /// Commits `takeover` without a write. After an error, it may still commit.
+    pub async fn commit_takeover(
+        &self,
+        takeover: &Takeover,
+        deadline: Instant,
+    ) -> Result<(), GrantError> {
+        let item = (takeover.epoch.number, takeover.request);
+        while takeover.epoch.is_live() {
+            let answer = self.batchers[GrantKind::Durable as usize].submit_item(item, 0, deadline);
+            match answer.await.or(Err(GrantError::Timeout))? {
+                Some(granted) if granted.generation == takeover.request.generation => return Ok(()),
+                Some(granted) if granted.is_version_revoked => {
+                    return Err(GrantError::VersionRevoked);
+                }
+                Some(_) => break,
+                None => {}
+            }
+        }
+        Err(GrantError::Fenced)
     }
 
     pub async fn revoke_grant(&self, grant: &Grant, deadline: Instant) -> Result<(), GrantError> {
@@ -161,7 +223,9 @@ impl GrantClient {
 
 struct BatchSender {
     service: ReplicaSet,
-    highest_generation: AtomicU64,
+    kind: GrantKind,
+    /// Of both kinds, so that each slot's generations increase.
+    highest_generation: Arc<AtomicU64>,
     /// Whether the last call yielded no grant.
     is_failing: AtomicBool,
     backoff: tokio::sync::Mutex<Backoff>,
@@ -184,6 +248,7 @@ impl BatchSender {
         let request = &GrantSlotsRequest {
             epoch,
             highest_seen_generation: self.highest_generation.load(Ordering::Relaxed),
+            defers_takeovers: self.kind == GrantKind::Deferred,
             slots: current_items.map(|item| item.1).collect(),
         };
         let send =
@@ -199,19 +264,20 @@ impl BatchSender {
         let highest_generation = generations.max().unwrap_or_default();
         self.highest_generation
             .fetch_max(highest_generation, Ordering::Relaxed);
-        let is_answer = |grant: &rpc::Grant| grant.generation != 0 || grant.is_version_revoked;
-        let has_failed = !grants.iter().any(is_answer);
+        let mut grants = grants.into_iter();
+        let outputs = Vec::from_iter(items.iter().map(|(item_epoch, slot)| {
+            let grant = (*item_epoch == epoch).then(|| grants.next())??;
+            // Unlike a request for a generation, a takeover does not get a later sequence.
+            (grant.generation != 0 || grant.is_version_revoked || slot.generation != 0)
+                .then_some(grant)
+        }));
+        let has_failed = outputs.iter().all(Option::is_none);
         self.is_failing.store(has_failed, Ordering::Relaxed);
         match backoff {
             Some(mut backoff) if has_failed => backoff.wait_for_retry().await,
             Some(mut backoff) => backoff.reset_delay(),
             None => {}
         }
-        let mut grants = grants.into_iter();
-        let outputs = items.iter().map(|item| {
-            let grant = (item.0 == epoch).then(|| grants.next())??;
-            is_answer(&grant).then_some(grant)
-        });
-        outputs.collect()
+        outputs
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clonesafe_transport::Backoff;
 pub use epoch::Epoch;
-pub use grants::{Grant, GrantClient, GrantError};
+pub use grants::{Grant, GrantClient, GrantError, GrantKind, Takeover};
 pub use keeper::LeaseKeeper;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);

@@ -21,6 +21,7 @@ use super::sql_outcome::{commit_transaction, roll_back_transaction};
 use super::{Pool, Slot};
 use crate::commit::{CommitOutcome, Rejection};
 use crate::guest::{HandlerResult, encode_error_document};
+use crate::lease::{GrantError, GrantKind, Takeover};
 use crate::version::{DISABLED_TIMEOUT, Version};
 use crate::worker::{SQL_ERROR_TYPE, StartTimings, Worker, WorkerError};
 
@@ -45,6 +46,7 @@ pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u
         slot,
         version,
         worker: None,
+        takeover: None,
         timings: Vec::new(),
     };
     let last_reply = match task.resume_worker(invocation).await {
@@ -69,6 +71,8 @@ struct WorkerTask {
     worker: Option<Worker>,
     /// Outlives the worker until its last commit is resolved.
     slot: Slot,
+    /// Set until it is known to be durable.
+    takeover: Option<Takeover>,
     version: Arc<Version>,
     /// The phases of the current request.
     timings: Vec<PhaseTiming>,
@@ -91,22 +95,57 @@ impl WorkerTask {
         self.record_phase(Phase::Queue, received_at.elapsed());
         let (pool, version_id) = (&self.slot.pool, self.version.id);
         let ticket = pool.scheduler.lock().park_request(version_id, invocation);
-        let grant = pool
-            .grants
-            .acquire_grant(self.slot.index, version_id, deadline);
+        let grant = pool.grants.acquire_grant(
+            self.slot.index,
+            version_id,
+            self.choose_grant_kind(),
+            deadline,
+        );
         let resumed = Worker::resume(&self.version, &pool.sql, grant).await;
         let invocation = pool.scheduler.lock().reclaim_request(version_id, ticket);
-        let result = match resumed {
-            Ok((worker, start)) => self.wait_for_hooks(worker, start, deadline).await,
+        let mut result = match resumed {
+            Ok((worker, start)) => {
+                self.takeover = worker.get_grant().takeover.clone();
+                self.wait_for_hooks(worker, start, deadline).await
+            }
             Err(error) => {
                 self.release_start_permit();
                 Err(error)
             }
         };
+        // These errors quote the guest.
+        if let Err(WorkerError::HookFailed(_) | WorkerError::HookTimeout(..)) = result
+            && let Err(error) = self.commit_takeover(deadline).await
+        {
+            result = Err(error.into());
+        }
         let duration = received_at.elapsed();
         self.record_phase(Phase::Resume, duration);
         crate::metrics::record_resume(result.is_ok(), duration);
         (result, invocation)
+    }
+
+    fn choose_grant_kind(&self) -> GrantKind {
+        let has_early_output =
+            self.version.has_early_output && !is_injected("defer_every_takeover");
+        match !has_early_output && self.slot.pool.commits.can_carry_takeovers() {
+            true => GrantKind::Deferred,
+            false => GrantKind::Durable,
+        }
+    }
+
+    /// Must succeed before any output of the worker but a commit or its log leaves the host.
+    async fn commit_takeover(&mut self, deadline: Instant) -> Result<(), GrantError> {
+        let Some(takeover) = self
+            .takeover
+            .take_if(|_| !is_injected("skip_separate_takeover"))
+        else {
+            return Ok(());
+        };
+        let pool = self.slot.pool.clone();
+        let commit = pool.grants.commit_takeover(&takeover, deadline);
+        let result = Box::pin(self.serve_during(commit)).await;
+        result.inspect_err(|_| self.worker = None)
     }
 
     async fn wait_for_hooks(
@@ -166,7 +205,15 @@ impl WorkerTask {
             } else if let Some(outcome) =
                 self.serve_request(&invocation.request, is_cold_start).await
             {
-                outcome
+                if let Outcome::FunctionError(_) = outcome
+                    && let Err(error) = self
+                        .commit_takeover(invocation.request.get_deadline())
+                        .await
+                {
+                    Outcome::Aborted(error.to_string())
+                } else {
+                    outcome
+                }
             } else {
                 invocation.decline_request();
                 return None;
@@ -244,6 +291,7 @@ impl WorkerTask {
             entries: output.entries,
             deadline_unix_ms: request.get_commit_deadline_ms(),
             unique_fields: self.version.unique_fields.clone(),
+            takeover_sequence: self.takeover.as_ref().map_or(0, Takeover::get_sequence),
             share_timeout_ms: 0,
         };
         self.record_phase(Phase::Handler, delivered_at.elapsed());
@@ -254,8 +302,19 @@ impl WorkerTask {
                     .await
             }
             None => {
-                let pool = self.slot.pool.clone();
-                self.serve_during(pool.commits.commit_item(item, deadline))
+                let (pool, takeover) = (&self.slot.pool.clone(), &self.takeover.clone());
+                let commit_takeover = || {
+                    Box::pin(async move {
+                        let Some(takeover) = takeover else {
+                            return true;
+                        };
+                        pool.grants
+                            .commit_takeover(takeover, deadline)
+                            .await
+                            .is_ok()
+                    })
+                };
+                self.serve_during(pool.commits.commit_item(item, deadline, commit_takeover))
                     .await
             }
         };
@@ -309,6 +368,7 @@ impl WorkerTask {
         }
         let (response, is_replayed) = match outcome {
             CommitOutcome::Committed => {
+                self.takeover = None;
                 self.worker.iter_mut().for_each(Worker::record_commit);
                 (response, false)
             }

@@ -60,6 +60,46 @@ define_controls! {
     skip_sequence_check, "delayed grant applied": [
         leases::delayed_grant_does_not_fence_a_live_worker,
     ];
+    skip_takeover_order, "late takeover applied": [
+        takeovers::takeover_after_its_successors_fails,
+    ];
+    skip_takeover_epoch, "late takeover applied": [
+        takeovers::takeover_after_a_new_epoch_fails,
+    ];
+    skip_takeover_lease, "late takeover applied": [
+        takeovers::takeover_after_the_lease_expired_fails,
+        takeovers::takeover_after_a_drain_fails,
+        takeovers::takeover_after_the_hosts_revocation_fails,
+        ranges::restore_fences_late_takeovers_and_repeats_no_range,
+    ];
+    skip_takeover_version, "late takeover applied": [
+        takeovers::takeover_after_the_versions_revocation_fails,
+    ];
+    accept_lost_version, "late takeover applied": [
+        takeovers::takeover_for_a_version_that_a_restore_lost_fails,
+    ];
+    skip_takeover_lock, "revocation missed a takeover": [
+        takeovers::revocations_wait_for_a_takeover_that_adds_the_slots_row,
+    ];
+    lock_takeovers_first, "batch timed out": [
+        takeovers::batches_lock_the_slots_of_takeovers_and_writes_in_one_order,
+    ];
+    skip_range_reservation, "generation repeated": [
+        ranges::lease_nodes_share_no_generation_and_skip_few,
+        ranges::range_is_replicated_before_its_first_grant_and_survives_a_failover,
+    ];
+    skip_restore_gap, "generation repeated": [
+        ranges::restore_fences_late_takeovers_and_repeats_no_range,
+    ];
+    report_range_end, "the counter skipped generations": [
+        ranges::lease_nodes_share_no_generation_and_skip_few,
+    ];
+    ignore_generation_floor, "slot moved backward": [
+        ranges::two_lease_nodes_move_one_slot_forward_and_more_slowly_than_the_clock,
+    ];
+    reserve_full_ranges, "the counter outran the clock": [
+        ranges::two_lease_nodes_move_one_slot_forward_and_more_slowly_than_the_clock,
+    ];
     ignore_warnings, "unreplicated commit acknowledged": [
         failover::cancelled_replication_wait_is_not_acknowledged,
     ];

@@ -7,7 +7,7 @@ use tokio::task::JoinHandle;
 use crate::harness::{Sql, start_all, wait_until};
 
 /// Publishes two versions. The harness's workers run the first.
-async fn publish_versions(url: &str) -> (Database, [FunctionVersion; 2]) {
+pub async fn publish_versions(url: &str) -> (Database, [FunctionVersion; 2]) {
     let database = Database::connect(url).await.unwrap();
     let versions = [1, 2].map(|version_id| FunctionVersion {
         function_name: "tokenize".into(),

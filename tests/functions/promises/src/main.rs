@@ -62,6 +62,12 @@ fn run_handler(connection: &mut Connection, invocation: &Response, image: &mut I
     let mut result = String::new();
     match invocation.body.trim_matches('"') {
         "wait" => wait_at_barrier(),
+        "wait-and-fail" => {
+            wait_at_barrier();
+            let error_path = format!("{RUNTIME}/invocation/{execution_id}/error");
+            connection.post(&error_path, "", "{}");
+            return;
+        }
         "use-image-connection" => {
             let request = format_post(&entries_path, credential, r#"["stale"]"#);
             let stream = image.pooled_connection.0.get_mut();

@@ -78,22 +78,28 @@ async fn bind_listener() -> (TcpListener, String) {
 
 impl Services {
     pub async fn start_nodes(database_url: &str, lease_ttl: Duration) -> Self {
-        let (listener, lease_address) = bind_listener().await;
         let mut services = Self {
             // Constant, so that a benchmark can run again on the same database.
             root_keys: RootKeys::parse(&"5a".repeat(32)).unwrap(),
             authority: CertificateAuthority::generate().unwrap(),
-            lease_address,
+            lease_address: String::new(),
             ledger_addresses: Vec::new(),
         };
+        services.add_lease(database_url, lease_ttl).await;
+        for _ in 0..2 {
+            services.add_ledger(database_url).await;
+        }
+        services
+    }
+
+    /// Starts a lease node, to which later hosts connect.
+    pub async fn add_lease(&mut self, database_url: &str, lease_ttl: Duration) {
+        let (listener, address) = bind_listener().await;
         let config = LeaseConfig {
-            identity: services
-                .authority
-                .issue_identity(Role::Lease, "lease")
-                .unwrap(),
+            identity: self.authority.issue_identity(Role::Lease, "lease").unwrap(),
             listener,
             database_url: database_url.into(),
-            root_keys: services.root_keys.clone(),
+            root_keys: self.root_keys.clone(),
             lease_ttl,
         };
         tokio::spawn(async {
@@ -101,10 +107,7 @@ impl Services {
                 .await
                 .unwrap()
         });
-        for _ in 0..2 {
-            services.add_ledger(database_url).await;
-        }
-        services
+        self.lease_address = address;
     }
 
     /// Starts a ledger node, waits until it serves, and returns its index.
@@ -187,6 +190,8 @@ pub struct Host {
 pub struct Worker {
     pub claims: Claims,
     pub proof: Vec<u8>,
+    /// 0 unless the grant is deferred.
+    pub takeover_sequence: u64,
 }
 
 impl Host {
@@ -233,18 +238,30 @@ impl Host {
         slots: &[(u32, u64)],
         highest_seen_generation: u64,
     ) -> Result<Vec<Worker>, Status> {
+        self.request_grants(slots, highest_seen_generation, false)
+            .await
+    }
+
+    pub async fn request_grants(
+        &self,
+        slots: &[(u32, u64)],
+        highest_seen_generation: u64,
+        defers_takeovers: bool,
+    ) -> Result<Vec<Worker>, Status> {
         let build_slot = |&(slot_index, sequence)| SlotRequest {
             slot_index,
             sequence,
             version_id: 1,
+            generation: 0,
         };
         let request = GrantSlotsRequest {
+            defers_takeovers,
             epoch: self.lease.epoch,
             highest_seen_generation,
             slots: slots.iter().map(build_slot).collect(),
         };
         let response = self.lease_client.clone().grant_slots(request).await?;
-        let build_worker = |(grant, (slot_index, _)): (Grant, &(u32, u64))| Worker {
+        let build_worker = |(grant, (slot_index, sequence)): (Grant, &(u32, u64))| Worker {
             claims: Claims {
                 host_id: self.host_id.clone(),
                 epoch: self.lease.epoch,
@@ -252,6 +269,7 @@ impl Host {
                 generation: grant.generation,
             },
             proof: grant.proof.into(),
+            takeover_sequence: if grant.is_deferred { *sequence } else { 0 },
         };
         Ok(response
             .into_inner()
@@ -267,6 +285,39 @@ impl Host {
             .await
             .unwrap()
             .remove(0)
+    }
+
+    pub async fn start_deferred_worker(&self, slot_index: u32, sequence: u64) -> Worker {
+        let workers = self
+            .request_grants(&[(slot_index, sequence)], 0, true)
+            .await;
+        workers.unwrap().remove(0)
+    }
+
+    /// Commits a takeover without a write, and returns whether the slot holds the generation.
+    pub async fn take_over_slot(&self, worker: &Worker) -> bool {
+        let generation = worker.claims.generation;
+        let request = GrantSlotsRequest {
+            epoch: worker.claims.epoch,
+            slots: vec![SlotRequest {
+                slot_index: worker.claims.slot_index,
+                sequence: worker.takeover_sequence,
+                version_id: 1,
+                generation,
+            }],
+            ..GrantSlotsRequest::default()
+        };
+        match self.lease_client.clone().grant_slots(request).await {
+            Err(status) if status.code() == tonic::Code::FailedPrecondition => false,
+            response => {
+                let grant = response.unwrap().into_inner().grants.remove(0);
+                assert!(
+                    grant.proof.is_empty(),
+                    "a host got a proof for a generation of its choice"
+                );
+                grant.generation == generation
+            }
+        }
     }
 
     pub async fn revoke_slot(&self, worker: &Worker) {
@@ -309,6 +360,7 @@ impl Host {
             credential: derive_credential(&worker.claims, &worker.proof, credential_key),
             entries: vec![build_entry(-5), build_entry(5)],
             deadline_unix_ms: get_unix_time_ms() + 60_000,
+            takeover_sequence: worker.takeover_sequence,
             ..CommitItem::default()
         }
     }

@@ -1,4 +1,4 @@
-//! An exhaustively checked model of the procedures in `crates/database/migrations`.
+//! The model of grants whose takeover commits before the worker starts.
 //!
 //! One slot of one host is granted to three workers: two under the first epoch and one under the
 //! second. Two of them execute the same request, and one sends its commit twice. Any call can be
