@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, Signal, is_running, list_descendants, send_signal, wait_until};
+use crate::memory_reset::require_memory_retention;
 
 const BUILD: &str = "for fee in 100 250; do \
     echo \"int compute_fee(void) { return $fee; }\" | cc -shared -fPIC -x c - -o fee$fee.so; done";
@@ -51,8 +52,8 @@ fn exchange_inodes(task_directory: &Path) {
 /// A host that loads an image again numbers its files in another order, and its tmpfs may get the
 /// previous device number. Renumbering the files in the host's own cache forces both.
 ///
-/// Returns the response, which must be the same up to a slot's third worker.
-async fn invoke_with_renumbered_files(faults: &[&str]) -> Value {
+/// Returns the responses of one slot's first three workers.
+async fn invoke_with_renumbered_files(faults: &[&str]) -> [Value; 3] {
     let builder = Cluster::create_builder().set_host_count(1);
     let cluster = builder.inject_faults(faults).start_cluster().await;
     let settings = format!(
@@ -81,18 +82,16 @@ async fn invoke_with_renumbered_files(faults: &[&str]) -> Value {
         !launcher_pids.iter().any(|pid| is_running(*pid))
     })
     .await;
-    let (mut worker_counts, mut first_response) = (HashMap::new(), None);
+    let mut responses_by_slot = HashMap::<_, Vec<_>>::new();
     for index in 0..500 {
         let (client, request_id) = (cluster.get_client(), format!("request-{index}"));
         let response = client.invoke_until_acknowledged("fees", &request_id, "{}");
         let mut response = response.await.parse_json();
         let slot_id = response.as_object_mut().unwrap().remove("slot_id").unwrap();
-        let worker_count = worker_counts.entry(slot_id.to_string()).or_insert(0);
-        *worker_count += 1;
-        let expected = first_response.get_or_insert_with(|| response.clone());
-        assert_eq!(response, *expected, "worker {worker_count} of its slot");
-        if *worker_count == 3 {
-            return response;
+        let responses = responses_by_slot.entry(slot_id.to_string()).or_default();
+        responses.push(response);
+        if let Some(responses) = responses.first_chunk() {
+            return responses.clone();
         }
     }
     panic!("no slot had three workers");
@@ -100,15 +99,26 @@ async fn invoke_with_renumbered_files(faults: &[&str]) -> Value {
 
 #[tokio::test]
 async fn dlopen_ignores_the_file_numbers_of_the_build() {
-    assert_eq!(
-        invoke_with_renumbered_files(&[]).await,
-        json!({"fee": 250, "loads_once": [true, true], "remembers_deleted_file": false})
-    );
+    let expected = json!({"fee": 250, "loads_once": [true, true], "remembers_deleted_file": false});
+    for response in invoke_with_renumbered_files(&[]).await {
+        assert_eq!(response, expected);
+    }
+}
+
+#[tokio::test]
+async fn dlopen_returns_another_library_if_only_the_launcher_stores_the_numbers() {
+    if require_memory_retention() {
+        let responses = invoke_with_renumbered_files(&["store_file_ids_once"]).await;
+        assert_eq!(
+            responses.map(|mut response| response["fee"].take()),
+            [100; 3]
+        );
+    }
 }
 
 #[tokio::test]
 async fn dlopen_returns_another_library_if_the_numbers_are_kept() {
-    let response = invoke_with_renumbered_files(&["keep_stored_values"]).await;
+    let [response, ..] = invoke_with_renumbered_files(&["keep_stored_values"]).await;
     assert_eq!(
         (&response["fee"], &response["remembers_deleted_file"]),
         (&json!(100), &json!(true))

@@ -41,6 +41,7 @@ mod lost_commits;
 mod manual;
 mod membership;
 mod memory_calls;
+mod memory_reset;
 mod misbehaving_guest;
 mod ml_libraries;
 mod monitoring;

@@ -32,6 +32,8 @@ pub enum CheckpointError {
     Incompatible(#[from] Incompatibility),
     #[error("the kernel's {0} has an unexpected format")]
     KernelFormat(&'static str),
+    #[error("a worker has changed its address space in a way that no reset undoes")]
+    IrreversibleChange,
     #[error(transparent)]
     System(#[from] SystemError),
     #[error(transparent)]

@@ -363,7 +363,23 @@ pub fn has_obsolete_format(manifest: &[u8]) -> bool {
     manifest.starts_with(format!("{MAGIC} 1 ").as_bytes())
 }
 
+impl Mapping {
+    pub(crate) fn get_range(&self) -> std::ops::Range<u64> {
+        self.address..self.address + self.length
+    }
+}
+
+impl Extent {
+    pub(crate) fn get_range(&self) -> std::ops::Range<u64> {
+        self.position..self.position + self.length
+    }
+}
+
 impl ProcessImage {
+    pub(crate) fn get_program_break(&self) -> u64 {
+        self.memory_layout[5]
+    }
+
     pub(crate) fn is_file_copy(&self, mapping: &Mapping) -> bool {
         self.file_copy_addresses
             .binary_search(&mapping.address)

@@ -28,5 +28,8 @@ pub use dump::{
 };
 pub use error::CheckpointError;
 pub use format::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, has_obsolete_format};
-pub use restore::{GenerationFiles, Image, MemoryCallServer, WorkingSet};
+pub use restore::{
+    GenerationFiles, Image, MemoryCallServer, RetainedMemory, SlotPlan, WorkingSet,
+    is_memory_retention_enabled,
+};
 pub use summary::{ProcessSummary, summarize_process};

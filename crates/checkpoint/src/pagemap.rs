@@ -59,7 +59,7 @@ pub(crate) fn find_pages(
     Ok(runs)
 }
 
-/// Joins sorted ranges that are at most `max_gap` apart.
+/// Joins sorted ranges that overlap or are at most `max_gap` apart.
 pub(crate) fn merge_nearby_ranges(ranges: Vec<Range<u64>>, max_gap: u64) -> Vec<Range<u64>> {
     let mut merged = Vec::new();
     ranges
@@ -68,9 +68,15 @@ pub(crate) fn merge_nearby_ranges(ranges: Vec<Range<u64>>, max_gap: u64) -> Vec<
     merged
 }
 
+pub(crate) fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}
+
 fn append_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>, max_gap: u64) {
     match ranges.last_mut() {
-        Some(last) if range.start - last.end <= max_gap => last.end = range.end,
+        Some(last) if range.start.saturating_sub(last.end) <= max_gap => {
+            last.end = last.end.max(range.end)
+        }
         _ => ranges.push(range),
     }
 }

@@ -92,23 +92,9 @@ fn query_areas(maps: &File, range: &Range<u64>) -> Option<Vec<MemoryArea>> {
     let (mut areas, mut name, mut byte_count) = (Vec::new(), [0u8; 4096], 0);
     let mut address = range.start;
     while address < range.end {
-        // SAFETY: the structure holds only integers. The kernel writes it, and at most
-        // `vma_name_size` bytes to `name`.
-        let (result, query) = unsafe {
-            let mut query: libc::procmap_query = std::mem::zeroed();
-            query.size = size_of_val(&query) as u64;
-            query.query_flags = libc::PROCMAP_QUERY_COVERING_OR_NEXT_VMA.into();
-            query.query_addr = address;
-            query.vma_name_addr = name.as_mut_ptr().expose_provenance() as u64;
-            query.vma_name_size = name.len().try_into().ok()?;
-            (
-                libc::ioctl(maps.as_raw_fd(), libc::PROCMAP_QUERY, &raw mut query),
-                query,
-            )
+        let Some(query) = query_next_area(maps, address, &mut name).ok()? else {
+            break;
         };
-        if result != 0 {
-            return (io::Error::last_os_error().kind() == io::ErrorKind::NotFound).then_some(areas);
-        }
         byte_count += u64::from(query.vma_name_size);
         if byte_count > MAX_GUEST_MAP_BYTES {
             return None;
@@ -135,6 +121,31 @@ fn query_areas(maps: &File, range: &Range<u64>) -> Option<Vec<MemoryArea>> {
         }
     }
     Some(areas)
+}
+
+/// Returns the first area that ends above `address`, and writes its name to `name`.
+pub(crate) fn query_next_area(
+    maps: &File,
+    address: u64,
+    name: &mut [u8],
+) -> io::Result<Option<libc::procmap_query>> {
+    // SAFETY: the structure holds only integers. The kernel writes it, and at most
+    // `vma_name_size` bytes to `name`.
+    unsafe {
+        let mut query: libc::procmap_query = std::mem::zeroed();
+        query.size = size_of_val(&query) as u64;
+        query.query_flags = libc::PROCMAP_QUERY_COVERING_OR_NEXT_VMA.into();
+        query.query_addr = address;
+        query.vma_name_addr = name.as_mut_ptr().expose_provenance() as u64;
+        query.vma_name_size = name.len().try_into().map_err(io::Error::other)?;
+        if libc::ioctl(maps.as_raw_fd(), libc::PROCMAP_QUERY, &raw mut query) == 0 {
+            return Ok(Some(query));
+        }
+    }
+    match io::Error::last_os_error() {
+        error if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        error => Err(error),
+    }
 }
 
 /// An area that another thread merges between two reads is listed again from its start.

@@ -17,7 +17,7 @@ use crate::spare_budget::SpareBudget;
 
 /// The kernel serializes most of the work of creating and destroying namespaces.
 const MAX_CREATION_THREAD_COUNT: usize = 4;
-const MAX_RENEWAL_THREAD_COUNT: usize = 4;
+const MAX_RENEWAL_THREAD_COUNT: usize = 16;
 
 /// Gives the process the namespaces that an [`Engine`] needs. Call it before any thread exists.
 pub fn enter_host_namespaces() -> Result<(), EngineError> {
@@ -57,7 +57,11 @@ impl Engine {
             memory_directory.context("resolve the state directory")?,
             config.use_cgroups,
         )?;
-        tracing::info!(uses_cgroups = host.uses_cgroups(), "started the engine");
+        tracing::info!(
+            uses_cgroups = host.uses_cgroups(),
+            retains_memory = clonesafe_checkpoint::is_memory_retention_enabled(),
+            "started the engine"
+        );
         if let Some(cause) = host.explain_shared_user() {
             tracing::warn!(
                 cause,

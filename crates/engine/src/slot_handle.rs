@@ -2,7 +2,9 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 
+use clonesafe_checkpoint::{RetainedMemory, SlotPlan};
 use clonesafe_faults::is_injected;
 use clonesafe_sandbox::{
     Context, ExitStatus, LaunchEntry, Report, SandboxError, Slot, SystemError, WorkerProcess,
@@ -23,8 +25,9 @@ pub(crate) struct SlotHandle {
     entry: LaunchEntry,
     /// The running process, from its start report on.
     process: Option<WorkerProcess>,
-    /// The slot's workers fault in the image's working set ahead.
-    pub has_working_set: bool,
+    /// `None` for an initializer.
+    pub plan: Option<Arc<SlotPlan>>,
+    pub retained_memory: Option<Box<RetainedMemory>>,
     exit_reason: Option<ExitReason>,
     engine: Engine,
 }
@@ -40,7 +43,8 @@ impl SlotHandle {
             slot: Some(slot),
             entry,
             process: None,
-            has_working_set: false,
+            plan: None,
+            retained_memory: None,
             exit_reason: None,
             engine,
         })
@@ -132,6 +136,13 @@ impl SlotHandle {
             .unwatch_slot(self.get_slot().get_launcher_pid());
         // A cgroup remembers a kill for memory, which would count against the next worker.
         is_empty && self.get_slot().get_monitor().find_violation().is_none()
+    }
+
+    pub(crate) async fn wait_for_routine(&self) -> Result<(), SandboxError> {
+        match self.receive_report().await? {
+            Report::Finished => Ok(()),
+            _ => Err(SandboxError::UnexpectedReport),
+        }
     }
 
     async fn receive_report(&self) -> Result<Report, SandboxError> {

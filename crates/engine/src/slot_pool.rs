@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, WorkingSet};
-use clonesafe_sandbox::{ExtraAddress, Limits, Slot, SlotConfig};
+use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, SlotPlan, WorkingSet};
+use clonesafe_faults::is_injected;
+use clonesafe_sandbox::{Context, ExtraAddress, Limits, Slot, SlotConfig};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -59,6 +61,8 @@ struct PoolState {
 pub(crate) struct SlotPool {
     state: Mutex<PoolState>,
     pub image: Image,
+    /// Only slots with this plan become ready. It is locked after `state`.
+    plan: Mutex<Arc<SlotPlan>>,
     pub engine: Engine,
     directory: CacheDirectory,
     pub limits: Limits,
@@ -79,6 +83,7 @@ impl SlotPool {
         let state = Mutex::default();
         let pool = Arc::new(Self {
             state,
+            plan: Mutex::new(Arc::new(image.create_slot_plan()?)),
             image,
             engine,
             directory,
@@ -147,15 +152,16 @@ impl SlotPool {
             extra_addresses: &self.extra_addresses,
         };
         let mut slot = Slot::create(&self.engine.0.host, &config)?;
-        let has_working_set = self.image.has_working_set();
-        let (entry, call_server) = self.image.install_in_slot(&mut slot)?;
-        if let Some(server) = call_server {
+        let plan = self.plan.lock().clone();
+        let installation = self.image.install_in_slot(&mut slot, &plan)?;
+        if let Some(server) = installation.call_server {
             let _runtime = self.engine.0.runtime.enter();
             spawn_memory_call_task(server)?;
         }
         let files = self.image.prepare_generation(&mut slot)?;
-        let mut handle = SlotHandle::new(slot, entry, self.engine.clone())?;
-        handle.has_working_set = has_working_set;
+        let mut handle = SlotHandle::new(slot, installation.entry, self.engine.clone())?;
+        handle.plan = Some(plan);
+        handle.retained_memory = installation.retained_memory.map(Box::new);
         Ok(ReadySlot { handle, files })
     }
 
@@ -186,40 +192,81 @@ impl SlotPool {
 
     fn add_ready_slot(&self, mut slot: ReadySlot) {
         let mut state = self.state.lock();
+        if !(slot.handle.plan.as_ref()).is_some_and(|plan| Arc::ptr_eq(plan, &self.plan.lock())) {
+            return;
+        }
         while let Some(waiter) = state.waiters.pop_front() {
             match waiter.send(Ok(slot)) {
                 Err(Ok(unwanted)) => slot = unwanted,
                 _ => return,
             }
         }
-        if slot.handle.has_working_set == self.image.has_working_set() {
-            state.ready.push_back((slot, Instant::now()));
-        }
+        state.ready.push_back((slot, Instant::now()));
     }
 
-    /// Stores the working set in the image, and removes the slots that were created without it.
+    /// Removes the slots that were created with another plan.
+    pub(crate) fn replace_plan(&self, plan: SlotPlan) {
+        let mut state = self.state.lock();
+        *self.plan.lock() = Arc::new(plan);
+        state.ready.clear();
+    }
+
+    /// Stores the working set in the image, and uses it for all further workers.
     pub(crate) fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
-        self.image
-            .store_working_set(samples, self.directory.get_path())?;
-        self.state
-            .lock()
-            .ready
-            .retain(|(slot, _)| slot.handle.has_working_set);
+        self.image.store_working_set(samples)?;
+        self.replace_plan(self.image.create_slot_plan()?);
         Ok(())
     }
 
     /// Returns the slot of a killed worker to the pool, if it proves to be empty.
-    pub(crate) async fn recycle_slot(self: Arc<Self>, mut handle: SlotHandle) {
+    pub(crate) async fn recycle_slot(self: Arc<Self>, handle: SlotHandle) {
         let mut recycling = RecyclingGuard::new(&self);
-        let mut exit = timeout(PROMPT_EXIT_TIMEOUT, handle.wait_until_empty()).await;
-        if exit.is_err() {
-            drop(recycling);
-            exit = timeout(EXIT_TIMEOUT, handle.wait_until_empty()).await;
-            recycling = RecyclingGuard::new(&self);
+        let mut cleanup = pin!(self.clean_slot(handle));
+        let handle = match timeout(PROMPT_EXIT_TIMEOUT, &mut cleanup).await {
+            Ok(handle) => handle,
+            Err(_) => {
+                drop(recycling);
+                let handle = cleanup.await;
+                recycling = RecyclingGuard::new(&self);
+                handle
+            }
+        };
+        if let Some(handle) = handle {
+            self.clone().renew_slot(handle, recycling, 1);
         }
-        if exit == Ok(true) {
-            self.renew_slot(handle, recycling, 1);
+    }
+
+    /// The reset precedes the renewal, because a worker's mappings keep its files and sockets open.
+    async fn clean_slot(self: &Arc<Self>, mut handle: SlotHandle) -> Option<SlotHandle> {
+        if timeout(EXIT_TIMEOUT, handle.wait_until_empty()).await != Ok(true) {
+            return None;
         }
+        (self.reset_memory(handle).await)
+            .inspect_err(|error| tracing::warn!(%error, "cannot reset a slot"))
+            .ok()
+    }
+
+    async fn reset_memory(
+        self: &Arc<Self>,
+        mut handle: SlotHandle,
+    ) -> Result<SlotHandle, EngineError> {
+        let Some(mut memory) = handle.retained_memory.take() else {
+            return Ok(handle);
+        };
+        let mut is_clean = is_injected("skip_memory_reset");
+        while !is_clean {
+            let pool = self.clone();
+            let start_reset = move || {
+                memory.start_reset(handle.get_slot_mut(), &pool.image)?;
+                Ok((handle, memory))
+            };
+            (handle, memory) = self.engine.0.renewal_threads.run_job(start_reset).await?;
+            let report = timeout(EXIT_TIMEOUT, handle.wait_for_routine()).await;
+            report.context("wait for the launcher")??;
+            is_clean = memory.finish_reset(handle.get_slot_mut())?;
+        }
+        handle.retained_memory = Some(memory);
+        Ok(handle)
     }
 
     fn renew_slot(

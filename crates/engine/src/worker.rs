@@ -42,8 +42,13 @@ impl LoadedImage {
         self.0.image.holds_threads()
     }
 
-    /// Adds the pages that all of `samples` have to the image's files. Later restores fault them in
-    /// while the worker is still stopped.
+    /// Prepares the workers up to [`Self::store_working_set`] for [`Worker::sample_working_set`].
+    pub fn start_sampling(&self) -> Result<(), EngineError> {
+        self.0.replace_plan(self.0.image.create_sampling_plan()?);
+        Ok(())
+    }
+
+    /// Adds the pages that all of `samples` have to the image's files. Later workers find them mapped.
     pub fn store_working_set(&self, samples: &[WorkingSet]) -> Result<(), EngineError> {
         self.0.store_working_set(samples)
     }

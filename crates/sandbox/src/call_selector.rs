@@ -17,7 +17,7 @@ const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 const NUMBER_OFFSET: u32 = 0;
 const ARCHITECTURE_OFFSET: u32 = 4;
 pub(crate) const INSTRUCTION_POINTER_OFFSET: u32 = 8;
-pub(crate) const ARGUMENT_OFFSETS: [u32; 3] = [16, 24, 32];
+pub(crate) const ARGUMENT_OFFSETS: [u32; 4] = [16, 24, 32, 40];
 
 /// The first and last block of each range, in ascending order.
 #[derive(Default)]

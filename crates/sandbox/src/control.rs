@@ -18,10 +18,12 @@ use rustix::net::{
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::error::{Context, SandboxError, SystemError};
-use crate::layout::{CONTROL_FD, PROGRAM_ADDRESS};
+use crate::layout::{
+    CONTROL_FD, PROGRAM_ADDRESS, PROGRAM_CAPACITY, VARIABLES_ADDRESS, VARIABLES_CAPACITY,
+};
 use crate::program::{Program, Routine, StepKind};
 
-const TAG_FAILED: u64 = 1;
+pub(crate) const TAG_FAILED: u64 = 1;
 const TAG_FINISHED: u64 = 2;
 const TAG_STARTED: u64 = 3;
 const TAG_EXITED: u64 = 4;
@@ -32,11 +34,18 @@ pub(crate) const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 const MAX_SIGNAL: i32 = 64;
 
 // The first words of every program.
+pub(crate) const FIRST_ROUTINE_POINTER: u64 = PROGRAM_ADDRESS;
+const COMMAND_LOOP_POINTER: u64 = PROGRAM_ADDRESS + 8;
+const FINISH_ROUTINE_POINTER: u64 = PROGRAM_ADDRESS + 16;
+
+// The first variables of every program.
 /// The tag, the address of the failed step and its errno.
-pub(crate) const FAILURE_REPORT: u64 = PROGRAM_ADDRESS;
-const COMMAND_LOOP_POINTER: u64 = PROGRAM_ADDRESS + 24;
-/// The address of the routine to run. The first one only sends a report.
-pub(crate) const COMMAND: u64 = PROGRAM_ADDRESS + 32;
+pub(crate) const FAILURE_REPORT: u64 = VARIABLES_ADDRESS;
+/// The address of the routine to run.
+const COMMAND: u64 = FAILURE_REPORT + 24;
+const COMMAND_HEADER: u64 = COMMAND + 8;
+/// A command's ancillary data, or an exit report. It is cleared before each command.
+const MESSAGE_BUFFER: u64 = COMMAND_HEADER + size_of::<libc::msghdr>() as u64;
 
 /// The kernel's `SCM_MAX_FD`.
 const MAX_FDS_PER_MESSAGE: usize = 253;
@@ -73,33 +82,53 @@ pub enum Report {
 }
 
 /// Returns a program that runs commands until the host closes the socket, and its first bytes.
+///
+/// The first command only passes a read-only descriptor of a file that starts with those bytes. The
+/// launcher maps it over them, and so sees what the host appends.
 pub(crate) fn create_program() -> (Program, Vec<u8>) {
     let mut program = Program::default();
-    program.add_words(&[TAG_FAILED, 0, 0, 0, 0]);
+    program.add_words(&[0; 3]);
+    program.add_variable(32 + size_of::<libc::msghdr>() + ANCILLARY_SIZE);
+
+    let mut first_routine = Routine::default();
+    let protection = (libc::PROT_READ | libc::PROT_WRITE) as u64;
+    let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED) as u64;
+    let arguments = [VARIABLES_ADDRESS, VARIABLES_CAPACITY, protection, flags];
+    first_routine.add_call("map the variables", libc::SYS_mmap, &arguments);
+    first_routine.receive_command(&mut program);
+    let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
+    let arguments = [
+        PROGRAM_ADDRESS,
+        PROGRAM_CAPACITY,
+        libc::PROT_READ as u64,
+        flags,
+    ];
+    first_routine.add_call("map the program", libc::SYS_mmap, &arguments);
+    first_routine.report_finished();
+
     let mut command_loop = Routine::default();
     command_loop.receive_command(&mut program);
     command_loop.jump_through(COMMAND);
-    let loop_entry = program.add_routine(command_loop);
-    let mut first_routine = Routine::default();
-    first_routine.report_finished(&mut program);
-    let first_entry = program.add_routine(first_routine);
+
+    let mut finish_routine = Routine::default();
+    finish_routine.send_report_and_return(program.add_words(&[TAG_FINISHED]), 8);
+
+    let entries = [first_routine, command_loop, finish_routine]
+        .map(|routine| program.add_routine(routine).to_le_bytes());
     let (_, mut bytes) = program.take_pending_bytes();
-    bytes[24..40].copy_from_slice(
-        [loop_entry, first_entry]
-            .map(u64::to_le_bytes)
-            .as_flattened(),
-    );
+    bytes[..24].copy_from_slice(entries.as_flattened());
     (program, bytes)
 }
 
 impl Routine {
     fn receive_command(&mut self, program: &mut Program) {
-        let iovec = program.add_words(&[COMMAND, 8]);
-        let ancillary = program.add_bytes(&[0; ANCILLARY_SIZE]);
-        let header = program.add_words(&[0, 0, iovec, 1, ancillary, 0, 0]);
-        // Each call overwrites msg_controllen.
-        self.store_word(header + 40, ANCILLARY_SIZE as u64);
-        let arguments = [CONTROL_FD, header];
+        self.clear_bytes(MESSAGE_BUFFER, ANCILLARY_SIZE as u64);
+        // msg_iov, msg_iovlen, msg_control and msg_controllen.
+        self.store_double_word(COMMAND_HEADER + 16, program.add_words(&[COMMAND, 8]));
+        self.store_word(COMMAND_HEADER + 24, 1);
+        self.store_double_word(COMMAND_HEADER + 32, MESSAGE_BUFFER);
+        self.store_word(COMMAND_HEADER + 40, ANCILLARY_SIZE as u64);
+        let arguments = [CONTROL_FD, COMMAND_HEADER];
         self.push_step(
             StepKind::Receive,
             "receive a command",
@@ -126,8 +155,9 @@ impl Routine {
         self.jump_through(COMMAND_LOOP_POINTER);
     }
 
-    pub(crate) fn report_finished(&mut self, program: &mut Program) {
-        self.send_report_and_return(program.add_words(&[TAG_FINISHED]), 8);
+    /// The launcher leaves the routine before it reports, so the host may then erase the routine.
+    pub(crate) fn report_finished(&mut self) {
+        self.jump_through(FINISH_ROUTINE_POINTER);
     }
 
     pub(crate) fn report_started(&mut self, program: &mut Program, pidfds: &[u64]) {
@@ -143,20 +173,21 @@ impl Routine {
     }
 
     /// Waits for the command with `pid`, or else for an init process, and reports its exit.
+    ///
+    /// The first wait accesses no memory. An init process exits only after all tasks of its
+    /// namespace, so none is then left to write a variable.
     pub(crate) fn report_exit(&mut self, program: &mut Program, pid: Option<u64>) {
         let (tag, id_type) = match pid {
             Some(_) => (TAG_EXITED, libc::P_PID),
             None => (TAG_INIT_EXITED, libc::P_ALL),
         };
-        let report = program.add_words(&[tag]);
-        let siginfo = program.add_bytes(&[0; 128]);
-        let arguments = [
-            id_type.into(),
-            pid.unwrap_or(0),
-            siginfo,
-            libc::WEXITED as u64,
-        ];
+        let (id_type, id, report) = (id_type.into(), pid.unwrap_or(0), MESSAGE_BUFFER);
+        let arguments = [id_type, id, 0, (libc::WEXITED | libc::WNOWAIT) as u64];
         self.add_call("wait for the child", libc::SYS_waitid, &arguments);
+        self.clear_variables(program);
+        self.store_word(report, tag);
+        let arguments = [id_type, id, report + 8, libc::WEXITED as u64];
+        self.add_call("reap the child", libc::SYS_waitid, &arguments);
         self.send_report_and_return(report, 40);
     }
 }

@@ -31,6 +31,8 @@ pub struct ChildRoutine {
 /// The part of a worker's launch that runs in its init process.
 #[derive(Default)]
 pub struct InitRoutine {
+    /// The worker runs in the launcher's address space, which needs [`Slot::protect_launcher`].
+    pub shares_launcher_memory: bool,
     pub steps_before_worker: Routine,
     /// The flags and addresses of the worker's first thread.
     pub clone_arguments: CloneArguments,
@@ -130,7 +132,11 @@ impl ChildRoutine {
             &any_child,
             pid_address,
         );
-        add_launch_routine(program, steps, self.passed_count, libc::CLONE_NEWPID, None)
+        let flags = match init.shares_launcher_memory {
+            true => libc::CLONE_NEWPID | libc::CLONE_VM,
+            false => libc::CLONE_NEWPID,
+        };
+        add_launch_routine(program, steps, self.passed_count, flags, None)
     }
 }
 

@@ -17,10 +17,12 @@ use rustix::process::{
 };
 use rustix::thread::futex;
 
-use crate::control::{COMMAND, FAILURE_REPORT, SETUP_TIMEOUT, SIGNAL_EXIT_CODE_BASE};
+use crate::control::{
+    FAILURE_REPORT, FIRST_ROUTINE_POINTER, SETUP_TIMEOUT, SIGNAL_EXIT_CODE_BASE, TAG_FAILED,
+};
 use crate::discard_trap::HANDLER_CODE;
 use crate::error::{Context, SystemError};
-use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS, PROGRAM_CAPACITY};
+use crate::layout::{CODE_ADDRESS, CONTROL_FD, PAGE_SIZE, PROGRAM_ADDRESS};
 use crate::program::{STEP_SIZE, StepKind};
 
 const INTERPRETER_SIZE: usize = 384;
@@ -34,7 +36,7 @@ std::arch::global_asm!(
     ".globl clonesafe_interpreter",
     ".hidden clonesafe_interpreter",
     "clonesafe_interpreter:",
-    "   movabs rbx, {command}",
+    "   movabs rbx, {first_routine}",
     "2: mov rbx, [rbx]",
     "3: mov r12d, [rbx]",
     "   mov eax, [rbx + 4]",
@@ -48,7 +50,12 @@ std::arch::global_asm!(
     "   cmp r12d, {jump}",
     "   cmove rbx, rsp",
     "   je 2b",
-    "   cmp r12d, {store}",
+    "   cmp r12d, {clear}",
+    "   jne 25f",
+    "   mov rcx, rsi",
+    "   rep stosb",
+    "   jmp 6f",
+    "25: cmp r12d, {store}",
     "   je 22f",
     "   cmp r12d, {copy}",
     "   jne 23f",
@@ -73,7 +80,13 @@ std::arch::global_asm!(
     "   je 3b",
     "   cmp rax, -4095",
     "   jae 7f",
-    "   cmp r12d, {reap}",
+    "   cmp r12d, {exact}",
+    "   jne 26f",
+    "   cmp rax, rsp",
+    "   je 6f",
+    "   mov rax, -{eio}",
+    "   jmp 7f",
+    "26: cmp r12d, {reap}",
     "   je 24f",
     "   test rax, rax",
     "   jnz 6f",
@@ -85,6 +98,7 @@ std::arch::global_asm!(
     "6: add rbx, {step_size}",
     "   jmp 3b",
     "7: movabs rsi, {failure_report}",
+    "   mov qword ptr [rsi], {failure_tag}",
     "   mov [rsi + 8], rbx",
     "   neg rax",
     "   mov [rsi + 16], rax",
@@ -105,7 +119,8 @@ std::arch::global_asm!(
     "   jmp 9b",
     ".org clonesafe_interpreter + {size}, 0xcc",
     ".popsection",
-    command = const COMMAND,
+    first_routine = const FIRST_ROUTINE_POINTER,
+    failure_tag = const TAG_FAILED,
     failure_report = const FAILURE_REPORT,
     try_call = const StepKind::Try as u32,
     jump = const StepKind::Jump as u32,
@@ -116,6 +131,9 @@ std::arch::global_asm!(
     copy = const StepKind::Copy as u32,
     invoke = const StepKind::Invoke as u32,
     reap = const StepKind::Reap as u32,
+    clear = const StepKind::Clear as u32,
+    exact = const StepKind::Exact as u32,
+    eio = const libc::EIO,
     signal_base = const SIGNAL_EXIT_CODE_BASE,
     eintr = const libc::EINTR,
     step_size = const STEP_SIZE,
@@ -136,7 +154,7 @@ unsafe extern "C" {
 fn build_executable(program: &[u8]) -> Vec<u8> {
     const HEADERS_SIZE: u64 = 64 + 3 * 56;
     let segment_type = |kind: u32, flags: u32| u64::from(kind) | (u64::from(flags) << 32);
-    let read_write = libc::PF_R | libc::PF_W;
+    let program_size = program.len() as u64;
     #[rustfmt::skip]
     let headers = [
         u64::from_le_bytes(*b"\x7fELF\x02\x01\x01\x00"), 0,
@@ -147,9 +165,9 @@ fn build_executable(program: &[u8]) -> Vec<u8> {
         // Each segment: type and flags, offset, two addresses, file size, memory size, alignment.
         segment_type(libc::PT_LOAD, libc::PF_R | libc::PF_X),
         0, CODE_ADDRESS, 0, PAGE_SIZE, PAGE_SIZE, PAGE_SIZE,
-        segment_type(libc::PT_LOAD, read_write),
-        PAGE_SIZE, PROGRAM_ADDRESS, 0, program.len() as u64, PROGRAM_CAPACITY, PAGE_SIZE,
-        segment_type(libc::PT_GNU_STACK, read_write),
+        segment_type(libc::PT_LOAD, libc::PF_R),
+        PAGE_SIZE, PROGRAM_ADDRESS, 0, program_size, program_size, PAGE_SIZE,
+        segment_type(libc::PT_GNU_STACK, libc::PF_R | libc::PF_W),
         0, 0, 0, 0, 0, 0,
     ];
     let mut file: Vec<u8> = headers.iter().flat_map(|word| word.to_le_bytes()).collect();

@@ -13,7 +13,10 @@ pub(crate) const CODE_ADDRESS: u64 = RESERVED_ADDRESSES.start;
 pub(crate) const GENERATION_PAGE_ADDRESS: u64 = CODE_ADDRESS + PAGE_SIZE;
 /// Where the running kernel's vDSO and its data pages are moved.
 pub const VDSO_AREA_ADDRESS: u64 = CODE_ADDRESS + 2 * PAGE_SIZE;
-pub(crate) const PROGRAM_ADDRESS: u64 = CODE_ADDRESS + 128 * PAGE_SIZE;
+/// The only memory in the range that a guest can write.
+pub(crate) const VARIABLES_ADDRESS: u64 = CODE_ADDRESS + 64 * PAGE_SIZE;
+pub(crate) const VARIABLES_CAPACITY: u64 = PROGRAM_ADDRESS - VARIABLES_ADDRESS;
+pub(crate) const PROGRAM_ADDRESS: u64 = CODE_ADDRESS + 192 * PAGE_SIZE;
 pub(crate) const PROGRAM_CAPACITY: u64 = RESERVED_ADDRESSES.end - PROGRAM_ADDRESS;
 
 /// A guest's `RLIMIT_NOFILE`. The launcher keeps its own descriptors above it.

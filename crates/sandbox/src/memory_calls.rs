@@ -1,4 +1,5 @@
-//! The interception of `mremap`, `MADV_DONTNEED` and `MADV_FREE` on given addresses.
+//! The interception of `mremap`, `MADV_DONTNEED` and `MADV_FREE` on given addresses, and of the
+//! advice that would outlive a worker in a retained address space.
 //!
 //! The seccomp filter compares a call's range, so calls on other memory never reach the host.
 
@@ -16,6 +17,8 @@ use crate::call_selector::{
 };
 use crate::discard_trap::HANDLER_RETURN_ADDRESS;
 use crate::error::{Context, SystemError};
+use crate::layout::RESERVED_ADDRESSES;
+use crate::program::Routine;
 
 /// Bounds the filter's length. Discards from further addresses are trapped.
 const MAX_RETRY_ADDRESS_COUNT: usize = 128;
@@ -27,6 +30,30 @@ const DISCARD_ADVICE: [u32; 3] = [
     MADV_DONTNEED_LOCKED as u32,
     MADV_FREE as u32,
 ];
+
+/// These set flags of a mapping that change no call's result.
+const HINT_ADVICE: [u32; 7] = [
+    MADV_NORMAL as u32,
+    MADV_RANDOM as u32,
+    MADV_SEQUENTIAL as u32,
+    MADV_HUGEPAGE as u32,
+    MADV_NOHUGEPAGE as u32,
+    MADV_DONTDUMP as u32,
+    MADV_DODUMP as u32,
+];
+const FORK_ADVICE: [u32; 2] = [MADV_DONTFORK as u32, MADV_WIPEONFORK as u32];
+/// An arbitrary fourth argument, which `madvise` ignores. A guest that passes it only gets the
+/// image's bytes instead of zeros.
+const DIRECT_DISCARD_MARKER: u64 = 0xd15c_a4d0_7e5e_7c5a;
+
+impl Routine {
+    /// Removes the private pages of `range` in a retained address space, without the emulation.
+    pub fn discard_private_pages(&mut self, range: &Range<u64>) {
+        let (length, advice) = (range.end - range.start, MADV_DONTNEED as u64);
+        let arguments = [range.start, length, advice, DIRECT_DISCARD_MARKER];
+        self.add_call("discard written pages", SYS_madvise, &arguments);
+    }
+}
 
 /// Returns the flags of `seccomp` that create a listener.
 pub(crate) fn detect_listener_flags() -> Result<c_ulong, SystemError> {
@@ -49,6 +76,7 @@ pub(crate) fn detect_listener_flags() -> Result<c_ulong, SystemError> {
 pub struct MemoryCallFilter {
     emulated_ranges: BlockRanges,
     retry_addresses: Vec<u64>,
+    retained_ranges: BlockRanges,
 }
 
 impl MemoryCallFilter {
@@ -59,11 +87,19 @@ impl MemoryCallFilter {
         Self {
             emulated_ranges: BlockRanges::cover_ranges(ranges),
             retry_addresses,
+            retained_ranges: BlockRanges::default(),
         }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.emulated_ranges.is_empty()
+    /// Ignores hints on and near `ranges`, whose mappings serve the slot's later workers too.
+    pub fn set_retained_ranges(&mut self, mut ranges: Vec<Range<u64>>) {
+        ranges.push(RESERVED_ADDRESSES);
+        ranges.sort_by_key(|range| range.start);
+        self.retained_ranges = BlockRanges::cover_ranges(&ranges);
+    }
+
+    pub(crate) fn has_emulated_calls(&self) -> bool {
+        !self.emulated_ranges.is_empty()
     }
 
     /// Returns whether an `mremap` of a range of user addresses is selected.
@@ -74,14 +110,36 @@ impl MemoryCallFilter {
     /// Returns instructions that continue after their end unless the call is selected. The host may
     /// let the kernel execute a selected call, so the allowlist must contain each.
     pub(crate) fn compile_instructions(&self) -> Vec<sock_filter> {
-        if self.is_empty() {
+        let mut instructions = self.compile_retention_filter();
+        if self.has_emulated_calls() {
+            let remaps = CallSelector::new(SYS_mremap).require_overlap(&self.emulated_ranges);
+            instructions.extend(remaps.compile_instructions(SECCOMP_RET_USER_NOTIF));
+            instructions.extend(self.compile_discard_filter());
+            instructions.extend(compile_sigsys_filter());
+        }
+        instructions
+    }
+
+    /// None of these calls waits for the host, so no signal can interrupt them.
+    fn compile_retention_filter(&self) -> Vec<sock_filter> {
+        if self.retained_ranges.is_empty() {
             return Vec::new();
         }
-        let remaps = CallSelector::new(SYS_mremap).require_overlap(&self.emulated_ranges);
+        let select_advice = |advice: &[u32]| {
+            CallSelector::new(SYS_madvise).require_value(ARGUMENT_OFFSETS[2], advice)
+        };
+        let ignore_advice = |advice: &[u32], ranges: &BlockRanges| {
+            (select_advice(advice).require_overlap(ranges)).compile_instructions(SECCOMP_RET_ERRNO)
+        };
         [
-            remaps.compile_instructions(SECCOMP_RET_USER_NOTIF),
-            self.compile_discard_filter(),
-            compile_sigsys_filter(),
+            select_advice(&[MADV_DONTNEED as u32])
+                .require_address(ARGUMENT_OFFSETS[3], DIRECT_DISCARD_MARKER)
+                .compile_instructions(SECCOMP_RET_ALLOW),
+            ignore_advice(&HINT_ADVICE, &self.retained_ranges),
+            ignore_advice(
+                &FORK_ADVICE,
+                &BlockRanges::cover_ranges(&[RESERVED_ADDRESSES]),
+            ),
         ]
         .concat()
     }

@@ -15,7 +15,7 @@ pub fn read_proc_field<'a>(text: &'a str, prefix: &str) -> Option<&'a str> {
 }
 
 /// Returns 0 if `text` has no line that starts with `prefix`.
-pub(crate) fn read_proc_number(text: &str, prefix: &str) -> u64 {
+pub fn read_proc_number(text: &str, prefix: &str) -> u64 {
     let value = read_proc_field(text, prefix).unwrap_or_default();
     value.trim_end_matches(" kB").parse().unwrap_or(0)
 }

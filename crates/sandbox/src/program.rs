@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use libc::c_long;
 use rustix::process::{Resource, getrlimit};
 
-use crate::layout::PROGRAM_ADDRESS;
+use crate::layout::{PAGE_SIZE, PROGRAM_ADDRESS, VARIABLES_ADDRESS};
 
 pub(crate) const STEP_SIZE: usize = 64;
 
@@ -34,8 +34,13 @@ pub(crate) enum StepKind {
     /// Repeats `wait4` until it returns the PID that is stored at the operand, then ends the process
     /// with that child's exit code, or with 128 plus its signal.
     Reap,
+    /// Zeroes the bytes at the first argument. The second is their count.
+    Clear,
+    /// As `Call`. A result other than the operand is reported as `EIO`.
+    Exact,
 }
 
+#[derive(Clone)]
 struct Step {
     kind: StepKind,
     number: c_long,
@@ -57,7 +62,7 @@ pub struct CloneArguments {
 }
 
 /// Steps that run in order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Routine {
     steps: Vec<Step>,
 }
@@ -71,6 +76,18 @@ impl Routine {
         arguments: &[u64],
     ) {
         self.push_step(StepKind::Call, operation, number, arguments, 0);
+    }
+
+    /// Adds a system call that fails unless it returns `expected_result`.
+    pub fn add_exact_call(
+        &mut self,
+        operation: &'static str,
+        number: c_long,
+        arguments: &[u64],
+        expected_result: u64,
+    ) {
+        let kind = StepKind::Exact;
+        self.push_step(kind, operation, number, arguments, expected_result);
     }
 
     /// Adds a system call whose failure does not matter.
@@ -216,6 +233,22 @@ impl Routine {
         self.push_step(StepKind::Store, "store", 0, &[address, value], 0);
     }
 
+    /// Stores all 64 bits of `value`.
+    pub fn store_double_word(&mut self, address: u64, value: u64) {
+        self.store_word(address, value);
+        self.store_word(address + 4, value >> 32);
+    }
+
+    /// Zeroes the pages of all variables. No variable can be added afterwards.
+    pub(crate) fn clear_variables(&mut self, program: &mut Program) {
+        program.are_variables_final = true;
+        self.clear_bytes(VARIABLES_ADDRESS, program.get_variables_length());
+    }
+
+    pub(crate) fn clear_bytes(&mut self, address: u64, length: u64) {
+        self.push_step(StepKind::Clear, "clear", 0, &[address, length], 0);
+    }
+
     pub(crate) fn jump_through(&mut self, pointer_address: u64) {
         self.push_step(StepKind::Jump, "jump", 0, &[], pointer_address);
     }
@@ -241,12 +274,15 @@ impl Routine {
 }
 
 /// The contents of a launcher's memory. Each `add_` method returns the address of what it added.
+/// The launcher maps it read-only, apart from the variables.
 #[derive(Default)]
 pub struct Program {
     /// The bytes at `PROGRAM_ADDRESS + flushed_length` that the launcher has not received yet.
     pending_bytes: Vec<u8>,
     flushed_length: usize,
     operations: BTreeMap<u64, Cow<'static, str>>,
+    variables_length: u64,
+    are_variables_final: bool,
 }
 
 impl Program {
@@ -261,18 +297,27 @@ impl Program {
         self.add_aligned_bytes(bytes, 8)
     }
 
-    /// Adds `length` zero bytes that steps may write.
+    /// Adds `length` writable bytes, which are zero at each launch. A guest can write them, so a task
+    /// with capabilities may read them only while no guest instruction can run.
     pub fn add_variable(&mut self, length: usize) -> u64 {
-        self.add_bytes(&vec![0; length])
+        assert!(
+            !self.are_variables_final,
+            "no step would clear the variable"
+        );
+        let address = VARIABLES_ADDRESS + self.variables_length;
+        self.variables_length += length.next_multiple_of(4) as u64;
+        address
+    }
+
+    /// Returns a multiple of the page size.
+    pub(crate) fn get_variables_length(&self) -> u64 {
+        self.variables_length.next_multiple_of(PAGE_SIZE)
     }
 
     pub fn add_words(&mut self, words: &[u64]) -> u64 {
-        self.add_bytes(
-            &words
-                .iter()
-                .flat_map(|word| word.to_le_bytes())
-                .collect::<Vec<_>>(),
-        )
+        let address = self.add_bytes(&[]);
+        (self.pending_bytes).extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        address
     }
 
     /// Adds `text` with a terminating NUL.
@@ -296,6 +341,16 @@ impl Program {
         let offset = self.flushed_length;
         self.flushed_length += self.pending_bytes.len();
         (offset, std::mem::take(&mut self.pending_bytes))
+    }
+
+    pub(crate) fn get_flushed_length(&self) -> usize {
+        self.flushed_length
+    }
+
+    /// Removes all but the first `length` bytes. No byte may be pending.
+    pub(crate) fn truncate_bytes(&mut self, length: usize) {
+        self.flushed_length = length;
+        (self.operations).split_off(&(PROGRAM_ADDRESS + length as u64));
     }
 
     pub(crate) fn get_operation(&self, step_address: u64) -> &str {

@@ -3,6 +3,9 @@
 //!
 //! System V IPC, message queues, keyrings and `memfd_create` are denied because their objects
 //! outlive a process or escape its memory limit.
+//!
+//! A slot's address space outlives its workers. Before you allow a call or an advice that leaves state
+//! in it, make the checkpoint crate's reset undo that state.
 
 use std::collections::BTreeMap;
 
@@ -36,7 +39,7 @@ const ALLOWED_CALLS: &[c_long] = &[
     SYS_epoll_ctl, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_futex, SYS_nanosleep,
     SYS_clock_nanosleep, SYS_pause, SYS_restart_syscall, SYS_sched_yield,
     // Memory. A slot's `MemoryCallFilter` precedes this filter.
-    SYS_brk, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_msync, SYS_mlock, SYS_munlock,
+    SYS_brk, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_msync, SYS_mlock, SYS_munlock, SYS_munlockall,
     // Sockets. The namespace has only loopback.
     SYS_socketpair, SYS_bind, SYS_listen, SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown,
     SYS_sendto, SYS_recvfrom, SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg, SYS_getsockname,

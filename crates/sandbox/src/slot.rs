@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::RecvFlags;
 use rustix::process::{Resource, getpriority_process};
 
@@ -19,7 +20,7 @@ use crate::host::{Host, write_setting};
 use crate::launch::LaunchEntry;
 use crate::launcher::Launcher;
 use crate::layout::{
-    FIRST_STAGED_FD, GUEST_ID, GUEST_STACK_BYTES, LAST_PID_FD, PROGRAM_ADDRESS, PROGRAM_CAPACITY,
+    FIRST_STAGED_FD, GUEST_ID, GUEST_STACK_BYTES, LAST_PID_FD, PROGRAM_CAPACITY, VARIABLES_CAPACITY,
 };
 use crate::memory_calls::{MemoryCallFilter, MemoryCallListener};
 use crate::network::{ExtraAddress, NetworkNamespace, SlotNetwork};
@@ -73,8 +74,10 @@ pub struct Slot {
     monitor: Arc<UsageMonitor>,
     host: Arc<Host>,
     control: ControlSocket,
-    /// The launcher's memory, until the slot is sealed.
-    memory: Option<File>,
+    /// The file that the launcher maps read-only.
+    program_file: File,
+    /// The program's length when the slot was sealed.
+    sealed_length: Option<usize>,
     program: Program,
     filesystem: SlotFilesystem,
     network: NetworkNamespace,
@@ -99,6 +102,9 @@ impl Slot {
         let user = host.guest_users.reserve_user()?;
         let (program, initial_bytes) = create_program();
         let (control, launcher_end) = ControlSocket::create_pair()?;
+        let (program_file, read_only_file) =
+            create_program_file(&initial_bytes).context("create the launcher's program")?;
+        control.send_command(0, &[read_only_file.as_fd()])?;
         let network = NetworkNamespace::create(config.extra_addresses)?;
         let (filesystem, page, launcher) = host.run_outside_mount_namespace(|| {
             let (namespace, page) = SlotFilesystem::enter_new_namespace(host, config)?;
@@ -112,7 +118,8 @@ impl Slot {
             monitor: Arc::new(UsageMonitor::new(launcher, cgroup, limits, user)),
             host: host.clone(),
             control,
-            memory: None,
+            program_file,
+            sealed_length: None,
             program,
             filesystem,
             network,
@@ -121,8 +128,6 @@ impl Slot {
         // `clone` returns as soon as exec has released the host's memory, which is before the
         // launcher has its own. Its first report says that exec is complete.
         slot.wait_until_finished()?;
-        let memory = File::options().write(true).open(slot.get_proc_path("mem"));
-        slot.memory = Some(memory.context("open the launcher's memory")?);
         slot.create_user_namespace(config.clock_offsets)?;
         slot.confine_launcher(&limits)?;
         Ok(slot)
@@ -244,29 +249,41 @@ impl Slot {
         &mut self.program
     }
 
-    /// Runs `routine` in the launcher of a slot that is not sealed, with `fds` open at 0, 1 and so on.
+    /// Runs `routine` in the launcher of an empty slot, with `fds` open at 0, 1 and so on.
     pub fn run_routine(
+        &mut self,
+        routine: Routine,
+        fds: &[BorrowedFd],
+    ) -> Result<(), SandboxError> {
+        self.start_routine(routine, fds)?;
+        self.wait_until_finished()
+    }
+
+    /// As [`Self::run_routine`], without waiting. [`Report::Finished`] follows.
+    pub fn start_routine(
         &mut self,
         mut routine: Routine,
         fds: &[BorrowedFd],
     ) -> Result<(), SandboxError> {
-        routine.report_finished(&mut self.program);
+        routine.report_finished();
         let entry = self.program.add_routine(routine);
         let (offset, bytes) = self.program.take_pending_bytes();
-        if (offset + bytes.len()) as u64 > PROGRAM_CAPACITY {
+        if (offset + bytes.len()) as u64 > PROGRAM_CAPACITY
+            || self.program.get_variables_length() >= VARIABLES_CAPACITY
+        {
             return Err(SandboxError::ProgramTooLarge {
                 byte_count: offset + bytes.len(),
             });
         }
-        let memory = self
-            .memory
-            .as_ref()
-            .expect("run_routine is not called on a sealed slot");
-        memory
-            .write_all_at(&bytes, PROGRAM_ADDRESS + offset as u64)
-            .context("write the program")?;
-        self.control.send_command(entry, fds)?;
-        self.wait_until_finished()
+        (self.program_file.write_all_at(&bytes, offset as u64)).context("write the program")?;
+        Ok(self.control.send_command(entry, fds)?)
+    }
+
+    /// Erases the routines that have run since the slot was sealed, because a guest could read them.
+    pub fn erase_routines(&mut self) -> Result<(), SystemError> {
+        let length = self.sealed_length.expect("the slot is sealed");
+        self.program.truncate_bytes(length);
+        (self.program_file.set_len(length as u64)).context("truncate the program")
     }
 
     fn wait_until_finished(&self) -> Result<(), SandboxError> {
@@ -280,7 +297,7 @@ impl Slot {
         }
     }
 
-    /// Installs the seccomp filter and ends all changes to the program.
+    /// Installs the seccomp filter. Later routines are temporary.
     pub fn seal_program(
         &mut self,
         memory_filter: &MemoryCallFilter,
@@ -291,7 +308,7 @@ impl Slot {
         let instructions = self.program.add_words(&filter);
         let header = self.program.add_words(&[filter.len() as u64, instructions]);
         let (mut routine, mut listener, mut flags) = (Routine::default(), None, 0);
-        if !memory_filter.is_empty() {
+        if memory_filter.has_emulated_calls() {
             routine.install_discard_handler(&mut self.program);
             flags = self.host.listener_flags;
         }
@@ -304,7 +321,7 @@ impl Slot {
             routine.close_range(FIRST_STAGED_FD, FIRST_STAGED_FD);
         }
         self.run_routine(routine, &[])?;
-        self.memory = None;
+        self.sealed_length = Some(self.program.get_flushed_length());
         Ok(listener.map(MemoryCallListener::new))
     }
 
@@ -323,7 +340,10 @@ impl Slot {
 
     /// Starts a child. [`Report::Started`] and [`Report::Exited`] follow.
     pub fn launch_child(&self, entry: LaunchEntry, fds: &[BorrowedFd]) -> Result<(), SystemError> {
-        assert!(self.memory.is_none(), "a guest runs only in a sealed slot");
+        assert!(
+            self.sealed_length.is_some(),
+            "a guest runs only in a sealed slot"
+        );
         self.control.send_command(entry.0, fds)
     }
 
@@ -364,9 +384,17 @@ impl Slot {
         self.filesystem.list_writable_paths()
     }
 
-    fn get_proc_path(&self, name: &str) -> PathBuf {
+    pub fn get_proc_path(&self, name: &str) -> PathBuf {
         format!("/proc/{}/{name}", self.get_launcher_pid()).into()
     }
+}
+
+/// Returns a file with `bytes`, and a read-only descriptor, whose shared mappings cannot be written.
+fn create_program_file(bytes: &[u8]) -> io::Result<(File, File)> {
+    let file = File::from(memfd_create("program", MemfdFlags::CLOEXEC)?);
+    file.write_all_at(bytes, 0)?;
+    let read_only_file = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    Ok((file, read_only_file))
 }
 
 /// Returns a line for `timens_offsets`. The file's offsets are relative to the initial time

@@ -1,8 +1,9 @@
 //! The pages that nearly every worker touches on its way to a first response.
 //!
-//! A restore faults them in while the host still waits for the worker's generation. Written pages
-//! come first, while the worker has one thread and a copy needs no TLB shootdown. The init process
-//! maps the other pages, beside the guest. It shares a densely read region with the first thread.
+//! A slot that retains its address space faults them in once. Otherwise each restore does, while the
+//! host still waits for the worker's generation. Written pages come first, while the worker has one
+//! thread and a copy needs no TLB shootdown. The init process maps the other pages, beside the guest.
+//! It shares a densely read region with the first thread.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,12 +16,15 @@ use clonesafe_sandbox::{Context, Routine};
 use serde::{Deserialize, Serialize};
 
 use crate::error::CheckpointError;
-use crate::format::{Backing, MIN_HUGE_EXTENT_LENGTH, Mapping};
-use crate::pagemap::{PageState, find_pages, merge_nearby_ranges};
+use crate::format::{Backing, Extent, MIN_HUGE_EXTENT_LENGTH, Mapping};
+use crate::pagemap::{PageState, find_pages, merge_nearby_ranges, sum_lengths};
 
 const FILE_NAME: &str = "working-set.json";
-/// Beyond this, faulting pages in ahead would delay the hooks by milliseconds.
-const MAX_PAGE_COUNT: usize = 4096;
+/// Each ready slot holds a copy of the written pages.
+const MAX_WRITTEN_PAGE_COUNT: usize = 8192;
+const MAX_READ_PAGE_COUNT: usize = 32_768;
+/// Beyond this, faulting pages in during a restore would delay the hooks by milliseconds.
+const MAX_RESTORE_READ_FAULT_COUNT: usize = 384;
 /// One read fault maps all pages of an aligned block of this size.
 const FAULT_AROUND_BYTES: u64 = 64 << 10;
 /// A guest's `mmap` waits for at most one such block.
@@ -48,13 +52,9 @@ impl WorkingSet {
             if matches!(mapping.backing, Backing::TmpFile { .. }) || mapping.protection == 0 {
                 continue;
             }
-            let extents = mapping.extents.iter();
-            let ranges: Vec<_> = if mapping.length > MAX_SAMPLED_MAPPING_LENGTH {
-                extents
-                    .map(|extent| extent.position..extent.position + extent.length)
-                    .collect()
-            } else {
-                std::iter::once(mapping.address..mapping.address + mapping.length).collect()
+            let ranges = match mapping.length > MAX_SAMPLED_MAPPING_LENGTH {
+                true => mapping.extents.iter().map(Extent::get_range).collect(),
+                false => vec![mapping.get_range()],
             };
             for range in ranges {
                 let written = find_pages(&pagemap, range.clone(), PageState::is_exclusive_copy)?;
@@ -63,7 +63,7 @@ impl WorkingSet {
                 let length = range.end - range.start;
                 if length < MIN_HUGE_EXTENT_LENGTH {
                     sample.read_ranges.extend(read);
-                } else if 2 * read.iter().map(|run| run.end - run.start).sum::<u64>() > length {
+                } else if 2 * sum_lengths(&read) > length {
                     sample.dense_ranges.push(range);
                 }
             }
@@ -73,7 +73,7 @@ impl WorkingSet {
 
     /// Returns the pages that all of `samples` have.
     pub(super) fn intersect_samples(samples: &[Self]) -> Self {
-        let intersect = |get_ranges: fn(&Self) -> &[Range<u64>]| {
+        let intersect = |get_ranges: fn(&Self) -> &[Range<u64>], max_page_count| {
             let mut counts = BTreeMap::<u64, usize>::new();
             for range in samples.iter().flat_map(get_ranges) {
                 for page_index in range.start / PAGE_SIZE..range.end / PAGE_SIZE {
@@ -84,7 +84,7 @@ impl WorkingSet {
                 .into_iter()
                 .filter(|(_, count)| *count == samples.len());
             let pages = common
-                .take(MAX_PAGE_COUNT)
+                .take(max_page_count)
                 .map(|(address, _)| address..address + PAGE_SIZE);
             merge_nearby_ranges(pages.collect(), 0)
         };
@@ -102,18 +102,30 @@ impl WorkingSet {
                 .filter(is_always_dense)
                 .cloned()
                 .collect(),
-            written_ranges: intersect(|sample| &sample.written_ranges),
-            read_ranges: intersect(|sample| &sample.read_ranges),
+            written_ranges: intersect(|sample| &sample.written_ranges, MAX_WRITTEN_PAGE_COUNT),
+            read_ranges: intersect(|sample| &sample.read_ranges, MAX_READ_PAGE_COUNT),
         }
     }
 
-    /// An image that was built without probes has no working set.
-    pub(super) fn read_from(directory: &Path) -> Result<Option<Self>, CheckpointError> {
+    /// An image that was built without probes has an empty working set.
+    pub(super) fn read_from(directory: &Path) -> Result<Self, CheckpointError> {
         match fs::read(directory.join(FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => serde_json::from_slice(&result.context("read the working set")?)
-                .map_err(|_| CheckpointError::Corrupt("the working set is invalid")),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => (serde_json::from_slice(&result.context("read the working set")?).ok())
+                .filter(Self::has_valid_written_ranges)
+                .ok_or(CheckpointError::Corrupt("the working set is invalid")),
         }
+    }
+
+    fn has_valid_written_ranges(&self) -> bool {
+        let mut bounds = (self.written_ranges.iter()).flat_map(|range| [range.start, range.end]);
+        bounds.clone().is_sorted()
+            && bounds.all(|address| address.is_multiple_of(PAGE_SIZE))
+            && sum_lengths(&self.written_ranges) <= MAX_WRITTEN_PAGE_COUNT as u64 * PAGE_SIZE
+    }
+
+    pub(super) fn get_written_ranges(&self) -> &[Range<u64>] {
+        &self.written_ranges
     }
 
     pub(super) fn write_to(&self, directory: &Path) -> Result<(), CheckpointError> {
@@ -127,7 +139,8 @@ impl WorkingSet {
         }
     }
 
-    pub(super) fn build_read_faults(&self) -> ReadFaults {
+    /// Returns the number of faults that it has added.
+    pub(super) fn add_read_faults(&self, routine: &mut Routine, max_fault_count: usize) -> usize {
         let mut addresses = Vec::new();
         for range in &self.read_ranges {
             let mut address = range.start;
@@ -136,14 +149,21 @@ impl WorkingSet {
                 address = (address + 1).next_multiple_of(FAULT_AROUND_BYTES);
             }
         }
-        let mut faults = ReadFaults::default();
-        if addresses.len() >= MIN_PARALLEL_FAULT_COUNT || !self.dense_ranges.is_empty() {
+        addresses.truncate(max_fault_count);
+        for &address in &addresses {
+            let page = address..address + PAGE_SIZE;
+            add_populate_step(routine, page, libc::MADV_POPULATE_READ);
+        }
+        addresses.len()
+    }
+
+    pub(super) fn build_read_faults(&self) -> ReadFaults {
+        let (mut faults, mut steps) = (ReadFaults::default(), Routine::default());
+        let fault_count = self.add_read_faults(&mut steps, MAX_RESTORE_READ_FAULT_COUNT);
+        if fault_count >= MIN_PARALLEL_FAULT_COUNT || !self.dense_ranges.is_empty() {
             faults.init_steps.move_to_spare_cpu();
         }
-        for address in addresses {
-            let page = address..address + PAGE_SIZE;
-            add_populate_step(&mut faults.init_steps, page, libc::MADV_POPULATE_READ);
-        }
+        faults.init_steps.append_steps(steps);
         for range in &self.dense_ranges {
             let starts = (range.start..range.end).step_by(DENSE_BLOCK_BYTES);
             let blocks: Vec<_> = starts
@@ -176,7 +196,7 @@ pub(super) struct ReadFaults {
 }
 
 /// A sampled worker may have replaced or unprotected a mapping, so the call may fail.
-fn add_populate_step(routine: &mut Routine, range: Range<u64>, advice: i32) {
+pub(super) fn add_populate_step(routine: &mut Routine, range: Range<u64>, advice: i32) {
     let arguments = [
         range.start,
         range.end - range.start,

@@ -102,6 +102,7 @@ impl Build {
     /// Records in the image which pages a worker touches up to its first response.
     pub(super) async fn record_working_set(&self, image: &Arc<Version>) -> Result<(), BuildError> {
         let slot = self.pool.reserve_slot();
+        image.image.start_sampling()?;
         let mut samples = Vec::new();
         for payload in self.settings.probes.iter().cycle().take(SAMPLE_COUNT) {
             let mut worker = self.resume_clone(image, slot.index).await?;

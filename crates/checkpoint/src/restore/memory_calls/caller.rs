@@ -5,7 +5,9 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 
+use clonesafe_sandbox::layout::RESERVED_ADDRESSES;
 use clonesafe_sandbox::{Context, MemoryCall, MemoryCallListener, SystemError};
 use libc::c_long;
 use rustix::io::Errno;
@@ -104,12 +106,12 @@ impl Caller {
         }
     }
 
-    pub(super) fn open_memory(&self) -> io::Result<File> {
+    pub(super) fn open_memory(&self) -> io::Result<GuestMemory> {
         let path = format!("/proc/{}/mem", self.thread.tid);
         let file = File::options().read(true).write(true).open(path)?;
         // Another thread's exec can release the ID for reuse. This fails unless it is still the tracee's.
         read_registers(self.thread.tid).map_err(|error| error.cause)?;
-        Ok(file)
+        Ok(GuestMemory(file))
     }
 
     pub(super) fn open_pagemap(&self) -> io::Result<File> {
@@ -133,5 +135,39 @@ impl Caller {
         write_registers(self.thread.tid, registers)?;
         self.thread.set_signal_mask(self.signal_mask)?;
         control_thread(libc::PTRACE_DETACH, self.thread.tid, 0)
+    }
+}
+
+/// `/proc/PID/mem`, which ignores protections and seals.
+pub(super) struct GuestMemory(File);
+
+impl GuestMemory {
+    pub(super) fn read_bytes(&self, bytes: &mut [u8], address: u64) -> io::Result<()> {
+        self.0.read_exact_at(bytes, address)
+    }
+
+    /// Refuses the launcher's memory, because the guest chooses `address`.
+    pub(super) fn write_bytes(&self, bytes: &[u8], address: u64) -> io::Result<()> {
+        let end = address.saturating_add(bytes.len() as u64);
+        if address < RESERVED_ADDRESSES.end && RESERVED_ADDRESSES.start < end {
+            return Err(Errno::FAULT.into());
+        }
+        self.0.write_all_at(bytes, address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    #[test]
+    fn no_write_overlaps_the_reserved_addresses() {
+        let memory = GuestMemory(memfd_create("memory", MemfdFlags::CLOEXEC).unwrap().into());
+        let std::ops::Range { start, end } = RESERVED_ADDRESSES;
+        let addresses = [start - 2, start - 1, start, end - 1, end];
+        let results = addresses.map(|address| memory.write_bytes(&[1, 2], address).is_ok());
+        assert_eq!(results, [true, false, false, false, true]);
     }
 }

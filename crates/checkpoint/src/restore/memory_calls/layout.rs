@@ -1,7 +1,8 @@
 //! What a worker's memory would map if it had never been checkpointed.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use clonesafe_sandbox::{Context, MemoryCallFilter};
@@ -44,6 +45,8 @@ pub(crate) struct ImageLayout {
     data_offsets: Vec<u64>,
     data: File,
     file_ids: Vec<(String, u64)>,
+    /// The prefix of the names of the files that the launcher has mapped.
+    root_path: String,
 }
 
 impl ImageLayout {
@@ -51,6 +54,7 @@ impl ImageLayout {
         process: &ProcessImage,
         mapped_extents: impl Iterator<Item = (&'a Mapping, Extent)>,
         files @ [data, _]: [&File; 2],
+        root: &File,
     ) -> Result<Self, CheckpointError> {
         let mut mapped_extents = Vec::from_iter(mapped_extents);
         mapped_extents.sort_by_key(|(_, extent)| extent.position);
@@ -63,7 +67,7 @@ impl ImageLayout {
                 },
                 _ => Origin::Other,
             };
-            (extent.position..extent.position + extent.length, origin)
+            (extent.get_range(), origin)
         }));
         let ranges = Vec::from_iter(extents.iter().map(|(range, _)| range.clone()));
         let filter = if clonesafe_faults::is_injected("skip_memory_call_emulation") {
@@ -79,7 +83,10 @@ impl ImageLayout {
             let device = format!("{:02x}:{:02x}", major(status.st_dev), minor(status.st_dev));
             file_ids.push((device, status.st_ino));
         }
+        let root_path = fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd()));
+        let root_path = root_path.context("resolve the image's root filesystem")?;
         Ok(Self {
+            root_path: root_path.to_string_lossy().into_owned(),
             filter,
             extents,
             data_offsets: Vec::from_iter(
@@ -129,7 +136,7 @@ impl ImageLayout {
             let maps_image = self.file_ids.contains(&area.file_id);
             let parts = match maps_image {
                 true => &self.extents[self.find_extent_indexes(range)],
-                false => &[(area.start..area.end, find_origin(&area))],
+                false => &[(area.start..area.end, find_origin(&area, &self.root_path))],
             };
             for (part, origin) in parts {
                 let start = part.start.max(area.start).max(range.start);
@@ -148,8 +155,9 @@ impl ImageLayout {
     }
 }
 
-fn find_origin(area: &MemoryArea) -> Origin {
-    match convert_to_guest_path(&area.name) {
+fn find_origin(area: &MemoryArea, root_path: &str) -> Origin {
+    let path = area.name.strip_prefix(root_path).map(str::to_owned);
+    match path.or_else(|| convert_to_guest_path(&area.name)) {
         _ if area.is_shared => Origin::Other,
         Some(path) => Origin::File {
             path,

@@ -24,10 +24,14 @@ use crate::error::CheckpointError;
 /// Allocators make these calls in series, which one thread of the host then serves.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(20);
 
+/// Held while the host serves a call of the slot, and so may write to its memory.
+pub(super) type CallLock = Arc<parking_lot::Mutex<()>>;
+
 /// Serves the selected calls of one slot.
 pub struct MemoryCallServer {
     pub(super) listener: MemoryCallListener,
     pub(super) layout: Arc<ImageLayout>,
+    pub(super) call_lock: CallLock,
 }
 
 impl AsRawFd for MemoryCallServer {
@@ -58,7 +62,7 @@ impl MemoryCallServer {
     }
 
     fn serve_call(&self, call: &MemoryCall) -> Result<(), CheckpointError> {
-        let listener = &self.listener;
+        let (listener, _guard) = (&self.listener, self.call_lock.lock());
         match Operation::plan_call(&self.layout, call)? {
             Ok(None) => listener.continue_call(call),
             Err(errno) => listener.fail_call(call, errno.raw_os_error()),

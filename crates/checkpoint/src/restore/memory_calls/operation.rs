@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use clonesafe_sandbox::layout::{PAGE_SIZE, USER_ADDRESS_END};
 use clonesafe_sandbox::{Context, MemoryCall, MemoryCallFilter};
@@ -214,8 +213,8 @@ impl Remap {
                 for address in range.clone().step_by(COPY_BUFFER_LENGTH) {
                     let length = usize::try_from(range.end - address).map_err(io::Error::other)?;
                     let block = &mut buffer[..length.min(COPY_BUFFER_LENGTH)];
-                    memory.read_exact_at(block, address)?;
-                    memory.write_all_at(block, target_address + (address - self.source.start))?;
+                    memory.read_bytes(block, address)?;
+                    memory.write_bytes(block, target_address + (address - self.source.start))?;
                 }
             }
         }
@@ -265,7 +264,7 @@ fn open_guest_file(caller: &Caller, path: &str) -> Result<u64, CallError> {
     let length = path.len() as u64 + 1;
     let address = map_origin(caller, &Origin::Zeros, &(0..length), READ_WRITE, (0, 0))?;
     let result = (caller.open_memory())
-        .and_then(|memory| memory.write_all_at(path.as_bytes(), address))
+        .and_then(|memory| memory.write_bytes(path.as_bytes(), address))
         .or(Err(CallError::Guest(Errno::NOMEM)))
         .and_then(|()| caller.inject_call(libc::SYS_open, &[address, OPEN_FLAGS]));
     caller.inject_call(libc::SYS_munmap, &[address, length])?;
