@@ -23,4 +23,3 @@ The other sources can hold any bytes. They are found through interface values wh
 memory that has been reused. Go's mark bits would tell, but their layout changes between releases. So only what a package-level variable refers to is overwritten, and the rest is refused.
 
 The tests use Go 1.26. A version outside 1.22 to 1.26 is refused: earlier ones have a 64-bit state that cannot be recognized.
-A `rand.ChaCha8` keeps up to 7 bytes of its last `Read`, which are not replaced.

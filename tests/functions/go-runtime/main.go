@@ -59,6 +59,12 @@ func generateValues(generateOnImageThread func() uint64) map[string]string {
 		"rand_legacy":       fmt.Sprint(legacyrand.Uint64()),
 		"rand_image_thread": fmt.Sprint(generateOnImageThread()),
 	}
+	// Go 1.23 added this method.
+	if reader, isReader := any(storedChaCha8).(io.Reader); isReader {
+		requireSuccess(reader.Read(bufferedBytes))
+		values["stored_chacha8_read"] = fmt.Sprint(bufferedBytes)
+		requireSuccess(reader.Read(make([]byte, 3)))
+	}
 	// The first ones take the image's idle threads.
 	for range 8 {
 		values["rand_new_thread"] = fmt.Sprint(startThread()())

@@ -67,6 +67,7 @@ async fn clones_of_an_unprepared_runtime_repeat_and_collect() {
         "rand_legacy",
         "rand_new_thread",
         "stored_chacha8",
+        "stored_chacha8_read",
         "stored_pcg",
         "stored_read",
         "stored_source",

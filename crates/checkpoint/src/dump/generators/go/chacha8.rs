@@ -7,13 +7,14 @@ use std::os::unix::fs::FileExt;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
-use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT};
+use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, read_word};
 use crate::dump::memory_scan::scan_words;
 use crate::format::Mapping;
 
 /// Four interleaved blocks of 16 words. The key and three 32-bit counters follow them.
 const OUTPUT_LENGTH: usize = 256;
 const STATE_LENGTH: usize = OUTPUT_LENGTH + 32;
+const COUNTERS_LENGTH: u64 = 16;
 const CONSTANTS: [u32; 4] = [0x6170_7865, 0x3320_646e, 0x7962_2d32, 0x6b20_6574];
 
 pub(super) fn find_generators(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Generator>> {
@@ -52,9 +53,18 @@ fn read_generator(memory: &File, end_address: u64, block_index: u64) -> Option<G
             }
         }
     }
+    let mut state_ranges = Vec::from_iter(Some(address..end_address));
+    // `ChaCha8.Read` keeps a word of the output, and the count of its unread bytes.
+    let buffer_address = end_address + COUNTERS_LENGTH;
+    if let Some(buffer) = read_word(memory, buffer_address)
+        && output.as_chunks().0.contains(&buffer.to_le_bytes())
+        && matches!(read_word(memory, buffer_address + 8), Some(1..8))
+    {
+        state_ranges.push(buffer_address..buffer_address + 8);
+    }
     Some(Generator {
         seed: Some(key.to_vec()),
-        state_ranges: Vec::from_iter(Some(address..end_address)),
+        state_ranges,
         ..Generator::default()
     })
 }
