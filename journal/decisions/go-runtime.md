@@ -22,4 +22,5 @@ A ChaCha8 state proves itself: its 256 bytes of output follow from its key. So i
 The other sources can hold any bytes. They are found through interface values whose method table starts with their first method. Such a value can be garbage, and point to
 memory that has been reused. Go's mark bits would tell, but their layout changes between releases. So only what a package-level variable refers to is overwritten, and the rest is refused.
 
-The tests use Go 1.26. A version outside 1.22 to 1.26 is refused: earlier ones have a 64-bit state that cannot be recognized.
+The tests use Go 1.26, and the generators were also distinct with 1.22 and a position-independent build of 1.24. cgo was not tried.
+A version outside 1.22 to 1.26 is refused: earlier ones have a 64-bit state that cannot be recognized.

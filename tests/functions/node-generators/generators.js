@@ -23,7 +23,8 @@ const [uuid, nanoid, nanoid5, cuid2] = await Promise.all(
 const { reseeders } = require("clonesafe/src/reseeding.js");
 const key = randomBytes(32);
 const exemptBytes = exemptFromReseeding(randomBytes(256));
-const overwrittenBytes = randomBytes(256).fill(7, 0, 1);
+const overwrittenBytes = randomBytes(256);
+overwrittenBytes[0] ^= 1;
 const asyncPool = await promisify(randomBytes)(256);
 
 // These remove the time, which would hide a repeat.
