@@ -12,6 +12,7 @@ Members kept 4 GB of WAL, so a longer absence cost a copy of the whole database.
 | **A higher `wal_keep_size` on every member, unless all three have caught up** | Chosen. It has no state. |
 
 The bound is half of the space that is free or holds WAL, between 4 and 64 GB, and is computed each second. Unlike an invalidated slot, it keeps that much even for a member that never returns.
+The value rises about 2 s after a failure, so the minimum must cover that time. The first test took a new server's initial value for that reaction, wrote 80 MB within a second, and failed 5 of 10 runs.
 A standby that has caught up, and then lags by 4 GB while it keeps reporting, still makes a copy.
 
 ## The WAL of a rewind

@@ -40,6 +40,8 @@ async fn wait_for_retention(cluster: &Cluster, indexes: [usize; 2], expected: &s
 #[tokio::test]
 async fn absent_standby_needs_no_copy_and_the_retention_then_returns_to_its_minimum() {
     let (mut cluster, writer, [primary, absent, standby]) = start_writing("").await;
+    // A server starts with the higher value, which must not be taken for a reaction to the absence.
+    wait_for_retention(&cluster, [primary, standby], "64MB").await;
     cluster.kill_member(absent);
     let log_offset = cluster.read_log(absent).len();
     wait_for_retention(&cluster, [primary, standby], "256MB").await;
