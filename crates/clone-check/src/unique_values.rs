@@ -1,7 +1,5 @@
 //! The values of a response at its `unique_fields`, as the commit and the audit compare them.
 
-use std::borrow::Cow;
-
 use clonesafe_protocol::canonical_json::hash_canonical_json;
 
 use crate::pointer::{Node, parse_document, split_pointer};
@@ -24,18 +22,26 @@ pub fn list_unique_values<'a>(body: &[u8], pointers: &'a [String]) -> Option<Vec
     if pointers.is_empty() {
         return Some(Vec::new());
     }
-    let mut body = Cow::from(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body));
-    if parse_document(&body).is_none() {
-        body = quote_non_finite_numbers(&body).into();
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let quoted_body;
+    let mut document = parse_document(body);
+    if document.is_none() {
+        quoted_body = quote_non_finite_numbers(body);
+        document = parse_document(&quoted_body);
     }
-    let Some(document) = parse_document(&body) else {
+    let Some(document) = document else {
         return (!matches!(body.trim_ascii_start(), [b'{' | b'[', ..])).then(Vec::new);
     };
+    let root = Node::parse_value(document);
     let mut values = Vec::new();
     for (index, pointer) in pointers.iter().enumerate() {
-        let mut value = Some(document).filter(|_| !pointers[..index].contains(pointer));
-        for segment in split_pointer(pointer) {
-            value = match value.map(Node::parse_value) {
+        if pointers[..index].contains(pointer) {
+            continue;
+        }
+        let mut value = Some(document);
+        for (depth, segment) in split_pointer(pointer).into_iter().enumerate() {
+            let child = value.filter(|_| depth > 0).map(Node::parse_value);
+            value = match (depth == 0).then_some(&root).or(child.as_ref()) {
                 Some(Node::Object(members)) => members.get(&segment).copied(),
                 Some(Node::Array(elements)) => {
                     (segment.parse().ok()).and_then(|index: usize| elements.get(index).copied())
