@@ -78,7 +78,7 @@ impl UsageMonitor {
         }
     }
 
-    /// Kills the slot's processes if they exceed a limit. Unless `is_thorough` is set, sockets, pipes
+    /// Kills the slot's processes if they exceed a limit. Unless `is_thorough` is set, cgroups, sockets, pipes
     /// and quotas are not checked, and a worker with no page fault and no new thread is not measured again.
     pub fn enforce_limits(&self, is_thorough: bool) {
         if let Some(violation) = self.detect_violation(is_thorough) {
@@ -93,8 +93,10 @@ impl UsageMonitor {
 
     fn detect_violation(&self, is_thorough: bool) -> Option<LimitViolation> {
         let usage = match &self.cgroup {
+            // The kernel bounds memory and threads meanwhile.
+            Some(_) if !is_thorough => return None,
             // The kernel may have killed only a child of the worker.
-            Some(cgroup) if is_thorough && cgroup.has_killed_for_memory() => {
+            Some(cgroup) if cgroup.has_killed_for_memory() => {
                 return Some(LimitViolation::Memory(self.limits.memory_bytes));
             }
             Some(cgroup) => Usage {
