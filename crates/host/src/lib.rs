@@ -45,9 +45,10 @@ pub const DEFAULT_MAX_WORKERS: usize = 1000;
 pub const DEFAULT_MAX_QUEUED_REQUESTS: usize = 10_000;
 
 const MAX_QUEUED_BYTES: usize = 1024 * 1024 * 1024;
-/// A start spends most of its time waiting for its grant, so one for each core would leave the
-/// cores idle.
+/// A start alternates between the host, the launcher and the guest, so one for each core would leave
+/// the cores idle.
 const STARTS_PER_CORE: usize = 4;
+const WORKERS_PER_WAITING_START: usize = 8;
 /// Lets a small host grow a pool, or replace its paused workers, in a few rounds of starts.
 const MIN_WARM_VERSION_STARTS: usize = 8;
 
@@ -105,6 +106,7 @@ pub async fn run_host(config: HostConfig, shutdown: CancellationToken) -> Result
     let limits = PoolLimits {
         max_workers: config.max_workers,
         max_starts: STARTS_PER_CORE * core_count,
+        max_waiting_starts: config.max_workers / WORKERS_PER_WAITING_START,
         max_warm_version_starts: core_count.max(MIN_WARM_VERSION_STARTS),
         max_queued_requests: config.max_queued_requests,
         max_queued_bytes: MAX_QUEUED_BYTES,

@@ -163,7 +163,7 @@ impl Build {
             GrantKind::Durable,
             compute_grant_deadline(),
         );
-        let result = Worker::resume(image, &self.pool.sql, grant).await;
+        let result = Worker::resume(image, &self.pool.sql, grant, || ()).await;
         Ok(result.map_err(BuildError::Worker)?.0)
     }
 

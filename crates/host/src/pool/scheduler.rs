@@ -11,8 +11,11 @@ use super::slots::SlotAllocator;
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimits {
     pub max_workers: usize,
-    /// Concurrent cold starts.
+    /// Concurrent cold starts that use a CPU.
     pub max_starts: usize,
+    /// Further ones that are restored and wait for their grant. While the lease service stalls, more
+    /// of them would only evict idle workers.
+    pub max_waiting_starts: usize,
     /// For each version that reuses workers. Its queue also drains without starts, and a short stall
     /// of its commits must not occupy every core with resumes.
     pub max_warm_version_starts: usize,
@@ -86,6 +89,7 @@ pub struct Scheduler<Request, Worker> {
     /// until it has terminated, but no longer counts.
     counted_slots: HashMap<u32, u64>,
     start_count: usize,
+    waiting_start_count: usize,
     queued_count: usize,
     queued_bytes: usize,
     last_ticket: u64,
@@ -101,6 +105,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             slots: SlotAllocator::default(),
             counted_slots: HashMap::new(),
             start_count: 0,
+            waiting_start_count: 0,
             queued_count: 0,
             queued_bytes: 0,
             last_ticket: 0,
@@ -174,7 +179,9 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     ///
     /// The version with the fewest starts goes first, so slow starts do not delay other versions.
     pub fn take_start(&mut self) -> Option<(Request, u32)> {
-        if self.start_count >= self.limits.max_starts || !self.has_startable_requests() {
+        if self.start_count - self.waiting_start_count >= self.limits.max_starts
+            || !self.has_startable_requests()
+        {
             return None;
         }
         let candidates = self.versions.iter().filter_map(|(id, version)| {
@@ -210,6 +217,19 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     /// Returns `None` if another worker has taken the request.
     pub fn reclaim_request(&mut self, version_id: u64, ticket: Ticket) -> Option<Request> {
         self.versions.get_mut(&version_id)?.parked.remove(&ticket)
+    }
+
+    /// Stops counting a start that only waits for its grant toward `max_starts`. If this returns true,
+    /// the caller calls `end_grant_wait` before `finish_start`.
+    pub fn begin_grant_wait(&mut self) -> bool {
+        let is_allowed = self.waiting_start_count < self.limits.max_waiting_starts;
+        self.waiting_start_count += usize::from(is_allowed);
+        is_allowed
+    }
+
+    /// The start goes before every queued request, so the count can exceed `max_starts`.
+    pub fn end_grant_wait(&mut self) {
+        self.waiting_start_count -= 1;
     }
 
     pub fn finish_start(&mut self, version_id: u64) {

@@ -14,6 +14,7 @@ type TestScheduler = Scheduler<(u64, usize), u32>;
 const LIMITS: PoolLimits = PoolLimits {
     max_workers: 4,
     max_starts: 2,
+    max_waiting_starts: 1,
     max_warm_version_starts: 2,
     max_queued_requests: 100,
     max_queued_bytes: 1000,
@@ -261,6 +262,20 @@ fn version_that_reuses_workers_gets_fewer_starts() {
     assert_eq!(scheduler.take_start(), None);
     submit_requests(&mut scheduler, 2, 1);
     assert_eq!(complete_starts(&mut scheduler), [2]);
+}
+
+#[test]
+fn starts_that_wait_for_a_grant_have_a_limit_of_their_own() {
+    let mut scheduler = create_scheduler(LIMITS);
+    submit_requests(&mut scheduler, 1, 4);
+    assert_eq!(std::iter::from_fn(|| scheduler.take_start()).count(), 2);
+    assert!(scheduler.begin_grant_wait() && scheduler.take_start().is_some());
+    assert!(!scheduler.begin_grant_wait() && scheduler.take_start().is_none());
+    scheduler.end_grant_wait();
+    scheduler.finish_start(1);
+    assert_eq!(scheduler.take_start(), None);
+    scheduler.finish_start(1);
+    assert!(scheduler.take_start().is_some());
 }
 
 proptest! {

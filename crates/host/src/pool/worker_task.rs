@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::invocation::{Invocation, Request};
-use super::scheduler::Ticket;
+use super::scheduler::{Scheduler, Ticket};
 use super::sql_outcome::{commit_transaction, roll_back_transaction};
 use super::{Pool, Slot};
 use crate::commit::{CommitOutcome, Rejection};
@@ -25,8 +25,7 @@ use crate::lease::{GrantError, GrantKind, Takeover};
 use crate::version::{DISABLED_TIMEOUT, Version};
 use crate::worker::{SQL_ERROR_TYPE, StartTimings, Worker, WorkerError};
 
-/// Hooks that run for this long are presumably blocked, and stop counting toward `max_starts`. A
-/// start that waits for its restore or its grant counts, so a stall causes no further restores.
+/// Hooks that run for this long are presumably blocked, and stop counting toward `max_starts`.
 const START_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long an outcome waits for the guest's next `invocation/next`. A worker that is idle before
@@ -101,7 +100,12 @@ impl WorkerTask {
             self.choose_grant_kind(),
             deadline,
         );
-        let resumed = Worker::resume(&self.version, &pool.sql, grant).await;
+        let mut is_waiting = false;
+        let begin_grant_wait = || is_waiting = pool.update_scheduler(Scheduler::begin_grant_wait);
+        let resumed = Worker::resume(&self.version, &pool.sql, grant, begin_grant_wait).await;
+        if is_waiting {
+            pool.scheduler.lock().end_grant_wait();
+        }
         let invocation = pool.scheduler.lock().reclaim_request(version_id, ticket);
         let mut result = match resumed {
             Ok((worker, start)) => {

@@ -9,6 +9,7 @@ mod lifecycle;
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -98,10 +99,12 @@ pub struct Worker {
 
 impl Worker {
     /// Restores the image while it waits for `grant`, and then lets the guest run its hooks.
+    /// Calls `begin_grant_wait` if the restore finishes first.
     pub async fn resume(
         version: &Arc<Version>,
         sql_client: &Arc<SqlClient>,
         grant: impl Future<Output = Result<Grant, GrantError>>,
+        begin_grant_wait: impl FnOnce(),
     ) -> Result<(Self, StartTimings), WorkerError> {
         if version.routes.deliveries.is_full() {
             return Err(WorkerError::PendingDeliveries);
@@ -112,10 +115,18 @@ impl Worker {
         }
         let begun_at = Instant::now();
         let lifecycle = Lifecycle::new(version.limits, begun_at);
-        let timed_grant = async { Ok::<_, WorkerError>((grant.await?, begun_at.elapsed())) };
+        let is_granted = AtomicBool::new(false);
+        let timed_grant = async {
+            let grant = grant.await?;
+            is_granted.store(true, Ordering::Relaxed);
+            Ok::<_, WorkerError>((grant, begun_at.elapsed()))
+        };
         let timed_restore = async {
             let restore = timeout_at(lifecycle.get_deadline(), version.image.restore_worker());
             let restored = restore.await.or(Err(WorkerError::RestoreTimeout))??;
+            if !is_granted.load(Ordering::Relaxed) {
+                begin_grant_wait();
+            }
             Ok((restored, begun_at.elapsed()))
         };
         let ((grant, lease), ((process, mut endpoints, stream), restore)) =
