@@ -372,7 +372,9 @@ impl WorkerTask {
         }
         let (response, is_replayed) = match outcome {
             CommitOutcome::Committed => {
-                self.takeover = None;
+                // That fault must lose only the writes of a killed node, and fence no later ones.
+                self.takeover
+                    .take_if(|_| !is_injected("acknowledge_before_commit"));
                 self.worker.iter_mut().for_each(Worker::record_commit);
                 (response, false)
             }
