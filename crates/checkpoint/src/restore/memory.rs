@@ -6,8 +6,10 @@
 //! - A medium one maps a copy with 4 KiB pages. Such memory is written, and copy-on-write faults
 //!   on one huge page do not scale across cores.
 //! - A small one is copied into the launcher. A fork then copies its page table entries, which
-//!   spares the worker the read faults and the lock on a file that all workers map. A retained
-//!   address space has no such copies, so that discarding any page restores the image's bytes.
+//!   spares the worker the read faults and the lock on a file that all workers map.
+//!
+//! In a retained address space all extents map the data file. Discarding any page then restores the
+//! image's bytes, and a reset's scan reads adjacent page descriptors.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -22,6 +24,7 @@ use clonesafe_sandbox::{Context, Program, Routine, Slot};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::memory_calls::ImageLayout;
+use super::reset::is_memory_retention_enabled;
 use crate::error::CheckpointError;
 use crate::format::{Backing, Extent, MIN_HUGE_EXTENT_LENGTH, Mapping, ProcessImage};
 use crate::proc_maps::{MemoryArea, read_areas};
@@ -30,6 +33,9 @@ use crate::vdso::{read_vdso, redirect_vdso};
 const MAX_COPIED_EXTENT_LENGTH: u64 = 160 << 10;
 /// Each slot holds its own copies.
 const MAX_COPIED_BYTES: u64 = 768 << 10;
+
+/// Above every offset in a file.
+const SMALL_PAGES_OFFSET: u64 = 1 << 63;
 
 // The launcher's descriptors while it maps the image.
 const DATA_FD: u64 = 0;
@@ -57,8 +63,8 @@ struct MappingTarget {
 }
 
 pub(super) struct MemoryPlan {
-    /// The image's mappings and its redirected vDSO, in ascending order. The data offsets of all but
-    /// the large extents refer to `small_pages`.
+    /// The image's mappings and its redirected vDSO, in ascending order. Data offsets from
+    /// `SMALL_PAGES_OFFSET` on refer to `small_pages`.
     mappings: Vec<Mapping>,
     small_pages: File,
     /// The image's root filesystem, through the host's mount.
@@ -78,15 +84,15 @@ impl MemoryPlan {
         let mut copy_extents = || -> io::Result<File> {
             let mut small_pages = File::from(memfd_create("image", MemfdFlags::CLOEXEC)?);
             for extent in mappings.iter_mut().flat_map(|mapping| &mut mapping.extents) {
-                if extent.length < MIN_HUGE_EXTENT_LENGTH {
+                if extent.length < MIN_HUGE_EXTENT_LENGTH && !is_memory_retention_enabled() {
                     let mut source = data;
                     source.seek(SeekFrom::Start(extent.data_offset))?;
-                    extent.data_offset = small_pages.stream_position()?;
+                    extent.data_offset = SMALL_PAGES_OFFSET + small_pages.stream_position()?;
                     io::copy(&mut source.take(extent.length), &mut small_pages)?;
                 }
             }
             let (address, length) = (process.vdso.address - PAGE_SIZE, vdso_bytes.len() as u64);
-            let data_offset = small_pages.stream_position()?;
+            let data_offset = SMALL_PAGES_OFFSET + small_pages.stream_position()?;
             small_pages.write_all(&vdso_bytes)?;
             mappings.push(Mapping {
                 address,
@@ -285,17 +291,15 @@ impl MemoryPlan {
         for extent in extents {
             let part = clip_range(extent.get_range());
             let offset = extent.data_offset + (part.start - extent.position);
+            let (fd, offset) = match offset.checked_sub(SMALL_PAGES_OFFSET) {
+                Some(offset) => (SMALL_PAGES_FD, offset),
+                None => (DATA_FD, offset),
+            };
             if is_copied(extent) {
-                let arguments = [SMALL_PAGES_FD, part.start, part.end - part.start, offset];
+                let arguments = [fd, part.start, part.end - part.start, offset];
                 routine.add_call("copy memory", libc::SYS_pread64, &arguments);
-            } else if extent.length < MIN_HUGE_EXTENT_LENGTH {
-                add_mmap(
-                    routine,
-                    &part,
-                    [protection, PRIVATE, SMALL_PAGES_FD, offset],
-                );
             } else {
-                add_mmap(routine, &part, [protection, PRIVATE, DATA_FD, offset]);
+                add_mmap(routine, &part, [protection, PRIVATE, fd, offset]);
             }
         }
         if protection != mapping.protection {
