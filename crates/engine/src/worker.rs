@@ -19,7 +19,7 @@ use crate::slot_pool::{ReadySlot, SlotPool};
 pub struct LoadedImage(Arc<SlotPool>);
 
 impl Engine {
-    /// Validates the image in `directory` and prepares empty slots for it. Each worker gets a
+    /// Validates the image in `directory` and prepares one empty slot for it. Each worker gets a
     /// listener at each of the loopback addresses in `extra_addresses`.
     pub async fn load_image(
         &self,
@@ -40,6 +40,12 @@ impl LoadedImage {
     /// Returns whether some threads of a worker wait for [`Worker::release_threads`].
     pub fn holds_threads(&self) -> bool {
         self.0.image.holds_threads()
+    }
+
+    /// Creates the image's spare slots and keeps them ready. Call it once, before the image gets
+    /// requests. `host_memory_bytes` is the memory for the empty slots of all images.
+    pub async fn prepare_spare_slots(&self, host_memory_bytes: u64) {
+        self.0.prepare_spare_slots(host_memory_bytes).await;
     }
 
     /// Prepares the workers up to [`Self::store_working_set`] for [`Worker::sample_working_set`].

@@ -69,7 +69,7 @@ pub struct WorkerOptions {
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_QUEUED_REQUESTS)]
     #[arg(value_parser = parse_limit())]
     max_queued_requests: usize,
-    /// The empty sandboxes that one host keeps ready for bursts [default: 8 for each core]
+    /// The empty sandboxes that one host keeps ready for bursts [default: 32 for each core, up to 512]
     #[arg(long, value_name = "N")]
     pub spare_slots: Option<NonZero<usize>>,
     /// The memory for images on one host [default: 70% of its memory]

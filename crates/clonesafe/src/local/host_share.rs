@@ -7,7 +7,7 @@ use crate::runtime::MAX_THREAD_COUNT;
 
 /// Up to this many hosts keep their defaults. More divide what this many would have.
 const MAX_FULL_HOST_COUNT: usize = 8;
-/// A host's default for one image.
+/// A quarter of a host's default for one image, because the hosts share the cores.
 const SPARE_SLOTS_PER_CORE: usize = 4;
 
 pub struct HostShare {

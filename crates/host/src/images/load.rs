@@ -13,7 +13,7 @@ use clonesafe_transport::Backoff;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::memory::{MemoryError, Reservation};
+use super::memory::{MemoryError, Reservation, compute_spare_slot_memory};
 use super::{ImageCache, LoadFailure, LoadStatus};
 use crate::version::{Version, VersionError};
 
@@ -93,6 +93,10 @@ impl ImageCache {
                 _tree: tree,
                 _memory: memory,
             });
+            version
+                .image
+                .prepare_spare_slots(compute_spare_slot_memory())
+                .await;
             self.insert_version(version);
         }
         Ok(())
@@ -204,6 +208,10 @@ impl ImageCache {
             _tree: tree,
             _memory: memory,
         });
+        loaded
+            .image
+            .prepare_spare_slots(compute_spare_slot_memory())
+            .await;
         tracing::info!(
             %function,
             version_id,

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 const MIB: u64 = 1024 * 1024;
 /// The default limit. A machine with 4 GiB holds one image of 2 GiB, and its workers.
 const DEFAULT_LIMIT_PERCENT: u64 = 70;
+/// The share of the memory for empty slots, which hold copies of their images' written pages.
+const SPARE_SLOT_PERCENT: u64 = 10;
 /// A load starts only if it leaves this much memory available, and stops at half of it.
 const MIN_AVAILABLE_BYTES: u64 = 256 * MIB;
 /// Memory is polled before allocations at this rate could use it up.
@@ -161,6 +163,10 @@ impl Drop for Reservation {
 
 pub fn get_available_memory() -> u64 {
     read_memory().available_bytes
+}
+
+pub fn compute_spare_slot_memory() -> u64 {
+    read_memory().total_bytes / 100 * SPARE_SLOT_PERCENT
 }
 
 /// Returns once so little memory is available that a load or a build must stop.

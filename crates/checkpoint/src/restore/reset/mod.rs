@@ -38,7 +38,7 @@ use super::working_set::add_populate_step;
 use super::{Image, SlotPlan};
 use crate::error::CheckpointError;
 use crate::format::HUGE_PAGE_SIZE;
-use crate::pagemap::merge_nearby_ranges;
+use crate::pagemap::{merge_nearby_ranges, sum_lengths};
 
 /// Page tables of earlier workers count toward the memory limit, and each reset scans them.
 const MAX_SURPLUS_PAGE_TABLE_BYTES: u64 = 1 << 20;
@@ -56,7 +56,7 @@ pub struct RetainedMemory {
     image_ranges: Ranges,
     pages: Arc<ResidentPages>,
     overwrite_steps: Routine,
-    max_page_table_bytes: u64,
+    initial_page_table_bytes: u64,
     call_lock: CallLock,
     replaces_all_mappings: bool,
 }
@@ -96,7 +96,7 @@ impl RetainedMemory {
             image_ranges,
             overwrite_steps: pages.build_overwrite_steps(slot.get_program()),
             pages: pages.clone(),
-            max_page_table_bytes: 0,
+            initial_page_table_bytes: 0,
             call_lock,
             replaces_all_mappings: false,
         })
@@ -130,9 +130,13 @@ impl RetainedMemory {
             }
             slot.run_routine(routine, &[])?;
         }
-        self.max_page_table_bytes =
-            self.space.read_page_table_bytes()? + MAX_SURPLUS_PAGE_TABLE_BYTES;
+        self.initial_page_table_bytes = self.space.read_page_table_bytes()?;
         Ok(slot.erase_routines()?)
+    }
+
+    /// Returns the size of the private pages and page tables that the empty slot holds.
+    pub fn count_resident_bytes(&self) -> u64 {
+        sum_lengths(&self.pages.ranges) + self.initial_page_table_bytes
     }
 
     /// Starts to undo what the last worker did. `slot` must be empty. [`Self::finish_reset`] must
@@ -189,7 +193,8 @@ impl RetainedMemory {
     pub fn finish_reset(&mut self, slot: &mut Slot) -> Result<bool, CheckpointError> {
         slot.erase_routines()?;
         self.space.reset_peak_size()?;
-        let has_surplus = self.space.read_page_table_bytes()? > self.max_page_table_bytes;
+        let has_surplus = self.space.read_page_table_bytes()?
+            > self.initial_page_table_bytes + MAX_SURPLUS_PAGE_TABLE_BYTES;
         if has_surplus && self.replaces_all_mappings {
             return Err(CheckpointError::IrreversibleChange);
         }

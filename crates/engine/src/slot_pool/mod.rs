@@ -3,29 +3,26 @@
 //! A ready slot has its namespaces, the image's mappings and the sockets of its next generation.
 //! It has no worker: that process is created when a request needs it.
 
+mod spare_slots;
+
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clonesafe_checkpoint::{CheckpointError, GenerationFiles, Image, SlotPlan, WorkingSet};
 use clonesafe_faults::is_injected;
 use clonesafe_sandbox::{Context, ExtraAddress, Limits, Slot, SlotConfig};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::memory_calls::spawn_memory_call_task;
 use crate::slot_handle::SlotHandle;
-use crate::spare_budget::SpareShare;
 
-/// How long a slot beyond the spare ones stays unused before it is removed.
-const SURPLUS_SLOT_TIMEOUT: Duration = Duration::from_secs(300);
-/// Spare slots are added only this often, so an image that is dropped at once never gets any.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// Renewal usually satisfies a waiter sooner than creation, so few slots are created at a time.
 const MAX_CONCURRENT_CREATIONS: usize = 4;
 /// After this time, no request waits for the slot of a killed worker.
@@ -56,6 +53,10 @@ struct PoolState {
     ordered_count: usize,
     /// Creating a slot has failed since the last request.
     has_failed: bool,
+    /// No slot was taken since the spare ones were first ordered.
+    is_unused: bool,
+    /// What the address space of the last created slot holds while it is empty.
+    retained_bytes: u64,
 }
 
 pub(crate) struct SlotPool {
@@ -67,7 +68,8 @@ pub(crate) struct SlotPool {
     directory: CacheDirectory,
     pub limits: Limits,
     extra_addresses: Vec<ExtraAddress>,
-    share: SpareShare,
+    /// Notified when a slot is taken.
+    activity: Arc<Notify>,
 }
 
 impl SlotPool {
@@ -79,7 +81,6 @@ impl SlotPool {
         limits: Limits,
         extra_addresses: Vec<ExtraAddress>,
     ) -> Result<Arc<Self>, EngineError> {
-        let share = engine.0.spare_budget.claim_share();
         let state = Mutex::default();
         let pool = Arc::new(Self {
             state,
@@ -89,10 +90,9 @@ impl SlotPool {
             directory,
             limits,
             extra_addresses,
-            share,
+            activity: Arc::default(),
         });
         pool.add_ready_slot(pool.take_slot().await?);
-        tokio::spawn(maintain_spare_slots(Arc::downgrade(&pool)));
         Ok(pool)
     }
 
@@ -101,7 +101,8 @@ impl SlotPool {
         loop {
             let taken = {
                 let mut state = self.state.lock();
-                state.has_failed = false;
+                (state.has_failed, state.is_unused) = (false, false);
+                self.activity.notify_one();
                 let taken = state.ready.pop_back().ok_or_else(|| {
                     let (waiter, receiver) = oneshot::channel();
                     state.waiters.push_back(waiter);
@@ -128,8 +129,8 @@ impl SlotPool {
         while state.creating_count < MAX_CONCURRENT_CREATIONS {
             // A recycled slot comes sooner and costs less than a new one.
             if state.creating_count + state.recycling_count >= state.waiters.len() {
-                // Spare slots are created one at a time, to leave the kernel's locks to requests.
-                if state.ordered_count == 0 || state.creating_count > 0 {
+                // Beside requests, which need the kernel's locks, spare slots are created one at a time.
+                if state.ordered_count == 0 || (state.creating_count > 0 && !state.is_unused) {
                     return;
                 }
                 state.ordered_count -= 1;
@@ -169,8 +170,11 @@ impl SlotPool {
     fn finish_creation(self: &Arc<Self>, result: Result<ReadySlot, EngineError>) {
         match result {
             Ok(slot) => {
+                let memory = slot.handle.retained_memory.as_ref();
+                let retained_bytes = memory.map_or(0, |memory| memory.count_resident_bytes());
                 self.add_ready_slot(slot);
                 let mut state = self.state.lock();
+                state.retained_bytes = retained_bytes;
                 state.creating_count -= 1;
                 self.start_creations(&mut state);
             }
@@ -314,22 +318,5 @@ impl Drop for RecyclingGuard {
         state.recycling_count -= 1;
         state.recycled_count += 1;
         self.0.start_creations(&mut state);
-    }
-}
-
-/// Keeps the pool's share of the spare slots ready, and removes slots beyond it that stay unused.
-async fn maintain_spare_slots(pool: Weak<SlotPool>) {
-    loop {
-        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
-        let Some(pool) = pool.upgrade() else { return };
-        let (mut state, spare_count) = (pool.state.lock(), pool.share.get_slot_count());
-        let is_unused = |(_, since): &mut (_, Instant)| since.elapsed() > SURPLUS_SLOT_TIMEOUT;
-        while state.ready.len() > spare_count && state.ready.pop_front_if(is_unused).is_some() {}
-        // Slots that turn over quickly need no replacement, which would slow the burst that uses them.
-        let returning_count = state.recycling_count + std::mem::take(&mut state.recycled_count);
-        if !state.has_failed {
-            state.ordered_count = spare_count.saturating_sub(state.ready.len() + returning_count);
-            pool.start_creations(&mut state);
-        }
     }
 }
