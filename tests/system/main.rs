@@ -60,6 +60,7 @@ mod response_encoding;
 mod restore;
 mod restored_state;
 mod restored_store;
+mod resume_cost;
 mod retention;
 mod runtimes;
 mod rust_libraries;

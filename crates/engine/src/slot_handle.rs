@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use clonesafe_checkpoint::{RetainedMemory, SlotPlan};
 use clonesafe_faults::is_injected;
@@ -28,6 +29,8 @@ pub(crate) struct SlotHandle {
     /// `None` for an initializer.
     pub plan: Option<Arc<SlotPlan>>,
     pub retained_memory: Option<Box<RetainedMemory>>,
+    /// The host's CPU time for the last reset.
+    pub reset_cpu_time: Duration,
     exit_reason: Option<ExitReason>,
     engine: Engine,
 }
@@ -45,6 +48,7 @@ impl SlotHandle {
             process: None,
             plan: None,
             retained_memory: None,
+            reset_cpu_time: Duration::ZERO,
             exit_reason: None,
             engine,
         })

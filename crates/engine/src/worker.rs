@@ -11,6 +11,7 @@ use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::guest::{ExitReason, GuestEndpoints, WorkerIdentity};
 use crate::pid_allocator::WorkerIds;
+use crate::resume_cost::{ResumeCost, read_process_time};
 use crate::slot_handle::SlotHandle;
 use crate::slot_pool::{ReadySlot, SlotPool};
 
@@ -155,6 +156,20 @@ impl Worker {
                 .ok()
         };
         tokio::task::spawn_blocking(sample).await.ok()?
+    }
+
+    /// Kills the worker and removes its slot. Returns what the worker and the reset of its memory
+    /// have used, unless it had exited.
+    pub async fn measure_cost(mut self) -> Option<ResumeCost> {
+        let mut handle = self.handle.take()?;
+        let launcher_pid = handle.get_slot().get_launcher_pid();
+        let mut cost = ResumeCost::measure_worker(launcher_pid)?;
+        let start_time = read_process_time(launcher_pid)?;
+        handle.kill_process();
+        let handle = self.pool.clean_slot(handle).await?;
+        cost.cpu_time +=
+            handle.reset_cpu_time + read_process_time(launcher_pid)?.checked_sub(start_time)?;
+        Some(cost)
     }
 
     /// Cancel-safe.

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use crate::engine::{CacheDirectory, Engine};
 use crate::error::EngineError;
 use crate::memory_calls::spawn_memory_call_task;
+use crate::resume_cost::read_thread_time;
 use crate::slot_handle::SlotHandle;
 
 /// Renewal usually satisfies a waiter sooner than creation, so few slots are created at a time.
@@ -241,7 +242,7 @@ impl SlotPool {
     }
 
     /// The reset precedes the renewal, because a worker's mappings keep its files and sockets open.
-    async fn clean_slot(self: &Arc<Self>, mut handle: SlotHandle) -> Option<SlotHandle> {
+    pub(crate) async fn clean_slot(self: &Arc<Self>, mut handle: SlotHandle) -> Option<SlotHandle> {
         if timeout(EXIT_TIMEOUT, handle.wait_until_empty()).await != Ok(true) {
             return None;
         }
@@ -261,7 +262,9 @@ impl SlotPool {
         while !is_clean {
             let pool = self.clone();
             let start_reset = move || {
+                let start_time = read_thread_time();
                 memory.start_reset(handle.get_slot_mut(), &pool.image)?;
+                handle.reset_cpu_time = read_thread_time().saturating_sub(start_time);
                 Ok((handle, memory))
             };
             (handle, memory) = self.engine.0.renewal_threads.run_job(start_reset).await?;

@@ -5,6 +5,7 @@ mod first_requests;
 mod initialize;
 mod probe;
 mod probed_clone;
+mod resume_cost;
 mod selection;
 
 use std::path::PathBuf;
@@ -140,6 +141,7 @@ impl Build {
             self.check_clones([&image_a.version, &image_b.version])
                 .await?;
             self.record_working_set(&image_a.version).await?;
+            self.report_resume_cost(&image_a.version).await?;
             image_a
         } else {
             let image = self.load_image(checkpoint_a).await?;
