@@ -7,6 +7,7 @@ mod attempt_deadline;
 mod commit_deadline;
 mod crashes;
 mod dead_worker;
+mod deposed_primary;
 mod exactly_once;
 mod fence;
 pub mod function;

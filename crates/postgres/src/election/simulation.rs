@@ -1,6 +1,8 @@
 //! Runs three real [`Elector`]s against a model of PostgreSQL, under seeded random faults: stale
 //! and lost statuses, pauses, restarts, and one old, empty or corrupt disk at a time.
 
+mod read_confirmation;
+
 use std::time::Duration;
 
 use super::*;
@@ -446,9 +448,15 @@ impl Simulation {
     }
 
     fn run_with_faults(&mut self) {
+        self.run_with_observer(|_| {});
+    }
+
+    /// Calls `observe_state` before each random event.
+    fn run_with_observer(&mut self, mut observe_state: impl FnMut(&Self)) {
         let mut is_paused = [false; MEMBER_COUNT];
         let mut is_cut = [[false; MEMBER_COUNT]; MEMBER_COUNT];
         for _ in 0..EVENT_COUNT {
+            observe_state(self);
             let index = self.random.usize(..MEMBER_COUNT);
             let peer_index = (index + self.random.usize(1..MEMBER_COUNT)) % MEMBER_COUNT;
             let is_connected = |source_index: usize| !is_cut[index][source_index];
