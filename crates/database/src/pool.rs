@@ -45,7 +45,7 @@ enum StatementKind {
 
 struct Job {
     statement: Arc<Statement>,
-    reply: oneshot::Sender<Result<Vec<Row>, DatabaseError>>,
+    reply: oneshot::Sender<Result<(Vec<Row>, Primary), DatabaseError>>,
 }
 
 /// A handle to the pool. The connections close when the last clone is dropped.
@@ -117,6 +117,19 @@ impl Database {
         parameters: Parameters,
         timeout: Duration,
     ) -> Result<Row, DatabaseError> {
+        Ok(self
+            .call_on_primary(procedure_name, parameters, timeout)
+            .await?
+            .0)
+    }
+
+    /// As [`Self::call_procedure`], and also returns the primary that has answered.
+    pub(crate) async fn call_on_primary(
+        &self,
+        procedure_name: &str,
+        parameters: Parameters,
+        timeout: Duration,
+    ) -> Result<(Row, Primary), DatabaseError> {
         let placeholders: Vec<_> = (1..=parameters.len() + 1)
             .map(|number| format!("${number}"))
             .collect();
@@ -125,7 +138,8 @@ impl Database {
             parameters,
             kind: StatementKind::Procedure,
         };
-        Ok(self.execute_statement(statement, timeout).await?.remove(0))
+        let (mut rows, primary) = self.execute_statement(statement, timeout).await?;
+        Ok((rows.remove(0), primary))
     }
 
     /// Returns a handle whose queries end with a replication barrier. Their rows survive a failover,
@@ -160,14 +174,14 @@ impl Database {
             parameters,
             kind: self.query_kind,
         };
-        self.execute_statement(statement, timeout).await
+        Ok(self.execute_statement(statement, timeout).await?.0)
     }
 
     async fn execute_statement(
         &self,
         statement: Statement,
         timeout: Duration,
-    ) -> Result<Vec<Row>, DatabaseError> {
+    ) -> Result<(Vec<Row>, Primary), DatabaseError> {
         let awaits_sync = self.awaits_marker_sync && statement.kind != StatementKind::Query;
         let statement = Arc::new(statement);
         let send_until_answered = async {
@@ -236,7 +250,7 @@ impl Writer {
             }
             match self.run_statement(&mut connection, &job.statement).await {
                 Err(error) if error.is_transient() => return Err(error),
-                result => drop(job.reply.send(result)),
+                result => drop(job.reply.send(result.map(|rows| (rows, primary)))),
             }
         }
     }

@@ -27,6 +27,7 @@ const INSPECTION_SQL: &str = "
             THEN ('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::bigint
         END AS timeline,
         pg_postmaster_start_time() AS started_at,
+        current_setting('clonesafe.incarnation', true) AS incarnation_id,
         current_setting('fsync') AS fsync,
         current_setting('full_page_writes') AS full_page_writes,
         current_setting('synchronous_commit') AS synchronous_commit,
@@ -40,6 +41,8 @@ pub(crate) struct Primary {
     pub(crate) member_index: usize,
     timeline: i64,
     started_at: SystemTime,
+    /// `None` for a member of release 0.2.0, and for a server that no agent runs.
+    pub(crate) incarnation_id: Option<u64>,
 }
 
 #[derive(Default)]
@@ -228,6 +231,9 @@ impl PrimaryTracker {
                 member_index,
                 timeline,
                 started_at: row.get("started_at"),
+                incarnation_id: row
+                    .get::<_, Option<&str>>("incarnation_id")
+                    .and_then(|id| id.parse().ok()),
             }),
             has_standby_names: !row.get::<_, &str>("synchronous_standby_names").is_empty(),
         })
@@ -316,6 +322,7 @@ mod tests {
             member_index,
             timeline,
             started_at: SystemTime::UNIX_EPOCH,
+            incarnation_id: None,
         })
     }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use clonesafe_database::{Database, DatabaseError, Keys, Mutation, parameters};
+use clonesafe_database::{Database, DatabaseError, Keys, Mutation, ReadConfirmer, parameters};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::keys::{KeyError, KeyRing};
 use clonesafe_protocol::limits::{MAX_CALL_ITEM_COUNT, MAX_RPC_MESSAGE_BYTES};
@@ -61,7 +61,7 @@ const MUTATIONS: [Mutation; 3] = [
     },
     Mutation {
         fault_name: "trust_lookup_miss",
-        original: "AND current_setting('synchronous_standby_names') = ''",
+        original: "AND (NOT miss_needs_barrier OR current_setting('synchronous_standby_names') = '')",
         replacement: "",
     },
 ];
@@ -82,10 +82,22 @@ pub(crate) enum Record {
     Deferred,
 }
 
+/// What shows that a miss does not come from a deposed primary.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MissProof {
+    /// A standby's answer, or else a barrier.
+    Confirmation,
+    /// A replicated commit, which also makes everything durable that the caller has read before.
+    Barrier,
+}
+
+type Lookup = (RequestKey, MissProof);
+
 pub(crate) struct Lookups {
+    database: Database,
     /// Defers each response above [`MAX_SHARED_RESPONSE_BYTES`].
-    shared: GroupBatcher<RequestKey, Record>,
-    unlimited: GroupBatcher<RequestKey, Record>,
+    shared: GroupBatcher<Lookup, Record>,
+    unlimited: GroupBatcher<Lookup, Record>,
 }
 
 impl Lookups {
@@ -96,11 +108,14 @@ impl Lookups {
         let procedure = database
             .resolve_procedure("lookup_requests_v3", &MUTATIONS)
             .await?;
+        let confirmer = Arc::new(ReadConfirmer::spawn(database.without_marker_sync()));
         let spawn_batcher = |max_response_bytes| {
+            let confirmer = Arc::clone(&confirmer);
             let (database, keys, procedure) = (database.clone(), keys.clone(), procedure.clone());
             GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
                 look_up_batch(
                     database.clone(),
+                    Arc::clone(&confirmer),
                     keys.get_ring(),
                     procedure.clone(),
                     requests,
@@ -111,6 +126,7 @@ impl Lookups {
         Ok(Self {
             shared: spawn_batcher(MAX_SHARED_RESPONSE_BYTES),
             unlimited: spawn_batcher(i32::MAX),
+            database,
         })
     }
 
@@ -119,13 +135,17 @@ impl Lookups {
         &self,
         requests: Vec<RequestKey>,
     ) -> Result<Vec<Record>, Status> {
-        let mut records = self.submit_keys(requests.clone(), true).await?;
+        let mut records = self
+            .submit_keys(requests.clone(), true, MissProof::Barrier)
+            .await?;
         let (deferred_records, deferred_keys): (Vec<_>, Vec<_>) =
             (records.iter_mut().zip(requests))
                 .filter(|(record, _)| matches!(record, Record::Deferred))
                 .unzip();
         if !deferred_keys.is_empty() {
-            let large_records = self.submit_keys(deferred_keys, false).await?;
+            let large_records = self
+                .submit_keys(deferred_keys, false, MissProof::Barrier)
+                .await?;
             for (record, large_record) in deferred_records.into_iter().zip(large_records) {
                 *record = large_record;
             }
@@ -137,6 +157,7 @@ impl Lookups {
         &self,
         mut requests: Vec<RequestKey>,
         defers_large_responses: bool,
+        proof: MissProof,
     ) -> Result<Vec<Record>, Status> {
         // A malformed key could fail the statement. Like the empty key, it is never committed.
         for request in requests.iter_mut().filter(|request| !is_valid_key(request)) {
@@ -148,9 +169,18 @@ impl Lookups {
             true => &self.shared,
             false => &self.unlimited,
         };
-        batcher
-            .submit_group(requests, byte_count, CALL_TIMEOUT)
-            .await
+        let lookups = requests.into_iter().map(|key| (key, proof)).collect();
+        let records = batcher
+            .submit_group(lookups, byte_count, CALL_TIMEOUT)
+            .await?;
+        // A hit acknowledges a write. Its sync delays neither the next batch nor another call's misses.
+        if records
+            .iter()
+            .any(|record| !matches!(record, Record::Absent))
+        {
+            self.database.sync_markers(CALL_TIMEOUT).await?;
+        }
+        Ok(records)
     }
 }
 
@@ -163,25 +193,28 @@ fn is_other_caller(stored_caller: Option<&str>, caller: &str) -> bool {
 
 async fn look_up_batch(
     database: Database,
+    confirmer: Arc<ReadConfirmer>,
     keys: Arc<KeyRing>,
     procedure: String,
-    requests: Vec<RequestKey>,
+    lookups: Vec<Lookup>,
     max_response_bytes: i32,
 ) -> Result<Vec<Record>, Status> {
+    let (requests, proofs): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
     let mut records = vec![Record::Absent; requests.len()];
-    let parameters = parameters![
-        Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
-        Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
-        MAX_SMALL_RESPONSE_BYTES,
-    ];
-    let row = database
-        .without_marker_sync()
-        .call_procedure(&procedure, parameters, CALL_TIMEOUT)
+    let build_parameters = |needs_barrier: bool| {
+        parameters![
+            Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
+            Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
+            MAX_SMALL_RESPONSE_BYTES,
+            needs_barrier || proofs.contains(&MissProof::Barrier),
+        ]
+    };
+    let row = confirmer
+        .call_procedure(&procedure, build_parameters, CALL_TIMEOUT)
         .await?;
     let Some(item_numbers) = row.get::<_, Option<Vec<i32>>>("items") else {
         return Ok(records);
     };
-    database.sync_markers(CALL_TIMEOUT).await?;
     let generations: Vec<i64> = row.get("generations");
     let version_ids: Vec<i64> = row.get("version_ids");
     let deadlines_ms: Vec<i64> = row.get("deadlines_ms");

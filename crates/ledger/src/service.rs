@@ -14,7 +14,7 @@ use tonic::{Request, Response, Status};
 
 use crate::commit::Commits;
 use crate::fairness::commit_in_share;
-use crate::lookup::{Lookups, Record};
+use crate::lookup::{Lookups, MissProof, Record};
 use crate::metrics::record_batch;
 use crate::scan::{Pages, scan_requests};
 
@@ -62,7 +62,11 @@ impl Ledger for LedgerService {
         };
         let records = self
             .lookups
-            .submit_keys(keys, request.defers_large_responses)
+            .submit_keys(
+                keys,
+                request.defers_large_responses,
+                MissProof::Confirmation,
+            )
             .await?;
         let results = records.into_iter().map(build_result).collect();
         Ok(Response::new(LookupResponse { results }))

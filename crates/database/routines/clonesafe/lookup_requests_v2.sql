@@ -11,6 +11,7 @@ DECLARE
     callers text[];
 BEGIN
     CALL clonesafe.lookup_requests_v3(
-        marker, function_names, request_ids, max_bytes, items, generations, version_ids, deadlines_ms,
+        marker, function_names, request_ids, max_bytes, true,
+        items, generations, version_ids, deadlines_ms,
         cold_starts, attempt_ids, fingerprints, canonical_fingerprints, encrypted_responses, callers);
 END $$;

@@ -3,8 +3,10 @@
 --
 -- The marker proves that a result is replicated, and that an empty result does not come from a
 -- deposed primary. Without synchronous standbys, it would prove nothing about an empty result.
+-- Unless miss_needs_barrier, the caller has a standby confirm an empty result instead.
 CREATE OR REPLACE PROCEDURE clonesafe.lookup_requests_v3(
     INOUT marker bigint[], function_names text[], request_ids text[], max_bytes bigint,
+    miss_needs_barrier boolean,
     INOUT items integer[] DEFAULT NULL, INOUT generations bigint[] DEFAULT NULL,
     INOUT version_ids bigint[] DEFAULT NULL, INOUT deadlines_ms bigint[] DEFAULT NULL,
     INOUT cold_starts boolean[] DEFAULT NULL, INOUT attempt_ids bigint[] DEFAULT NULL,
@@ -22,7 +24,9 @@ BEGIN
         SELECT * FROM clonesafe.requests
         WHERE function_name = function_names[index] AND request_id = request_ids[index] OFFSET 0
     ) AS request;
-    IF items IS NULL AND current_setting('synchronous_standby_names') = '' THEN
+    IF items IS NULL
+        AND (NOT miss_needs_barrier OR current_setting('synchronous_standby_names') = '')
+    THEN
         marker := NULL;
     ELSE
         CALL clonesafe.commit_with_marker(marker);

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use super::config::format_member_name;
 use super::context::{Context, PASSFILE};
-use crate::election::MEMBER_COUNT;
+use crate::election::{Incarnation, MEMBER_COUNT};
 use crate::error::Result;
 use crate::settings::USER_NAME;
 
@@ -21,20 +21,23 @@ pub(super) fn allow_upstream(context: &Context, primary_index: Option<usize>) ->
 }
 
 /// Returns the configuration line with which the member `standby_index`, whose files are in
-/// `standby_directory`, streams from `primary_index` if its fence allows that.
+/// `standby_directory`, streams from `primary` if its fence allows that.
+///
+/// The WAL receiver shows the incarnation's ID, by which ledger nodes confirm their reads on `primary`.
 pub(super) fn format_upstream_setting(
     context: &Context,
     standby_index: usize,
     standby_directory: &Path,
-    primary_index: usize,
+    primary: Incarnation,
 ) -> String {
     let quote_text = |text: &str| format!("'{}'", text.replace('\\', r"\\").replace('\'', r"\'"));
     let [passfile, certificate] = [PASSFILE, UPSTREAM_FILE]
         .map(|file| quote_text(&standby_directory.join(file).to_string_lossy()));
     let connection_string = format!(
-        "{}user={USER_NAME} application_name={} passfile={passfile} sslmode=verify-ca \
-         sslrootcert={certificate}",
-        format_address(context, primary_index),
+        "{}options=--clonesafe.upstream_incarnation={} user={USER_NAME} application_name={} \
+         passfile={passfile} sslmode=verify-ca sslrootcert={certificate}",
+        format_address(context, primary.member_index),
+        primary.id,
         format_member_name(standby_index),
     );
     format!("primary_conninfo = {}", quote_text(&connection_string))

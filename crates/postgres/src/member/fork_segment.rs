@@ -14,7 +14,7 @@ use super::context::Context;
 use super::process_group::ProcessGroup;
 use super::retained_wal::{merge_segments, read_file};
 use super::wal_files::WalFiles;
-use crate::election::{History, Position, Role, Status};
+use crate::election::{History, Incarnation, Position, Role, Status};
 use crate::error::{IoContext, Result};
 use crate::files::write_private_file;
 
@@ -23,7 +23,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A primary that a standby is to follow, and whose WAL it cannot receive yet.
 pub(super) struct PendingUpstream {
-    pub(super) primary_index: usize,
+    pub(super) source: Incarnation,
     /// The standby's position and the primary's status, unless the data was just rewound.
     fork: Option<(Position, Status)>,
     wal_files: WalFiles,
@@ -32,12 +32,12 @@ pub(super) struct PendingUpstream {
 
 impl PendingUpstream {
     pub(super) fn new(
-        primary_index: usize,
+        source: Incarnation,
         fork: Option<(Position, Status)>,
         wal_files: WalFiles,
     ) -> Self {
         Self {
-            primary_index,
+            source,
             fork: fork.filter(|_| !is_injected("skip_fork_segment")),
             wal_files,
             retry_time: Instant::now(),

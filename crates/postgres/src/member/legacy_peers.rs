@@ -88,7 +88,7 @@ async fn apply_role(
         let format_sql = r"SELECT format(
             'COPY (SELECT %L) TO %L (FORMAT csv, DELIMITER %L, QUOTE %L)',
             $1::text, $2::text, chr(1), chr(2))";
-        let line = format_upstream_setting(context, peer_index, directory, leader.member_index);
+        let line = format_upstream_setting(context, peer_index, directory, leader);
         let path = format_path(SETTINGS_FILE);
         let statement = client.query_one(format_sql, &[&line, &path]).await?;
         client.batch_execute(statement.get(0)).await?;

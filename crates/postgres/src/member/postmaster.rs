@@ -16,6 +16,7 @@ use super::fence;
 use super::limits::list_raised_limits;
 use super::timeline::trim_history_files;
 use super::wal_retention::RETENTION_FILE;
+use crate::election::Incarnation;
 use crate::error::{IoContext, Result};
 use crate::restore::settings::remove_settings;
 use crate::settings::build_settings;
@@ -72,6 +73,7 @@ impl Postmaster {
         context: &Context,
         store: &Store,
         is_hot_standby: bool,
+        incarnation: Incarnation,
     ) -> Result<Self> {
         fence::allow_upstream(context, None)?;
         trim_history_files(context)?;
@@ -93,6 +95,7 @@ impl Postmaster {
         command.arg("-D").arg(context.get_path(DATA_DIRECTORY));
         // `ALTER SYSTEM` does not override the command line.
         command.args(options).args(&raised_limits);
+        command.arg(format!("--clonesafe.incarnation={}", incarnation.id));
         if !is_injected("skip_page_guard") {
             context.guard_library.guard_server(&mut command, store);
         }
@@ -111,15 +114,11 @@ impl Postmaster {
         })
     }
 
-    /// Points the server at the member `primary_index`.
-    pub(super) fn set_upstream(&mut self, context: &Context, primary_index: usize) -> Result<()> {
+    /// Points the server at `primary`.
+    pub(super) fn set_upstream(&mut self, context: &Context, primary: Incarnation) -> Result<()> {
         let directory = context.get_path("");
-        let setting = fence::format_upstream_setting(
-            context,
-            context.member_index,
-            &directory,
-            primary_index,
-        );
+        let setting =
+            fence::format_upstream_setting(context, context.member_index, &directory, primary);
         write_settings(context, &setting)?;
         self.send_signal(Signal::HUP);
         Ok(())

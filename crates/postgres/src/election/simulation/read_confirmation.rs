@@ -54,7 +54,9 @@ impl Observations {
             incarnation: member.elector.get_status().incarnation,
             timeline: wal[wal.len() - 1],
         };
-        if !wal.starts_with(acknowledged_wal) && self.stale_reads.iter().all(|read| read.0 != source) {
+        if !wal.starts_with(acknowledged_wal)
+            && self.stale_reads.iter().all(|read| read.0 != source)
+        {
             let common_records = wal.iter().zip(acknowledged_wal).take_while(|(a, b)| a == b);
             self.stale_reads.push((source, common_records.count()));
         }
@@ -63,7 +65,8 @@ impl Observations {
     /// A receiver can exist whenever the fence is open, even if it is paused or cut off. It starts
     /// on the timeline of the local WAL.
     fn record_answer(&mut self, index: usize, member: &Member, acknowledged_count: usize) {
-        let (Some(upstream_index), Some(Disk { wal, .. })) = (member.upstream_index, &member.disk) else {
+        let (Some(upstream_index), Some(Disk { wal, .. })) = (member.upstream_index, &member.disk)
+        else {
             self.upstreams[index] = None;
             return;
         };
@@ -82,7 +85,9 @@ impl Observations {
         self.stale_reads.iter().any(|(primary, record_count)| {
             self.answers.iter().any(|(upstream, acknowledged_count)| {
                 let is_match = match rule {
-                    Rule::Incarnation | Rule::CachedIncarnation => upstream.incarnation == primary.incarnation,
+                    Rule::Incarnation | Rule::CachedIncarnation => {
+                        upstream.incarnation == primary.incarnation
+                    }
                     Rule::Timeline => upstream.timeline == primary.timeline,
                     Rule::MemberAndTimeline => {
                         upstream.timeline == primary.timeline
@@ -101,7 +106,11 @@ fn depose_primary(simulation: &mut Simulation) {
     for member in &mut simulation.members {
         member.snapshot = member.disk.clone();
     }
-    let primary_index = simulation.members.iter().position(|m| m.is_primary).unwrap();
+    let primary_index = simulation
+        .members
+        .iter()
+        .position(|m| m.is_primary)
+        .unwrap();
     let [first, second] = [1, 2].map(|offset| (primary_index + offset) % MEMBER_COUNT);
     for (index, peer_index) in [(first, second), (second, first)].repeat(100) {
         simulation.deliver_status(index, peer_index);
@@ -127,7 +136,9 @@ fn observe_cluster_and_copy(seed: u64, is_restore: bool) -> Observations {
         copy.restart_agent(index);
     }
     // The copy can give any of its answers at any time of the original's run.
-    let answers = Observations::collect_from_run(&mut copy).answers.into_iter();
+    let answers = Observations::collect_from_run(&mut copy)
+        .answers
+        .into_iter();
     Observations {
         answers: answers.map(|(source, _)| (source, usize::MAX)).collect(),
         ..Observations::collect_from_run(&mut original)

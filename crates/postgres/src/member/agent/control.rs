@@ -37,9 +37,10 @@ impl Agent<'_> {
         let (retention_sender, retention_mib) =
             watch::channel(write_retention(context, false, None).await?);
         let (health_sender, health) = watch::channel(false);
+        let incarnation = self.elector.get_status().incarnation;
         let postmaster = self
             .postmaster
-            .insert(Postmaster::start(context, store, is_hot_standby).await?);
+            .insert(Postmaster::start(context, store, is_hot_standby, incarnation).await?);
         let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
@@ -163,8 +164,8 @@ impl Agent<'_> {
             if let Some(upstream) = &mut pending_upstream
                 && upstream.prepare_streaming(self.context).await
             {
-                fence::allow_upstream(self.context, Some(upstream.primary_index))?;
-                postmaster.set_upstream(self.context, upstream.primary_index)?;
+                fence::allow_upstream(self.context, Some(upstream.source.member_index))?;
+                postmaster.set_upstream(self.context, upstream.source)?;
                 pending_upstream = None;
             }
             match self.elector.get_status().role {
@@ -232,10 +233,12 @@ impl Agent<'_> {
         primary_index: usize,
         wal_files: &WalFiles,
     ) -> PendingUpstream {
-        let status = self.peers[primary_index].clone();
+        let status = self.peers[primary_index]
+            .clone()
+            .expect("the status that the elector follows");
         PendingUpstream::new(
-            primary_index,
-            state.get_position().zip(status),
+            status.incarnation,
+            state.get_position().zip(Some(status)),
             wal_files.clone(),
         )
     }
