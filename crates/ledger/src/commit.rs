@@ -95,6 +95,9 @@ impl Commits {
             .batcher
             .submit_group(rows, byte_count, CALL_TIMEOUT)
             .await?;
+        if !outcomes.is_empty() {
+            self.database.sync_markers(CALL_TIMEOUT).await?;
+        }
 
         let mut rejected = Vec::new();
         let mut expired_host_ids = BTreeSet::new();

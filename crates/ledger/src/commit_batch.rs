@@ -139,7 +139,9 @@ async fn commit_batch(
     let takeovers = build_takeover_parameters(rows.iter().map(|row| &*row.commit));
     let mut parameters = build_parameters(rows);
     parameters.extend(takeovers);
+    // The submitters wait for the marker's sync, so that the next batch can start during it.
     let row = database
+        .without_marker_sync()
         .call_procedure(&procedure, parameters, CALL_TIMEOUT)
         .await?;
     let outcomes: Vec<&str> = row.get("outcomes");
