@@ -22,3 +22,13 @@ statement's slot through its own `O_DSYNC` write. The JSON file is imported into
 **Tests.** `system::lost_commits`. The stall test replaces one that only read the descriptor's `O_DSYNC` flag.
 
 **Boundary.** Two members and the acknowledging node all lose synced data.
+
+## Cost of the sync
+
+With one thread, a commit waits for the rest of the running sync and then for its own, and a batch kept its permit for that time. Now only the submitters wait, so the next batch
+starts during the sync. A lookup's hit no longer delays the other calls of its batch either.
+
+The file is overwritten in place, so a sync is one page and one cache flush. In 500 interleaved writes on a busy ext4 disk, `fdatasync`, `O_DSYNC` and each with `O_DIRECT`
+had medians of 474 to 478 µs, and took 124 to 136 µs of CPU time.
+
+The sync cannot overlap replication. After a restart, a marker that was synced first and is absent from the database could be a lost commit or one that never happened.
