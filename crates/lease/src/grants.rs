@@ -1,5 +1,6 @@
 //! Grants generations to slots.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use clonesafe_database::{Database, DatabaseError, Keys};
@@ -7,6 +8,7 @@ use clonesafe_faults::is_injected;
 use clonesafe_protocol::credential::{Claims, mint_proof};
 use clonesafe_protocol::limits::MAX_CALL_ITEM_COUNT;
 use clonesafe_protocol::rpc::{Grant, GrantSlotsRequest, SlotRequest};
+use parking_lot::Mutex;
 use tonic::Status;
 
 use crate::catalog::CatalogCache;
@@ -19,6 +21,8 @@ pub(crate) struct Grants {
     takeovers: Takeovers,
     catalog: Arc<CatalogCache>,
     keys: Keys,
+    /// By epoch and slot index. Filled only under the fault `reuse_generation`.
+    first_generations: Mutex<HashMap<(u64, u32), u64>>,
 }
 
 impl Grants {
@@ -32,6 +36,7 @@ impl Grants {
             takeovers: Takeovers::start_batcher(database).await?,
             catalog,
             keys,
+            first_generations: Mutex::default(),
         })
     }
 
@@ -103,7 +108,9 @@ impl Grants {
         let unassigned_slots = slots.iter_mut().filter(|slot| slot.generation == 0);
         for (slot, generation) in unassigned_slots.zip(generations) {
             slot.generation = match is_injected("reuse_generation") {
-                true => request.epoch + u64::from(slot.slot_index) + 1,
+                true => *(self.first_generations.lock())
+                    .entry((request.epoch, slot.slot_index))
+                    .or_insert(generation),
                 false => generation,
             };
         }
