@@ -20,6 +20,8 @@
 
 mod action;
 mod elector;
+#[cfg(test)]
+mod leader_timeout_tests;
 mod quorum;
 mod server_state;
 #[cfg(test)]

@@ -40,6 +40,10 @@ impl ServerState {
         }
     }
 
+    pub(crate) fn is_disconnected_standby(&self) -> bool {
+        matches!(self, Self::Standby(standby) if standby.streaming_timeline.is_none())
+    }
+
     pub(super) fn is_seed(&self) -> bool {
         matches!(self, Self::Standby(standby) if standby.is_seed)
     }

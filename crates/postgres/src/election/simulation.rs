@@ -82,6 +82,8 @@ struct Simulation {
     retains_damaged_wal: Option<bool>,
     /// If replay lags and disks damage records, whether members compare their files with the flushed LSN.
     checks_flushed_lsn: Option<bool>,
+    /// Whether standbys suspect working primaries at random.
+    has_false_refusals: bool,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
@@ -240,6 +242,7 @@ impl Simulation {
             has_stalled_recoveries: false,
             retains_damaged_wal: None,
             checks_flushed_lsn: None,
+            has_false_refusals: false,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -250,6 +253,8 @@ impl Simulation {
     fn run_step(&mut self, index: usize) {
         let member = &mut self.members[index];
         (member.elector).set_has_unreadable_page(member.has_unreadable_page);
+        (member.elector)
+            .set_is_upstream_refusing(self.has_false_refusals && self.random.u8(..10) == 0);
         let has_no_position =
             member.is_broken || member.is_damaged || member.replay_probe_count > 0;
         let disk = member.disk.as_ref().filter(|disk| {
@@ -567,6 +572,20 @@ fn no_commit_is_lost_and_the_cluster_recovers_when_faults_end() {
         term_count > 5 * SEED_COUNT,
         "only {term_count} terms had commits"
     );
+}
+
+#[test]
+fn no_commit_is_lost_when_standbys_suspect_working_primaries() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = Simulation::new(seed, SAFEGUARDS, true);
+        simulation.has_false_refusals = true;
+        simulation.run_with_faults();
+        simulation.has_false_refusals = false;
+        assert!(
+            simulation.run_without_faults() && !simulation.has_lost_commit,
+            "no recovery, or a lost commit, with seed {seed}"
+        );
+    }
 }
 
 /// With one member empty and one incomplete, the survivor needs the operator's consent.

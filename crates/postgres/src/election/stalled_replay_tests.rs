@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use super::*;
 
-const PRIMARY_LSN: u64 = 2000;
+pub(super) const PRIMARY_LSN: u64 = 2000;
 
-/// Returns whether a standby is rebuilt within 60 s. `get_lsns` maps the index of a step of 100 ms
-/// to the standby's received and replayed LSN.
-fn is_rebuilt(rebuilds_after_stalled_replay: bool, get_lsns: fn(u64) -> (u64, u64)) -> bool {
+pub(super) fn create_standby_and_primary(rebuilds_after_stalled_replay: bool) -> (Elector, Status) {
     let safeguards = Safeguards {
         distrusts_restarted_member: false,
         rebuilds_after_stalled_replay,
@@ -22,11 +20,18 @@ fn is_rebuilt(rebuilds_after_stalled_replay: bool, get_lsns: fn(u64) -> (u64, u6
         };
         Elector::new(incarnation, 3, safeguards)
     };
-    let (mut elector, mut primary) = (create_elector(0), create_elector(1).get_status().clone());
+    let (elector, mut primary) = (create_elector(0), create_elector(1).get_status().clone());
     primary.role = Role::Primary {
         flushed_lsn: PRIMARY_LSN,
         history: vec![(2, 1000)],
     };
+    (elector, primary)
+}
+
+/// Returns whether a standby is rebuilt within 60 s. `get_lsns` maps the index of a step of 100 ms
+/// to the standby's received and replayed LSN.
+fn is_rebuilt(rebuilds_after_stalled_replay: bool, get_lsns: fn(u64) -> (u64, u64)) -> bool {
+    let (mut elector, mut primary) = create_standby_and_primary(rebuilds_after_stalled_replay);
     (0..600).any(|step_index| {
         primary.sequence += 1;
         let (received_lsn, replayed_lsn) = get_lsns(step_index);

@@ -106,6 +106,20 @@ pub struct Status {
 pub(crate) type Statuses = [Option<Status>; MEMBER_COUNT];
 
 impl Status {
+    /// Returns whether `other` differs at most in the fields that advance in a steady cluster.
+    pub(crate) fn has_same_state(&self, other: &Self) -> bool {
+        let clear_progress = |mut status: Self| {
+            if let Role::Primary { flushed_lsn, .. } = &mut status.role {
+                *flushed_lsn = 0;
+            }
+            Self {
+                sequence: 0,
+                ..status
+            }
+        };
+        clear_progress(self.clone()) == clear_progress(other.clone())
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         matches!(self.role, Role::Elected | Role::Primary { .. })
     }

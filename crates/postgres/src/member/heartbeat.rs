@@ -2,15 +2,17 @@
 //!
 //! A member requests each peer's status at a fixed rate, and a response repeats its request. So a
 //! status has a known maximum age, a replayed datagram is useless, and no retransmission timer
-//! delays the first exchange after a partition.
+//! delays the first exchange after a partition. A member whose state changes answers each peer's last
+//! request again, so that an election's message takes half a round trip.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::config::ReplicationConfig;
@@ -20,6 +22,8 @@ use crate::error::{IoContext, Result};
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The age at which a member counts as unreachable.
 const MAX_STATUS_AGE: Duration = Duration::from_millis(1500);
+/// For each response, so that the estimate follows the network's delay and not a peer's pause.
+const MAX_ROUND_TRIP_INCREASE: Duration = Duration::from_millis(2);
 const MAX_DATAGRAM_BYTES: usize = 4096;
 
 /// A member's status, and the identity of its database.
@@ -46,6 +50,18 @@ struct Message {
     /// When the request was sent, from the start of its session.
     request_time: Duration,
     report: Option<Report>,
+    /// Orders the responses to one request.
+    #[serde(default)]
+    response_index: u64,
+}
+
+/// A member's latest response.
+#[derive(Clone)]
+struct Response {
+    request_time: Instant,
+    response_index: u64,
+    report: Report,
+    round_trip: Duration,
 }
 
 pub(super) struct Heartbeat {
@@ -54,8 +70,8 @@ pub(super) struct Heartbeat {
     peer_addresses: Vec<SocketAddr>,
     session_id: u64,
     session_start: Instant,
-    /// Each member's latest report, and when it was requested.
-    reports: Mutex<[Option<(Instant, Report)>; MEMBER_COUNT]>,
+    responses: Mutex<[Option<Response>; MEMBER_COUNT]>,
+    state_change: Notify,
 }
 
 impl Heartbeat {
@@ -71,17 +87,37 @@ impl Heartbeat {
                 .collect(),
             session_id: fastrand::u64(..),
             session_start: Instant::now(),
-            reports: Mutex::default(),
+            responses: Mutex::default(),
+            state_change: Notify::new(),
         })
     }
 
     /// Returns the recent reports that were requested after `start_time`.
     pub(super) fn get_reports(&self, start_time: Instant) -> [Option<Report>; MEMBER_COUNT] {
-        self.reports.lock().clone().map(|entry| {
-            let (request_time, report) = entry?;
+        self.responses.lock().clone().map(|entry| {
+            let Response {
+                request_time,
+                report,
+                ..
+            } = entry?;
             (request_time >= start_time && request_time.elapsed() < MAX_STATUS_AGE)
                 .then_some(report)
         })
+    }
+
+    /// Returns the round trip to the most distant peer.
+    pub(super) fn get_round_trip(&self) -> Duration {
+        let responses = self.responses.lock();
+        let round_trips = responses
+            .iter()
+            .flatten()
+            .map(|response| response.round_trip);
+        round_trips.max().unwrap_or_default()
+    }
+
+    /// Completes once a peer's state has changed since the last completed call.
+    pub(super) async fn wait_for_change(&self) {
+        self.state_change.notified().await;
     }
 
     /// Sends requests, and answers the peers' with `own_report`. Never returns.
@@ -89,23 +125,51 @@ impl Heartbeat {
         let mut interval = tokio::time::interval(REQUEST_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let mut last_responses = BTreeMap::<SocketAddr, Message>::new();
+        let mut updates = own_report.clone();
         loop {
+            let receive_update = async {
+                let updates = updates.as_mut()?;
+                updates.changed().await.ok()?;
+                Some(updates.borrow().clone())
+            };
             tokio::select! {
                 _ = interval.tick() => {
                     let request_time = self.session_start.elapsed();
-                    let request = Message { session_id: self.session_id, request_time, report: None };
+                    let request = Message { session_id: self.session_id, request_time, report: None, response_index: 0 };
                     self.peer_addresses.iter().for_each(|address| self.send_message(&request, *address));
                 }
+                Some(report) = receive_update => self.repeat_responses(&mut last_responses, &report),
                 Ok((length, address)) = self.socket.recv_from(&mut buffer) => {
                     match (decode_message(&self.key, &buffer[..length]), &own_report) {
                         (Some(request @ Message { report: None, .. }), Some(own_report)) => {
-                            let report = Some(own_report.borrow().clone());
-                            self.send_message(&Message { report, ..request }, address);
+                            let response = Message { report: Some(own_report.borrow().clone()), ..request };
+                            self.send_message(&response, address);
+                            if self.peer_addresses.contains(&address) {
+                                last_responses.insert(address, response);
+                            }
                         }
                         (Some(response), _) => self.record_response(response),
                         (None, _) => {}
                     }
                 }
+            }
+        }
+    }
+
+    /// Sends `report` to each peer whose last response had another state.
+    fn repeat_responses(
+        &self,
+        last_responses: &mut BTreeMap<SocketAddr, Message>,
+        report: &Report,
+    ) {
+        for (address, response) in last_responses {
+            if !(response.report.as_ref())
+                .is_some_and(|sent| sent.status.has_same_state(&report.status))
+            {
+                response.report = Some(report.clone());
+                response.response_index += 1;
+                self.send_message(response, *address);
             }
         }
     }
@@ -125,16 +189,34 @@ impl Heartbeat {
             return;
         };
         let request_time = self.session_start + response.request_time;
-        if let Some(entry) = self
-            .reports
-            .lock()
-            .get_mut(report.status.incarnation.member_index)
-            && entry
-                .as_ref()
-                .is_none_or(|(latest_time, _)| *latest_time < request_time)
+        let mut responses = self.responses.lock();
+        let Some(entry) = responses.get_mut(report.status.incarnation.member_index) else {
+            return;
+        };
+        let order = (request_time, response.response_index);
+        if entry
+            .as_ref()
+            .is_some_and(|latest| (latest.request_time, latest.response_index) >= order)
         {
-            *entry = Some((request_time, report));
+            return;
         }
+        if entry
+            .as_ref()
+            .is_none_or(|latest| !latest.report.status.has_same_state(&report.status))
+        {
+            self.state_change.notify_one();
+        }
+        let round_trip = entry
+            .as_ref()
+            .map_or(Duration::ZERO, |latest| latest.round_trip);
+        *entry = Some(Response {
+            request_time,
+            response_index: response.response_index,
+            report,
+            round_trip: request_time
+                .elapsed()
+                .min(round_trip + MAX_ROUND_TRIP_INCREASE),
+        });
     }
 }
 
@@ -180,6 +262,7 @@ mod tests {
             session_id: 7,
             request_time: Duration::ZERO,
             report: None,
+            response_index: 0,
         };
         let datagram = encode_message(&[1; 32], &message);
         assert_eq!(decode_message(&[1; 32], &datagram).unwrap().session_id, 7);

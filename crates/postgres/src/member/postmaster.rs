@@ -126,7 +126,9 @@ impl Postmaster {
 
     /// Does what `pg_ctl promote` does. The next start removes a request that the server has not used.
     pub(super) fn request_promotion(&mut self, context: &Context) -> Result<()> {
-        context.write_file(PROMOTION_FILE, "")?;
+        if !context.get_path(PROMOTION_FILE).exists() {
+            context.write_file(PROMOTION_FILE, "")?;
+        }
         self.send_signal(Signal::USR1);
         Ok(())
     }

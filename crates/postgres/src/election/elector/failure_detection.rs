@@ -43,10 +43,13 @@ impl Elector {
         let members = peers.iter().copied().chain([&self.status]);
         let stalled_count = members.filter(|member| member.is_stream_stalled).count();
 
+        let are_statuses_valid = failed_disk.is_none() && stalled_count < MEMBER_COUNT - 1;
+
         self.leader_silence += elapsed;
+        let silence = self.leader_silence;
         if let Some(leader) = leader.filter(|leader| leader.sequence != self.leader_sequence) {
             self.leader_sequence = leader.sequence;
-            if failed_disk.is_none() && stalled_count < MEMBER_COUNT - 1 {
+            if are_statuses_valid {
                 self.leader_silence = Duration::ZERO;
             }
         }
@@ -55,9 +58,18 @@ impl Elector {
         if self.track_progress(server) && !has_resigned && failed_disk != Some(DiskState::Full) {
             self.leader_silence = Duration::ZERO;
         }
+        let is_caught_up = self.status.role == Role::Standby { is_caught_up: true };
+        let mut timeout = LEADER_TIMEOUT;
+        if is_caught_up && are_statuses_valid {
+            if self.leader_silence.is_zero() {
+                self.primary_timeout.record_delay(silence);
+            }
+            timeout = self.primary_timeout.get_duration();
+        }
         let is_intermittent = self.detect_intermittent_leader(peers, elapsed);
         let suspected_leader = self.status.suspects_leader;
-        self.status.suspects_leader = self.leader_silence > LEADER_TIMEOUT
+        self.status.suspects_leader = self.leader_silence > timeout + 2 * self.round_trip
+            || (is_caught_up && self.is_upstream_refusing)
             || is_intermittent
             || (has_restarted && leader.is_none());
         // A lack of progress while the leader was silent is no reason for a new copy.

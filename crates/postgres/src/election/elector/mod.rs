@@ -3,17 +3,19 @@
 mod failure_detection;
 mod following;
 mod intermittence;
+mod leader_timeout;
 mod repair;
 mod voting;
 
 use std::time::Duration;
 
 use self::intermittence::Intermittence;
+use self::leader_timeout::AdaptiveTimeout;
 use super::quorum::is_diverged;
 use super::status::{DiskState, Incarnation, Role, Status, Statuses};
 use super::{Action, MEMBER_COUNT, RetainedWal, ServerState, WalEnd};
 
-/// How long a leader may send neither a new status nor WAL. It is most of a failover's duration.
+/// How long a leader may send neither a new status nor WAL, unless an [`AdaptiveTimeout`] applies.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a promotion may replay nothing.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -63,6 +65,10 @@ pub(crate) struct Elector {
     /// The local received and replayed LSN.
     progress: (u64, u64),
     leader_silence: Duration,
+    primary_timeout: AdaptiveTimeout,
+    /// The round trip to the most distant peer.
+    round_trip: Duration,
+    is_upstream_refusing: bool,
     leader_intermittence: Intermittence,
     /// The other standby's last sequence number, and its intermittence.
     standby_activity: (u64, Intermittence),
@@ -105,6 +111,9 @@ impl Elector {
             leader_sequence: 0,
             progress: (0, 0),
             leader_silence: Duration::ZERO,
+            primary_timeout: AdaptiveTimeout::default(),
+            round_trip: Duration::ZERO,
+            is_upstream_refusing: false,
             leader_intermittence: Intermittence::default(),
             standby_activity: Default::default(),
             stall_duration: Duration::ZERO,
@@ -118,6 +127,15 @@ impl Elector {
 
     pub(crate) fn set_disk_state(&mut self, disk_state: DiskState) {
         self.status.disk_state = disk_state;
+    }
+
+    pub(crate) fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
+    }
+
+    /// Records whether this standby's stream has ended, and its primary's port refuses connections.
+    pub(crate) fn set_is_upstream_refusing(&mut self, is_upstream_refusing: bool) {
+        self.is_upstream_refusing = is_upstream_refusing;
     }
 
     pub(crate) fn set_has_unreadable_page(&mut self, has_unreadable_page: bool) {
@@ -196,6 +214,7 @@ impl Elector {
         }
         peers.retain(|peer| peer.term == self.status.term);
 
+        self.primary_timeout.record_step(elapsed);
         let elapsed = elapsed.min(MAX_STEP_DURATION);
         // A new copy would not help a member whose own disk makes no progress.
         if self.status.disk_state != DiskState::Stalled {

@@ -6,6 +6,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::condition::DataCondition;
+use super::step_timer::StepTimer;
 use super::{Agent, STEP_INTERVAL};
 use crate::election::{Action, Incarnation, MEMBER_COUNT, Role, ServerState, WalEnd};
 use crate::error::Result;
@@ -60,6 +61,7 @@ impl Agent<'_> {
         mut retention_mib: watch::Receiver<u64>,
     ) -> Result<Action> {
         let (mut pending_upstream, mut has_followed) = (None, false);
+        let mut step_timer = StepTimer::new(self.elector.get_status());
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
                 tracing::warn!("PostgreSQL exited");
@@ -174,7 +176,10 @@ impl Agent<'_> {
                 _ => {}
             }
             self.publish_report();
-            sleep(STEP_INTERVAL).await;
+            let status = self.elector.get_status();
+            step_timer
+                .wait_for_step(self.heartbeat, &state, status)
+                .await;
         }
         Ok(Action::Restart)
     }

@@ -7,6 +7,7 @@ mod origin;
 mod rebuild;
 mod report;
 mod startup;
+mod step_timer;
 
 use std::time::Duration;
 

@@ -1,17 +1,27 @@
 //! Passes the peers' reports to the elector, and publishes its status.
 
+use std::io::ErrorKind;
+use std::time::Duration;
+
 use clonesafe_faults::is_injected;
-use tokio::time::Instant;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
 
 use super::Agent;
-use crate::election::{Action, ServerState};
+use crate::election::{Action, Role, ServerState};
 use crate::error::Result;
 use crate::member::heartbeat::Report;
 use crate::member::legacy_peers::compute_etcd_epoch;
 use crate::member::term_record::record_voted_term;
 
+const MIN_CONNECT_TIMEOUT: Duration = Duration::from_millis(5);
+
 impl Agent<'_> {
     pub(super) async fn run_step(&mut self, state: &ServerState) -> Result<Option<Action>> {
+        let is_upstream_refusing =
+            state.is_disconnected_standby() && self.is_upstream_refusing().await;
+        self.elector.set_is_upstream_refusing(is_upstream_refusing);
+        self.elector.set_round_trip(self.heartbeat.get_round_trip());
         let reports = self.heartbeat.get_reports(self.incarnation_start);
         let mut peer_ids = reports
             .iter()
@@ -50,6 +60,23 @@ impl Agent<'_> {
             self.recorded_vote = Some((database_id, status.term));
         }
         Ok(action)
+    }
+
+    /// Returns whether nothing listens on the port of the primary with which this member had caught up.
+    async fn is_upstream_refusing(&self) -> bool {
+        let status = self.elector.get_status();
+        let (Role::Standby { is_caught_up: true }, Some(primary)) = (&status.role, status.vote)
+        else {
+            return false;
+        };
+        let connection =
+            TcpStream::connect(self.context.get_address(primary.member_index).postgres);
+        let result = timeout(
+            MIN_CONNECT_TIMEOUT + 2 * self.heartbeat.get_round_trip(),
+            connection,
+        )
+        .await;
+        matches!(result, Ok(Err(cause)) if cause.kind() == ErrorKind::ConnectionRefused)
     }
 
     pub(super) fn publish_report(&self) {

@@ -4,6 +4,7 @@
 //! lost WAL. A trusted member may have the only reachable copy of a commit, and one damaged record
 //! would hide it. So its files must reach the LSN that its server reports from memory.
 
+use std::fs;
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
@@ -13,8 +14,9 @@ use tokio::time::timeout;
 use super::processes::inspect_processes;
 use super::{PROBE_TIMEOUT, Probe, Problem};
 use crate::election::{Position, WalEnd};
-use crate::error::Result;
+use crate::error::{IoContext, Result};
 use crate::member::control_data::read_control_data;
+use crate::member::identity::CONTROL_FILE;
 use crate::member::page_lsns::{find_used_file, list_newer_files};
 use crate::member::retained_wal::is_repair_incomplete;
 use crate::member::wal_end::{describe_lost_wal, extend_to_flushed_lsn, find_replay_end};
@@ -84,6 +86,9 @@ impl Probe<'_> {
         if self.wal_files.has_backup_label() {
             return Ok(None);
         }
+        let control_path = self.context.get_path(CONTROL_FILE);
+        let read_control_file = || fs::read(&control_path).with_path("read", &control_path);
+        let control_file = read_control_file()?;
         let control_data = read_control_data(self.context).await?;
         self.is_incomplete = control_data.is_incomplete;
         if self.is_incomplete {
@@ -106,7 +111,9 @@ impl Probe<'_> {
             .await?
             .end;
         // A restartpoint may have removed segments before they were read.
-        if read_control_data(self.context).await?.redo_lsn != control_data.redo_lsn {
+        if read_control_file()? != control_file
+            && read_control_data(self.context).await?.redo_lsn != control_data.redo_lsn
+        {
             return Ok(None);
         }
         let position = extend_to_flushed_lsn(&self.wal_files, end, flushed_end)?;

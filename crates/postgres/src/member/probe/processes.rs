@@ -21,13 +21,12 @@ pub(super) struct RecoveryProcesses {
     pub(super) received_lsn: Option<u64>,
 }
 
-/// Reads all of `/proc`, because a process's list of children can omit one while another exits.
 pub(super) fn inspect_processes(
     postmaster_pid: u32,
     wal_files: &WalFiles,
 ) -> Result<RecoveryProcesses> {
     let mut processes = RecoveryProcesses::default();
-    for pid in list_pids()? {
+    for pid in list_possible_children(postmaster_pid)? {
         let stat = read_process_file(pid, "stat")?;
         let parent_pid = (stat.rsplit_once(") ")).and_then(|(_, fields)| fields.split(' ').nth(1));
         if parent_pid.and_then(|text| text.parse().ok()) != Some(postmaster_pid) {
@@ -52,6 +51,18 @@ pub(super) fn inspect_processes(
         }
     }
     Ok(processes)
+}
+
+/// The kernel's list of children can omit one if another that it has listed is reaped during the read.
+/// A second read shows whether that has happened. Reading all of `/proc` takes 15 µs for each process.
+fn list_possible_children(postmaster_pid: u32) -> Result<Vec<i32>> {
+    let name = format!("task/{postmaster_pid}/children");
+    let read_children = || read_process_file(postmaster_pid.cast_signed(), &name);
+    let children = read_children()?;
+    if children.is_empty() || !read_children()?.starts_with(&children) {
+        return Ok(list_pids()?.collect());
+    }
+    Ok(children.split_whitespace().flat_map(str::parse).collect())
 }
 
 /// Returns no text for a process that has exited or that `hidepid` hides. Any other error could
