@@ -109,7 +109,7 @@ pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
         return namespaces::execute_in_private_namespaces();
     }
     let default_program = std::env::current_exe()?.with_file_name("clonesafe");
-    let program = options.program.take().unwrap_or(default_program);
+    let program = options.program.clone().unwrap_or(default_program);
     let program = resolve_program(&program)?;
     let next_program = resolve_program(options.next_program.as_ref().unwrap_or(&program))?;
     if options.next_program.is_some() {
@@ -233,14 +233,14 @@ async fn inject_rounds(injector: &Injector<'_>, options: &RunOptions) -> Result<
     for (round_index, round) in options.rounds.iter().enumerate() {
         injector.recorder.print_event(&format!("round {round}"));
         let started_at_us = injector.recorder.get_time_us();
-        let inject_fault =
-            |fault| injector.inject_fault(fault, primary_index, round.is_faultless());
+        let is_faultless = round.is_faultless(options.program.is_none());
+        let inject_fault = |fault| injector.inject_fault(fault, primary_index, is_faultless);
         try_join_all(round.0.iter().map(inject_fault)).await?;
         let is_overlapped = options.overlap_recoveries && round_index + 1 < options.rounds.len();
         let min_standby_count = if is_overlapped { 0 } else { STANDBY_COUNT };
         primary_index = (wait_for_recovery(injector, min_standby_count).await)
             .with_context(|| format!("recovering from {round}"))?;
-        if round.is_faultless() {
+        if is_faultless {
             let mut operations = injector.operator.operations.lock();
             let intervals = &mut operations.faultless_intervals_us;
             // A request that spans two such rounds must not fail either.
@@ -248,7 +248,7 @@ async fn inject_rounds(injector: &Injector<'_>, options: &RunOptions) -> Result<
             let start_us = previous.map_or(started_at_us, |interval| interval.start);
             intervals.push(start_us..injector.recorder.get_time_us());
         }
-        was_faultless = round.is_faultless();
+        was_faultless = is_faultless;
     }
     sleep(STEADY_DURATION).await;
     Ok(())

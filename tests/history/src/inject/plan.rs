@@ -119,10 +119,11 @@ pub struct Fault {
 pub struct Round(pub Vec<Fault>);
 
 impl Round {
-    /// Whether the documentation promises that the round fails no request.
-    pub fn is_faultless(&self) -> bool {
+    /// Whether the documentation promises that the round fails no request. A member of an earlier release
+    /// needs up to 10 s to hand over, so `is_same_release` decides that for a member's restart.
+    pub fn is_faultless(&self, is_same_release: bool) -> bool {
         self.0.iter().all(|fault| match fault.kind {
-            FaultKind::Upgrade => SERVICE_NAMES.contains(&fault.target.as_str()),
+            FaultKind::Upgrade => is_same_release || SERVICE_NAMES.contains(&fault.target.as_str()),
             kind => kind.is_command() && kind != FaultKind::Revoke,
         })
     }
