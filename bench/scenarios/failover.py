@@ -20,6 +20,8 @@ LOAD_SECONDS = 10
 FAULT_SECOND = 4
 PAUSE_SECONDS = 3
 RECOVERY_TIMEOUT_SECONDS = 180
+# A member that has just started allows its primary a longer silence.
+SETTLING_SECONDS = 12
 OTHER_ROLES = ("standby", "host", "gateway", "lease", "ledger")
 
 
@@ -64,6 +66,8 @@ def count_slow_seconds(report: Document) -> int:
 
 def measure_fault(cluster: Cluster, role: str, fault: str) -> Metrics:
     primary_index = wait_for_primary_index(cluster)
+    if (role, fault) == ("primary", "pause"):
+        time.sleep(SETTLING_SECONDS)
     agent_pids = cluster.list_pids("database-agent")
     member_pids = {"primary": agent_pids[primary_index], "standby": agent_pids[primary_index - 1]}
     pid = member_pids.get(role) or cluster.list_pids(role)[0]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::stalled_replay_tests::{PRIMARY_LSN, create_standby_and_primary};
+use super::stalled_replay_tests::PRIMARY_LSN;
 use super::*;
 
 const STEP_DURATION: Duration = Duration::from_millis(50);

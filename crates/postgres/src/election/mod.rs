@@ -33,6 +33,8 @@ mod status;
 pub(crate) use action::Action;
 pub(crate) use elector::{Elector, Safeguards};
 pub(crate) use server_state::{RetainedWal, ServerState, StandbyState, WalEnd};
+#[cfg(test)]
+pub(crate) use stalled_replay_tests::create_standby_and_primary;
 pub use status::{DiskState, Role, Status};
 pub(crate) use status::{History, Incarnation, Position, Statuses};
 

@@ -6,7 +6,7 @@ use super::*;
 
 pub(super) const PRIMARY_LSN: u64 = 2000;
 
-pub(super) fn create_standby_and_primary(rebuilds_after_stalled_replay: bool) -> (Elector, Status) {
+pub(crate) fn create_standby_and_primary(rebuilds_after_stalled_replay: bool) -> (Elector, Status) {
     let safeguards = Safeguards {
         distrusts_restarted_member: false,
         rebuilds_after_stalled_replay,

@@ -44,7 +44,7 @@ pub(super) struct Report {
 }
 
 /// A request, or with `report` its response.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Message {
     session_id: u64,
     /// When the request was sent, from the start of its session.
@@ -254,7 +254,69 @@ fn decode_message(key: &[u8; blake3::KEY_LEN], datagram: &[u8]) -> Option<Messag
 
 #[cfg(test)]
 mod tests {
+    use clonesafe_transport::ReservedPort;
+
     use super::*;
+    use crate::election::create_standby_and_primary;
+    use crate::{MemberAddress, ServerSize};
+
+    #[tokio::test]
+    async fn changed_state_is_sent_unrequested_and_outranks_the_first_response() {
+        let ports = [(); 2 * MEMBER_COUNT].map(|()| ReservedPort::pick().unwrap());
+        let addresses = [0, 2, 4].map(|index| {
+            let numbers = [index, index + 1].map(|index| ports[index].get_address().port());
+            MemberAddress::new(Ipv4Addr::LOCALHOST.into(), numbers)
+        });
+        let config = ReplicationConfig::generate(addresses, ServerSize::Small).unwrap();
+        let observer = Heartbeat::bind(&config, addresses[0].heartbeat)
+            .await
+            .unwrap();
+        let responder = Heartbeat::bind(&config, addresses[1].heartbeat)
+            .await
+            .unwrap();
+        let report = watch::Sender::new(Report {
+            status: create_standby_and_primary(true).1,
+            database_id: None,
+            has_had_data: true,
+            controls_server: true,
+            etcd_epoch: 0,
+        });
+        let reports = report.subscribe();
+        tokio::spawn(async move { responder.exchange_reports(Some(reports)).await });
+        let receive_response = async || loop {
+            let mut buffer = [0; MAX_DATAGRAM_BYTES];
+            let length = observer.socket.recv(&mut buffer).await.unwrap();
+            let message = decode_message(&observer.key, &buffer[..length]).unwrap();
+            if message.report.is_some() {
+                break message;
+            }
+        };
+
+        let request = Message {
+            session_id: observer.session_id,
+            request_time: Duration::ZERO,
+            report: None,
+            response_index: 0,
+        };
+        let datagram = encode_message(&observer.key, &request);
+        observer
+            .socket
+            .send_to(&datagram, addresses[1].heartbeat)
+            .await
+            .unwrap();
+        let first_response = receive_response().await;
+        report.send_modify(|report| report.status.term = 9);
+        let second_response = tokio::time::timeout(Duration::from_secs(60), receive_response());
+        for response in [
+            first_response.clone(),
+            second_response.await.unwrap(),
+            first_response,
+        ] {
+            observer.record_response(response);
+        }
+        let response = observer.responses.lock()[1].clone();
+        assert_eq!(response.unwrap().report.status.term, 9);
+    }
 
     #[test]
     fn altered_or_foreign_datagram_is_rejected() {

@@ -90,3 +90,16 @@ async fn client_that_stops_reading_from_the_only_standby_blocks_no_commit() {
     POLLER.wait_until("the end of the reader", is_ended).await;
     writer.wait_for_writes().await;
 }
+
+/// The end of both streams is no failure while the primary accepts connections.
+#[tokio::test]
+async fn primary_whose_streams_are_terminated_stays() {
+    let (cluster, writer, [primary, ..]) = start_writing("").await;
+    let client = cluster.connect_member(primary).await;
+    for _ in 0..3 {
+        let statement = "SELECT pg_terminate_backend(pid) FROM pg_stat_replication";
+        client.batch_execute(statement).await.unwrap();
+        writer.wait_for_writes().await;
+    }
+    assert_eq!(cluster.wait_until_healthy().await[0], primary);
+}

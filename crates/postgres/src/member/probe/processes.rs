@@ -54,7 +54,7 @@ pub(super) fn inspect_processes(
 }
 
 /// The kernel's list of children can omit one if another that it has listed is reaped during the read.
-/// A second read shows whether that has happened. Reading all of `/proc` takes 15 µs for each process.
+/// A second read shows whether that has happened. Reading all of `/proc` takes about 15 µs for each process.
 fn list_possible_children(postmaster_pid: u32) -> Result<Vec<i32>> {
     let name = format!("task/{postmaster_pid}/children");
     let read_children = || read_process_file(postmaster_pid.cast_signed(), &name);
