@@ -34,6 +34,7 @@ mod ring_file;
 mod role_credentials;
 mod role_sessions;
 mod secrets;
+mod spare_connections;
 mod state_directory;
 mod timeouts;
 mod tls;

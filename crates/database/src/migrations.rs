@@ -63,6 +63,10 @@ pub(crate) fn list_advisory_lock_classes() -> Vec<&'static str> {
 
 /// Sends everything as one statement, so a process that is paused here holds no lock.
 pub(crate) async fn apply_migrations(connection: &mut Connection) -> Result<(), DatabaseError> {
+    // After a failover, every pool would otherwise send all scripts and then queue for one lock.
+    if has_last_migration(connection).await.unwrap_or(false) {
+        return Ok(());
+    }
     let steps: String = (1..)
         .zip(SCRIPTS)
         .map(|(version, script)| {
@@ -87,6 +91,16 @@ pub(crate) async fn apply_migrations(connection: &mut Connection) -> Result<(), 
         END $migrations$"
     );
     connection.execute_script(&script).await
+}
+
+async fn has_last_migration(connection: &mut Connection) -> Result<bool, DatabaseError> {
+    let table_query = "SELECT WHERE to_regclass('clonesafe.migrations') IS NOT NULL";
+    let version_query = format!(
+        "SELECT FROM clonesafe.migrations WHERE version = {}",
+        SCRIPTS.len()
+    );
+    Ok(!connection.query_rows(table_query, &[]).await?.is_empty()
+        && !connection.query_rows(&version_query, &[]).await?.is_empty())
 }
 
 #[cfg(test)]

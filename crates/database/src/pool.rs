@@ -14,7 +14,6 @@ use tokio_postgres::Row;
 use tokio_postgres::types::ToSql;
 
 use crate::connection::Connection;
-use crate::history::History;
 use crate::job_queue::JobQueue;
 use crate::marker_log::sync_markers;
 use crate::members::parse_members;
@@ -67,8 +66,7 @@ impl Database {
     /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
     /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
     pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
-        let history = History::new(connection_count);
-        let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, history));
+        let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, connection_count));
         let mut tasks = JoinSet::new();
         let (fatal_sender, mut fatal_errors) = mpsc::channel(1);
         for member_index in 0..tracker.members.len() {

@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
 
 use crate::DatabaseError;
 use crate::connection::Connection;
@@ -15,8 +16,12 @@ use crate::members::Member;
 use crate::migrations::apply_migrations;
 use crate::replication_wait::confirm_replication_wait;
 use crate::ring_copy::RingCopy;
+use crate::spare_connections::SpareConnections;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A standby is polled this often while the primary does not answer, for at most [`POLL_TIMEOUT`].
+const FAILOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A timeout only reopens the polling connection. It does not deselect the primary, so an
 /// overloaded server keeps its connections.
@@ -65,18 +70,30 @@ pub(crate) struct PrimaryTracker {
     /// The number that the database has given to the first primary that this pool has reached.
     pub(crate) first_server_number: OnceLock<i64>,
     reports: Mutex<Vec<Report>>,
+    report_change: Notify,
+    /// When the selected primary last answered a poll.
+    primary_answer_time: Mutex<Option<Instant>>,
+    /// By member index.
+    spare_connections: Vec<SpareConnections>,
 }
 
 impl PrimaryTracker {
-    pub(crate) fn new(members: Vec<Member>, history: History) -> Self {
+    pub(crate) fn new(members: Vec<Member>, writer_count: usize) -> Self {
+        // One more is for the probe of the replication wait.
+        let spare_connections = members
+            .iter()
+            .map(|_| SpareConnections::new(writer_count + 1));
         Self {
+            spare_connections: spare_connections.collect(),
+            report_change: Notify::new(),
+            primary_answer_time: Mutex::default(),
             reports: Mutex::new(vec![Ok(None); members.len()]),
             selection: watch::Sender::new(None),
             lock_monitor: watch::Sender::new(MonitorState::Absent),
             ring_copies: Mutex::default(),
             first_server_number: OnceLock::new(),
             members,
-            history,
+            history: History::new(writer_count),
         }
     }
 
@@ -91,6 +108,7 @@ impl PrimaryTracker {
             let Err(error) = self
                 .poll_until_failure(member_index, &mut synchronous_primary)
                 .await;
+            self.spare_connections[member_index].close_connections();
             if !is_unreachable(&error) {
                 synchronous_primary = None;
             }
@@ -112,7 +130,7 @@ impl PrimaryTracker {
         &self,
         primary: Primary,
     ) -> Result<Connection, DatabaseError> {
-        let mut connection = Connection::open(&self.members[primary.member_index]).await?;
+        let mut connection = self.connect_member(primary.member_index).await?;
         if self
             .inspect_member(primary.member_index, &mut connection)
             .await?
@@ -127,6 +145,22 @@ impl PrimaryTracker {
             connection.require_replication().await?;
         }
         Ok(connection)
+    }
+
+    async fn connect_member(&self, member_index: usize) -> Result<Connection, DatabaseError> {
+        match self.spare_connections[member_index].take_connection() {
+            Some(connection) => Ok(connection),
+            None => Connection::open(&self.members[member_index]).await,
+        }
+    }
+
+    /// Returns whether the primary has just stopped answering, so that a promotion is likely.
+    fn is_failover_likely(&self) -> bool {
+        let has_primary = (self.reports.lock().iter()).any(|report| matches!(report, Ok(Some(_))));
+        let silence = self.primary_answer_time.lock().map(|time| time.elapsed());
+        silence.is_some_and(|silence| {
+            silence < POLL_TIMEOUT && (!has_primary || silence > 4 * POLL_INTERVAL)
+        })
     }
 
     async fn check_key_ring(&self, connection: &mut Connection) -> Result<(), DatabaseError> {
@@ -174,19 +208,48 @@ impl PrimaryTracker {
             if !has_standby_names {
                 *synchronous_primary = None;
             } else if report.is_ok() && *synchronous_primary != primary {
-                match limit_poll(confirm_replication_wait(member, &mut connection)).await? {
+                let probe = self.connect_member(member_index).await?;
+                match limit_poll(confirm_replication_wait(probe, &mut connection)).await? {
                     true => *synchronous_primary = primary,
                     false => report = Err(DatabaseError::NoReplicationWait),
                 }
             }
             let is_usable = matches!(report, Ok(Some(_)));
             self.record_report(member_index, report);
-            tokio::time::sleep(POLL_INTERVAL).await;
+            self.wait_for_next_poll(member_index, primary, &mut connection)
+                .await?;
             // A single address can lead to another server by now.
             if !is_usable && self.members.len() == 1 {
                 (connection, is_migrated) = (Connection::open(member).await?, false);
             }
         }
+    }
+
+    async fn wait_for_next_poll(
+        &self,
+        member_index: usize,
+        primary: Option<Primary>,
+        connection: &mut Connection,
+    ) -> Result<(), DatabaseError> {
+        if primary.is_some() || self.members.len() == 1 {
+            if primary == *self.selection.borrow() {
+                *self.primary_answer_time.lock() = Some(Instant::now());
+            }
+            let failure = tokio::time::timeout(POLL_INTERVAL, connection.wait_for_failure());
+            return failure.await.map_or(Ok(()), Err);
+        }
+        let report_change = self.report_change.notified();
+        let interval = if self.is_failover_likely() {
+            FAILOVER_POLL_INTERVAL
+        } else {
+            let member = &self.members[member_index];
+            self.spare_connections[member_index]
+                .add_connection(member)
+                .await;
+            POLL_INTERVAL
+        };
+        let _ = tokio::time::timeout(interval, report_change).await;
+        Ok(())
     }
 
     async fn inspect_member(

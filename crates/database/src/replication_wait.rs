@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout};
 
 use crate::DatabaseError;
 use crate::connection::Connection;
-use crate::members::Member;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the probe's last commits may take before its backend is terminated.
@@ -26,16 +25,15 @@ const SAMPLE_SQL: &str = "SELECT FROM pg_stat_get_activity(NULL) WHERE wait_even
 const TERMINATION_SQL: &str =
     "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity($1) WHERE query = $2";
 
-/// Returns whether `observer` saw a commit wait for a standby. No standby needs to be connected.
+/// Returns whether `observer` saw a commit of `probe` wait for a standby. No standby needs to be connected.
 /// `false` is inconclusive, because an overloaded machine can miss every wait.
 pub(crate) async fn confirm_replication_wait(
-    member: &Member,
+    mut probe: Connection,
     observer: &mut Connection,
 ) -> Result<bool, DatabaseError> {
     if clonesafe_faults::is_injected("trust_standby_names") {
         return Ok(true);
     }
-    let mut probe = Connection::open(member).await?;
     let probe_pid: i32 = probe.query_rows("SELECT pg_backend_pid()", &[]).await?[0].get(0);
     // A backend belongs to the role that logged in, which may have another one as its default.
     observer.execute_script("SET ROLE NONE").await?;

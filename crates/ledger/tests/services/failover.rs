@@ -1,7 +1,8 @@
 //! Acknowledgements wait for replication, and the services follow the primary.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use clonesafe_database::Database;
 use clonesafe_lease::DEFAULT_LEASE_TTL;
 use clonesafe_protocol::rpc::CommitStatus;
 use clonesafe_protocol::time::get_unix_time_ms;
@@ -217,4 +218,29 @@ async fn ledger_node_paused_between_protocol_messages_holds_no_lock() {
 
     proxy.set_mode(Mode::Forward);
     assert_eq!(commit.await.unwrap(), CommitStatus::Committed);
+}
+
+#[tokio::test]
+async fn pool_needs_no_login_after_a_promotion() {
+    let (mut members, _) = Members::start_servers("").await;
+    let database = Database::connect_pool(&members.get_url(), 2).await.unwrap();
+    let standby = Sql::open_connection(members.standby.get_url()).await;
+    let sessions = "pg_stat_activity WHERE application_name = 'clonesafe'";
+    // One polls, and one is for the probe of the replication wait.
+    wait_until("the spare connections", async || {
+        standby.count_rows(sessions).await == 4
+    })
+    .await;
+    let failure_time = SystemTime::now();
+    members.primary.kill_server();
+    members.promote_standby().await;
+    let query = "SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    let rows = database
+        .query_rows(query, Vec::new(), LONG_TTL)
+        .await
+        .unwrap();
+    assert!(
+        rows[0].get::<_, SystemTime>(0) < failure_time,
+        "the pool has logged in again"
+    );
 }
