@@ -158,6 +158,7 @@ impl Postmaster {
 
     /// Shuts down cleanly if that takes less than `grace_period`, and else without a checkpoint.
     pub(super) async fn stop_server(&mut self, grace_period: Duration) {
+        let had_exited = self.has_exited();
         if !grace_period.is_zero() {
             self.send_signal(Signal::INT);
             let _ = tokio::time::timeout(grace_period, self.child.wait()).await;
@@ -166,6 +167,12 @@ impl Postmaster {
         while !self.has_exited() {
             self.send_signal(Signal::QUIT);
             let _ = tokio::time::timeout(Duration::from_secs(1), self.child.wait()).await;
+        }
+        // The standbys can depose a crashing primary before it has exited.
+        if let Ok(Some(status)) = self.child.try_wait()
+            && (had_exited || !status.success())
+        {
+            tracing::warn!(%status, "PostgreSQL exited");
         }
     }
 

@@ -64,7 +64,6 @@ impl Agent<'_> {
         let mut step_timer = StepTimer::new(self.elector.get_status());
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
-                tracing::warn!("PostgreSQL exited");
                 self.start_failure_count += u32::from(!self.elector.get_status().is_trusted);
                 break;
             }
