@@ -32,6 +32,8 @@ that is already summarized: see [the commit tail](commit-tail.md#the-bloom-index
 
 ## Deletes or partitions
 
+[Key epochs](key-epochs.md) have since replaced the deletes.
+
 | | Batched deletes (in the product) | Eight time partitions (commit 1cfb5d9) |
 |---|---|---|
 | Exactly once | One unique key | A key in each partition, a probe of the closed ones, and a lock that orders commits with the opening of the next |

@@ -153,7 +153,7 @@ async fn ha_cluster_reports_the_attempts_of_a_request_from_all_gateways() {
 
     let database = cluster.connect_database().await;
     database
-        .batch_execute("DELETE FROM clonesafe.requests")
+        .batch_execute("DELETE FROM clonesafe.epoch_requests")
         .await
         .unwrap();
     let output = cluster

@@ -227,8 +227,8 @@ async fn read_state(cluster: &Cluster, release: Binary) -> BTreeMap<String, Valu
 /// The negative control: the comparison reports each loss that a defective migration could cause.
 async fn assert_data_loss_is_detected(scenario: &Scenario) {
     let script = "
-        DELETE FROM clonesafe.requests WHERE request_id = 'released-aws-python-1-0';
-        UPDATE clonesafe.requests SET canonical_fingerprint = '', fingerprint = (
+        DELETE FROM clonesafe.legacy_requests WHERE request_id = 'released-aws-python-1-0';
+        UPDATE clonesafe.legacy_requests SET canonical_fingerprint = '', fingerprint = (
             SELECT fingerprint FROM clonesafe.requests WHERE request_id = 'released-secrets-1-0')
             WHERE request_id = 'released-tokenize-1-0';
         DELETE FROM clonesafe.ledger_entries WHERE request_id = 'released-tokenize-2-0';

@@ -2,7 +2,7 @@
 
 -- Commits queue behind a request for an exclusive lock. So the first lock waits for vacuum without
 -- blocking them, and the second one gives way while a long reader, such as a backup, has a table.
-LOCK clonesafe.credentials, clonesafe.authorized_requests, clonesafe.requests
+LOCK clonesafe.credentials, clonesafe.authorized_requests, clonesafe.requests, clonesafe.unique_values
 IN SHARE UPDATE EXCLUSIVE MODE;
 DO $$
 BEGIN
@@ -10,7 +10,7 @@ BEGIN
         BEGIN
             SET LOCAL lock_timeout = '200ms';
             -- In the order in which a function's transaction locks them.
-            LOCK clonesafe.credentials, clonesafe.authorized_requests, clonesafe.requests;
+            LOCK clonesafe.credentials, clonesafe.authorized_requests, clonesafe.requests, clonesafe.unique_values;
             SET LOCAL lock_timeout = 0;
             RETURN;
         EXCEPTION WHEN lock_not_available THEN

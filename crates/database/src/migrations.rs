@@ -8,7 +8,7 @@ use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 29] = [
+const SCRIPTS: [&str; 30] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -38,6 +38,7 @@ const SCRIPTS: [&str; 29] = [
     include_str!("../migrations/27_callers.sql"),
     include_str!("../migrations/28_sql_sessions.sql"),
     include_str!("../migrations/29_takeovers.sql"),
+    include_str!("../migrations/30_key_epochs.sql"),
 ];
 
 /// Applied only together with the last script, so a node never replaces a later release's definition.

@@ -1,40 +1,49 @@
 #!/usr/bin/env bash
-# Replaces the requests of a benchmark database with those of SECONDS seconds at RATE a second, and
-# makes the oldest begin to expire. Only those that a run can reach have a full-sized response.
+# Adds the keys of COMMIT_COUNT commits to an idle benchmark database, in sealed epochs of the usual size.
+# Each has a random request ID and six unique values, but no response or entry.
 set -euo pipefail
-if [ $# -ne 3 ]; then
-    echo "usage: $0 DATABASE_URL RATE SECONDS" >&2
+if [ $# -ne 2 ]; then
+    echo "usage: $0 DATABASE_URL COMMIT_COUNT" >&2
     exit 2
 fi
-url=$1 rate=$2 seconds=$3
-full_sized_seconds=400
+export url=$1 epoch_commit_count=250000
+epoch_count=$((($2 + epoch_commit_count - 1) / epoch_commit_count))
 
 run_sql() {
-    psql "$url" --no-psqlrc --quiet --set ON_ERROR_STOP=1 "$@"
+    psql "$url" --no-psqlrc --quiet --no-align --tuples-only --set ON_ERROR_STOP=1 "$@"
 }
 
-run_sql --command "
-    COPY (
-        SELECT to_timestamp(tick + index / 10 / 1000.0::float8), 1::bigint, 1::bigint, 0::bigint,
-            1, 0, false, 'tokenize', md5(int8send(tick * $rate::bigint + index)), ''::bytea,
-            repeat('x', CASE WHEN tick <= $full_sized_seconds THEN 670 ELSE 0 END)::bytea, tick, ''
-        FROM (SELECT tick, generate_series(0, $rate - 1) AS index
-            FROM generate_series(1, $seconds) AS tick) AS positions
-    ) TO STDOUT (FORMAT binary)" |
-    run_sql --single-transaction \
-        --command 'TRUNCATE clonesafe.requests' \
-        --command 'ALTER TABLE clonesafe.requests DROP CONSTRAINT requests_pkey' \
-        --command 'DROP INDEX clonesafe.requests_retention_tick_committed_at_idx' \
-        --command 'COPY clonesafe.requests FROM STDIN (FORMAT binary, FREEZE)'
+# Fills the epoch that is $1 before the open one.
+fill_epoch() {
+    run_sql <<SQL
+SET work_mem = '256MB';
+SET synchronous_commit = off;
+SELECT max(epoch) - $1 AS epoch, max(first_tick) AS tick FROM clonesafe.key_epochs \gset
+INSERT INTO clonesafe.epoch_requests
+SELECT :epoch, now(), 1, 1, 0, 1, 0, false, 'tokenize', gen_random_uuid()::text COLLATE "C" AS request_id, '', '', :tick
+FROM generate_series(1, $epoch_commit_count) ORDER BY request_id;
+INSERT INTO clonesafe.epoch_values
+SELECT :epoch, gen_random_uuid() AS hash, :tick FROM generate_series(1, 6 * $epoch_commit_count) ORDER BY hash;
+SQL
+}
+run_parallel="seq $epoch_count | xargs --max-procs=$(nproc) -I{} bash -c \"\$definitions; fill_epoch {}\""
+definitions=$(declare -f run_sql fill_epoch)
+export definitions
+
+# The lock keeps running ledger nodes from sealing an epoch before it is filled.
 run_sql >/dev/null <<SQL
-SET maintenance_work_mem = '2GB';
-SET max_parallel_maintenance_workers = 7;
--- Random insertions leave the pages of a B-tree 69% full.
-ALTER TABLE clonesafe.requests ADD PRIMARY KEY (function_name, request_id) WITH (fillfactor = 69);
-ALTER INDEX clonesafe.requests_pkey RESET (fillfactor);
-CREATE INDEX ON clonesafe.requests (retention_tick, committed_at);
-VACUUM (ANALYZE) clonesafe.requests;
-UPDATE clonesafe.retention SET period_s = $seconds, expired_tick = 0;
-SELECT setval('clonesafe.retention_clock', $seconds + 1);
+SELECT pg_advisory_lock(hashtext('clonesafe.retention'), 0);
+SELECT 'CALL clonesafe.rotate_key_epoch()' FROM generate_series(0, $epoch_count) \gexec
+\! $run_parallel
+VACUUM (FREEZE, ANALYZE) clonesafe.epoch_requests, clonesafe.epoch_values;
+DO \$\$
+DECLARE
+    has_written boolean := true;
+BEGIN
+    WHILE has_written LOOP
+        CALL clonesafe.seal_key_epoch(16384, has_written);
+    END LOOP;
+    ASSERT (SELECT sum(length(short_hashes)) / 6 >= 7 * $2::bigint FROM clonesafe.filter_pages), 'an epoch was not filled';
+END \$\$;
 CHECKPOINT;
 SQL

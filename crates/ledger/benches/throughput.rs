@@ -3,8 +3,9 @@
 //! `cargo bench -p clonesafe-ledger -- DATABASE_URL COMMITS_PER_SECOND GRANTS_PER_SECOND SECONDS`
 //!
 //! Each host has its own certificate, connections and renewals, and each call carries one item.
-//! Every commit has a random request ID and is preceded by a lookup, as behind a gateway. Latency
-//! counts from the scheduled send time. Use a database that no cluster uses.
+//! Every commit has a random request ID, three random unique values and three SDK IDs, and is preceded
+//! by a lookup, as behind a gateway. Latency counts from the scheduled send time.
+//! Use a database that no cluster uses.
 
 #![cfg(test)]
 
@@ -68,8 +69,19 @@ impl LoadHost {
     async fn commit_request(&self, mut gateway: LedgerClient<Channel>) {
         let host = Arc::clone(&self.host.borrow());
         let request_id = format!("{:032x}", fastrand::u128(..));
-        let mut item = host.build_item(pick_unevenly(&self.workers), &request_id);
-        item.response.as_mut().unwrap().body = vec![b'x'; RESPONSE_BYTES].into();
+        let worker = pick_unevenly(&self.workers);
+        let mut item = host.build_item(worker, &request_id);
+        let sdk_prefix = format!("{:016x}{:016x}", worker.claims.generation, fastrand::u8(..));
+        let values = [0; 3].map(|_| {
+            format!(
+                r#""{:x}", "{sdk_prefix}{:016x}""#,
+                fastrand::u128(..),
+                fastrand::u64(..)
+            )
+        });
+        let body = format!("[{:RESPONSE_BYTES$}]", values.join(", "));
+        item.response.as_mut().unwrap().body = body.into();
+        item.unique_fields = (0..6).map(|index| format!("/{index}")).collect();
         let keys = vec![item.key.clone().unwrap()];
         let lookups = gateway
             .lookup(LookupRequest {
@@ -188,6 +200,14 @@ async fn main() {
     // A new session for each count, so that the run can span a failover.
     let count_rows = async |source| Sql::open_connection(url).await.count_rows(source).await;
     let initial_entry_count = count_rows("clonesafe.ledger_entries").await;
+    let wal_query = "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint";
+    let get_wal_offset = async || {
+        Sql::open_connection(url)
+            .await
+            .query_number(wal_query)
+            .await
+    };
+    let initial_wal_offset = get_wal_offset().await;
 
     let start_time = Instant::now();
     let commits = measure_calls(commit_rate, seconds, || {
@@ -208,5 +228,10 @@ async fn main() {
     print_latencies("lookup and commit", start_time, &commits);
     print_latencies("grant", start_time, &grants);
     print_latencies("renewal", start_time, &renewals.await.unwrap());
+    let wal_bytes = get_wal_offset().await - initial_wal_offset;
+    println!(
+        "{} bytes of WAL for each commit",
+        wal_bytes / i64::from(commit_rate * seconds).max(1)
+    );
     println!("{HOST_COUNT} hosts hold {live_count} generations");
 }

@@ -16,6 +16,7 @@ use tonic::Status;
 
 use crate::CALL_TIMEOUT;
 use crate::commit_batch::{CommitRow, Outcome};
+use crate::key_filter::KeyFilter;
 use crate::lookup::{Lookups, Record};
 use crate::unique_values::backfill::Backfill;
 use crate::validation::{ValidCommit, build_result, validate_item};
@@ -35,6 +36,7 @@ type Pending = (usize, Arc<ValidCommit>);
 pub(crate) struct Commits {
     pub(crate) database: Database,
     pub(crate) keys: Keys,
+    pub(crate) filter: Arc<KeyFilter>,
     pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) backfill: Arc<Backfill>,
@@ -55,11 +57,6 @@ impl Commits {
                 Ok(commit) => pending.push((index, Arc::new(commit))),
                 Err(result) => results[index] = result,
             }
-        }
-        let has_values = |(_, commit): &Pending| !commit.unique_values.is_empty();
-        if pending.iter().any(has_values) && !self.backfill.index_requests().await {
-            // The host resends these items.
-            pending.retain(|item| !has_values(item));
         }
         if is_injected("acknowledge_before_commit") {
             for (index, _) in &pending {
@@ -120,6 +117,11 @@ impl Commits {
         for host_id in expired_host_ids {
             self.database.expire_host(&host_id, CALL_TIMEOUT).await?;
         }
+        let awaits_backfill = |item: &(_, _, Outcome)| item.2 == Outcome::IncompleteIndex;
+        if rejected.iter().any(awaits_backfill) && !self.backfill.index_requests().await {
+            // The host resends these items.
+            rejected.retain(|item| !awaits_backfill(item));
+        }
 
         let keys = rejected.iter().map(|(_, commit, _)| commit.key.clone());
         let records = self.lookups.find_records(keys.collect()).await?;
@@ -156,7 +158,7 @@ pub(crate) fn decide_result(
         ) if commit.is_stored_as(&response, deadline_ms) => CommitStatus::Committed,
         (Outcome::Committed, _) => CommitStatus::Committed,
         (_, Record::Deferred)
-        | (Outcome::LeaseExpired, _)
+        | (Outcome::LeaseExpired | Outcome::IncompleteIndex, _)
         | (Outcome::Duplicate, Record::Absent) => {
             return None;
         }

@@ -9,6 +9,7 @@ use tonic::Status;
 
 use crate::CALL_TIMEOUT;
 use crate::fence::{FENCE_ROUTINE, build_takeover_parameters};
+use crate::key_filter::KeyFilter;
 use crate::validation::ValidCommit;
 
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
@@ -26,7 +27,22 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 /// Approximates the bytes of a request's or an entry's row besides its content.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-const MUTATIONS: [Mutation; 6] = [
+const MUTATIONS: [Mutation; 9] = [
+    Mutation {
+        fault_name: "skip_epoch_lock",
+        original: "ROW SHARE",
+        replacement: "ACCESS SHARE",
+    },
+    Mutation {
+        fault_name: "skip_unfiltered_epochs",
+        original: "trim_array(closed_epochs, 1)",
+        replacement: "'{}'",
+    },
+    Mutation {
+        fault_name: "skip_backfill",
+        original: "cardinality(value_hashes) > 0",
+        replacement: "false",
+    },
     Mutation {
         fault_name: "skip_unique_values",
         original: "cardinality(value_items) > 0",
@@ -73,6 +89,8 @@ pub(crate) enum Outcome {
     CredentialExpired,
     DeadlineExceeded,
     InvalidEntry(String),
+    /// The item has unique values, and the backfill has not indexed those of all earlier requests.
+    IncompleteIndex,
     /// The index in `ValidCommit::unique_values`.
     RepeatedValue(usize),
 }
@@ -87,6 +105,7 @@ impl Outcome {
             "credential_expired" => Self::CredentialExpired,
             "deadline_exceeded" => Self::DeadlineExceeded,
             "invalid_entry" => Self::InvalidEntry(error.unwrap_or_default()),
+            "incomplete_index" => Self::IncompleteIndex,
             "repeated_value" => Self::RepeatedValue(error?.parse().ok()?),
             _ => return None,
         })
@@ -122,22 +141,29 @@ impl CommitRow {
 
 pub(crate) async fn start_batcher(
     database: Database,
+    filter: Arc<KeyFilter>,
 ) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
     let procedure = database
         .resolve_call_chain(&[("commit_requests_v3", &MUTATIONS), FENCE_ROUTINE])
         .await?;
     Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
-        commit_batch(database.clone(), procedure.clone(), rows)
+        commit_batch(
+            database.clone(),
+            Arc::clone(&filter),
+            procedure.clone(),
+            rows,
+        )
     }))
 }
 
 async fn commit_batch(
     database: Database,
+    filter: Arc<KeyFilter>,
     procedure: String,
     rows: Vec<CommitRow>,
 ) -> Result<Vec<Outcome>, Status> {
     let takeovers = build_takeover_parameters(rows.iter().map(|row| &*row.commit));
-    let mut parameters = build_parameters(rows);
+    let mut parameters = build_parameters(rows, &filter);
     parameters.extend(takeovers);
     // The submitters wait for the marker's sync, so that the next batch can start during it.
     let row = database
@@ -158,7 +184,7 @@ async fn commit_batch(
 }
 
 /// `clonesafe_api.authorize_request_v2` takes the same parameters.
-pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
+pub(crate) fn build_parameters(rows: Vec<CommitRow>, filter: &KeyFilter) -> Parameters {
     let split_row = |row: CommitRow| {
         let fingerprints = (row.fingerprint, row.canonical_fingerprint);
         (row.commit, fingerprints, row.encrypted_response)
@@ -185,7 +211,9 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
     }
     let commits = || commits.iter();
     let callers = commits().map(|commit| commit.key.caller.clone());
-    parameters![
+    let filter_parameters =
+        filter.build_parameters(commits().map(|commit| &commit.key), &value_hashes);
+    let mut parameters = parameters![
         Vec::from_iter(commits().map(|commit| commit.host_id.clone())),
         Vec::from_iter(commits().map(|commit| commit.slot_index.cast_signed())),
         Vec::from_iter(commits().map(|commit| commit.response.generation.cast_signed())),
@@ -206,5 +234,7 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>) -> Parameters {
         value_items,
         value_hashes,
         Vec::from_iter(callers.map(|caller| (!caller.is_empty()).then_some(caller))),
-    ]
+    ];
+    parameters.extend(filter_parameters);
+    parameters
 }

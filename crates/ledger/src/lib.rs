@@ -1,10 +1,11 @@
 //! The ledger service: verifies credentials, then fences, deduplicates and commits in batches. It
-//! keeps no state of its own, so any number of replicas can run.
+//! keeps no durable state, so any number of replicas can run.
 
 mod commit;
 mod commit_batch;
 mod fairness;
 mod fence;
+mod key_filter;
 mod lookup;
 mod metrics;
 mod retention;
@@ -30,13 +31,15 @@ use clonesafe_transport::{NodeIdentity, accept_connections, build_server, limit_
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::key_filter::KeyFilter;
+use crate::key_filter::loader::FilterLoader;
 use crate::unique_values::backfill::Backfill;
 
 /// Long enough for a call to outlast a database failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Commits and lookups have separate limits, so neither can starve the other. One connection is
-/// for scans and lease expiry, and one for retention and the backfill.
+/// for scans and lease expiry, and one for key epochs and the backfill.
 const CONNECTION_COUNT: usize = commit_batch::BATCH_LIMITS.get_max_concurrency()
     + lookup::BATCH_LIMITS.get_max_concurrency()
     + 2;
@@ -72,13 +75,19 @@ pub async fn run_service(
     let serve = async {
         let database = Database::connect_pool(&config.database_url, CONNECTION_COUNT).await?;
         let keys = Keys::follow(database.clone(), config.root_keys).await?;
-        let lookups =
-            Arc::new(lookup::Lookups::start_batcher(database.clone(), keys.clone()).await?);
+        let filter = Arc::<KeyFilter>::default();
+        let mut filter_loader = FilterLoader::new(&database, Arc::clone(&filter));
+        filter_loader.refresh_filter().await;
+        filter.merge_segments().await;
+        let lookups = Arc::new(
+            lookup::Lookups::start_batcher(database.clone(), keys.clone(), &filter).await?,
+        );
         let backfill = Arc::new(Backfill::start_batcher(database.clone(), keys.clone()));
         let commits = commit::Commits {
             backfill: Arc::clone(&backfill),
             shares: Default::default(),
-            batcher: commit_batch::start_batcher(database.clone()).await?,
+            batcher: commit_batch::start_batcher(database.clone(), Arc::clone(&filter)).await?,
+            filter: Arc::clone(&filter),
             database: database.clone(),
             keys: keys.clone(),
             lookups: Arc::clone(&lookups),
@@ -93,7 +102,10 @@ pub async fn run_service(
             drain: Arc::clone(&drain),
         });
         let lock_monitor = database.clone().monitor_locks();
-        let telemetry = publish_probe(metrics::LedgerProbe(database.clone()));
+        let telemetry = publish_probe(metrics::LedgerProbe {
+            database: database.clone(),
+            filter: Arc::clone(&filter),
+        });
         let service = service::LedgerService {
             commits,
             lookups,
@@ -114,8 +126,10 @@ pub async fn run_service(
             result = server => Ok(result?),
             error = keys.wait_for_failure() => Err(error.into()),
             never = backfill.run_continuously() => match never {},
+            never = filter_loader.follow_epochs() => match never {},
+            never = filter.merge_continuously() => match never {},
             never = lock_monitor => match never {},
-            never = retention.expire_requests() => match never {},
+            never = retention.maintain_epochs() => match never {},
         }
     };
     limit_shutdown(drain.wait_until_drained(), serve).await

@@ -12,6 +12,7 @@ use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
+use crate::key_filter::KeyFilter;
 use crate::validation::is_valid_key;
 
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
@@ -39,10 +40,10 @@ const LARGE_RESPONSES_SQL: &str = "
         SELECT number, encrypted_response,
             sum(octet_length(encrypted_response)) OVER (ROWS UNBOUNDED PRECEDING)
                 - octet_length(encrypted_response) AS preceding_bytes
-        FROM unnest($1::text[], $2::text[], $3::bigint[], $4::bigint[])
-            WITH ORDINALITY AS key (name, id, generation, deadline_ms, number), LATERAL (
-            SELECT encrypted_response FROM clonesafe.requests
-            WHERE function_name = key.name AND request_id = key.id
+        FROM unnest($1::text[], $2::text[], $3::bigint[], $4::bigint[], $7::bigint[])
+            WITH ORDINALITY AS key (name, id, generation, deadline_ms, epoch, number), LATERAL (
+            SELECT encrypted_response FROM clonesafe.unexpired_requests
+            WHERE epoch = key.epoch AND function_name = key.name AND request_id = key.id
                 AND generation = key.generation AND deadline_unix_ms = key.deadline_ms
                 AND octet_length(encrypted_response) <= $6 OFFSET 0
         ) AS request
@@ -104,6 +105,7 @@ impl Lookups {
     pub(crate) async fn start_batcher(
         database: Database,
         keys: Keys,
+        filter: &Arc<KeyFilter>,
     ) -> Result<Self, DatabaseError> {
         let procedure = database
             .resolve_procedure("lookup_requests_v3", &MUTATIONS)
@@ -112,11 +114,13 @@ impl Lookups {
         let spawn_batcher = |max_response_bytes| {
             let confirmer = Arc::clone(&confirmer);
             let (database, keys, procedure) = (database.clone(), keys.clone(), procedure.clone());
+            let filter = Arc::clone(filter);
             GroupBatcher::spawn(BATCH_LIMITS, move |requests| {
                 look_up_batch(
                     database.clone(),
                     Arc::clone(&confirmer),
                     keys.get_ring(),
+                    Arc::clone(&filter),
                     procedure.clone(),
                     requests,
                     max_response_bytes,
@@ -195,6 +199,7 @@ async fn look_up_batch(
     database: Database,
     confirmer: Arc<ReadConfirmer>,
     keys: Arc<KeyRing>,
+    filter: Arc<KeyFilter>,
     procedure: String,
     lookups: Vec<Lookup>,
     max_response_bytes: i32,
@@ -202,12 +207,14 @@ async fn look_up_batch(
     let (requests, proofs): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
     let mut records = vec![Record::Absent; requests.len()];
     let build_parameters = |needs_barrier: bool| {
-        parameters![
+        let mut parameters = parameters![
             Vec::from_iter(requests.iter().map(|key| key.function_name.clone())),
             Vec::from_iter(requests.iter().map(|key| key.request_id.clone())),
             MAX_SMALL_RESPONSE_BYTES,
             needs_barrier || proofs.contains(&MissProof::Barrier),
-        ]
+        ];
+        parameters.extend(filter.build_parameters(requests.iter(), &[]));
+        parameters
     };
     let row = confirmer
         .call_procedure(&procedure, build_parameters, CALL_TIMEOUT)
@@ -222,6 +229,7 @@ async fn look_up_batch(
     let fingerprints: Vec<&[u8]> = row.get("fingerprints");
     let canonical_fingerprints: Vec<&[u8]> = row.get("canonical_fingerprints");
     let attempt_ids: Vec<i64> = row.get("attempt_ids");
+    let epochs: Vec<i64> = row.get("epochs");
     let callers: Vec<Option<&str>> = row.get("callers");
     let mut encrypted_responses: Vec<Option<&[u8]>> = row.get("encrypted_responses");
     let get_request_index = |index: usize| item_numbers[index].cast_unsigned() as usize - 1;
@@ -240,6 +248,7 @@ async fn look_up_batch(
             Vec::from_iter(indexes().map(|index| deadlines_ms[index])),
             MAX_LARGE_RESPONSE_BYTES,
             max_response_bytes,
+            Vec::from_iter(indexes().map(|index| epochs[index])),
         ];
         let query = database.query_rows(LARGE_RESPONSES_SQL, parameters, CALL_TIMEOUT);
         large_rows = query.await?;

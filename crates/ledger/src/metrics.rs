@@ -1,10 +1,13 @@
 //! A ledger node's health and metrics.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use clonesafe_database::Database;
 use clonesafe_protocol::rpc::{CommitResult, CommitStatus};
 use clonesafe_telemetry::{Counters, Histogram, MetricSet, Probe, define_label};
+
+use crate::key_filter::KeyFilter;
 
 define_label! {
     enum Status as "status" {
@@ -45,12 +48,15 @@ pub(crate) fn record_commit(result: &CommitResult) {
     });
 }
 
-pub(crate) struct LedgerProbe(pub(crate) Database);
+pub(crate) struct LedgerProbe {
+    pub(crate) database: Database,
+    pub(crate) filter: Arc<KeyFilter>,
+}
 
 #[tonic::async_trait]
 impl Probe for LedgerProbe {
     async fn find_problem(&self) -> Option<&'static str> {
-        self.0.find_problem().await
+        self.database.find_problem().await
     }
 
     async fn collect_metrics(&self, metrics: &mut MetricSet) {
@@ -58,6 +64,12 @@ impl Probe for LedgerProbe {
         metrics.add_counters("clonesafe_ledger_commits", help, &[], &COMMITS);
         let help = "The time to answer one host's batch of commits.";
         metrics.add_histogram("clonesafe_ledger_call_seconds", help, &[], &CALL_DURATIONS);
+        let help = "The memory of the filter of stored request IDs and unique values.";
+        metrics.add_gauge(
+            "clonesafe_ledger_filter_bytes",
+            help,
+            self.filter.count_bytes() as f64,
+        );
     }
 
     fn count_fenced_commits(&self) -> u64 {

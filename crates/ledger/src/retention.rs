@@ -1,6 +1,6 @@
-//! Advances the retention clock and deletes expired requests and unique values. Every replica runs
-//! this loop, and the one that adds a tick deletes until the next.
-//! See journal/decisions/retention.md.
+//! Advances the retention clock, and rotates, seals and expires key epochs. Every replica runs this
+//! loop, and the one that adds a tick does that work until the next.
+//! See journal/decisions/retention.md and journal/decisions/key-epochs.md.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -13,9 +13,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::CALL_TIMEOUT;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// Commits wait for the WAL of a deletion that precedes them, so each one is small.
-const MAX_DELETED_ROWS: i32 = 250;
-const MAX_DELETED_BYTES: i64 = 256 * 1024;
+/// An epoch is closed when its primary keys reach this size. Each checkpoint costs an image of each of
+/// their pages, so a larger epoch adds WAL. A smaller one adds probes to queries that have no filter.
+const MAX_EPOCH_INDEX_BYTES: i64 = 96 << 20;
+/// Commits wait for the WAL of a filter page that precedes them, so each one is small.
+const PAGE_KEY_COUNT: i32 = 16_384;
 
 const CLOCK_MUTATIONS: [Mutation; 1] = [Mutation {
     fault_name: "skip_tick_comparison",
@@ -25,14 +27,15 @@ const CLOCK_MUTATIONS: [Mutation; 1] = [Mutation {
 
 const EXPIRY_MUTATIONS: [Mutation; 1] = [Mutation {
     fault_name: "expire_by_wall_clock",
-    original: "retention_tick <= last_due_tick",
-    replacement: "committed_at <= clock_timestamp() - state.period_s * interval '1 s'",
+    original: "tick := clonesafe.get_retention_tick()",
+    replacement: "tick := clonesafe.get_retention_tick()
+        + extract(epoch FROM clock_timestamp() - min(applied_at)) FROM clonesafe.migrations",
 }];
 
 pub(crate) struct Retention {
     database: Database,
     clock_statement: String,
-    expiry_procedure: String,
+    maintenance_statement: String,
     /// The number of versions from which `max_attempt_timeout` was computed.
     version_count: i64,
     max_attempt_timeout: Duration,
@@ -43,25 +46,25 @@ impl Retention {
         let clock_procedure = database
             .resolve_procedure("advance_retention_clock", &CLOCK_MUTATIONS)
             .await?;
-        let expiry_procedure = database
-            .resolve_procedure("expire_requests_v2", &EXPIRY_MUTATIONS)
+        let maintenance_procedure = database
+            .resolve_procedure("maintain_key_epochs", &EXPIRY_MUTATIONS)
             .await?;
         Ok(Self {
             database,
             clock_statement: format!("CALL {clock_procedure}($1)"),
-            expiry_procedure,
+            maintenance_statement: format!("CALL {maintenance_procedure}($1, $2)"),
             version_count: 0,
             max_attempt_timeout: Duration::ZERO,
         })
     }
 
-    pub(crate) async fn expire_requests(mut self) -> Infallible {
+    pub(crate) async fn maintain_epochs(mut self) -> Infallible {
         let mut observed_tick = None;
         loop {
             observed_tick = match self.run_tick(observed_tick).await {
                 Ok(tick) => Some(tick),
                 Err(error) => {
-                    tracing::warn!(%error, "cannot expire request IDs");
+                    tracing::warn!(%error, "cannot maintain the key epochs");
                     sleep(TICK_INTERVAL).await;
                     None
                 }
@@ -80,13 +83,8 @@ impl Retention {
             )
             .await?;
         let next_tick_time = Instant::now() + TICK_INTERVAL;
-        if rows[0].get("is_advanced") {
-            let min_period_s = self.find_min_period_s().await?;
-            let (requests, values) = tokio::join!(
-                repeat_until(next_tick_time, |_| self.delete_requests(min_period_s)),
-                repeat_until(next_tick_time, |index| self.delete_unique_values(index)),
-            );
-            requests.and(values)?;
+        if rows[0].get("is_advanced") && self.rotate_and_expire_epochs().await? {
+            self.seal_epochs(next_tick_time).await?;
         }
         sleep_until(next_tick_time).await;
         Ok(rows[0].get("tick"))
@@ -109,33 +107,26 @@ impl Retention {
         Ok(i32::try_from(self.max_attempt_timeout.as_secs() + 1).unwrap_or(i32::MAX))
     }
 
-    async fn delete_requests(&self, min_period_s: i32) -> Result<bool, DatabaseError> {
-        let parameters = parameters![MAX_DELETED_ROWS, MAX_DELETED_BYTES, min_period_s];
-        let call = (self.database).call_procedure(&self.expiry_procedure, parameters, CALL_TIMEOUT);
-        Ok(call.await?.get::<_, i32>("deleted_count") > 0)
+    /// Returns whether a closed epoch is unsealed.
+    async fn rotate_and_expire_epochs(&mut self) -> Result<bool, DatabaseError> {
+        let max_index_bytes = match is_injected("short_key_epochs") {
+            true => 0,
+            false => MAX_EPOCH_INDEX_BYTES,
+        };
+        let parameters = parameters![self.find_min_period_s().await?, max_index_bytes];
+        let call =
+            (self.database).query_rows(&self.maintenance_statement, parameters, CALL_TIMEOUT);
+        Ok(call.await?[0].get("needs_sealing"))
     }
 
-    async fn delete_unique_values(&self, call_index: i32) -> Result<bool, DatabaseError> {
-        let sql = "CALL clonesafe.expire_unique_values($1)";
-        let rows = self
-            .database
-            .query_rows(sql, parameters![call_index], CALL_TIMEOUT);
-        Ok(rows.await?[0].get("has_more"))
-    }
-}
-
-/// Calls `run_step` with the index of each call, until it returns false or `end_time` has passed.
-async fn repeat_until<Step: Future<Output = Result<bool, DatabaseError>>>(
-    end_time: Instant,
-    run_step: impl Fn(i32) -> Step,
-) -> Result<(), DatabaseError> {
-    for index in 0.. {
-        let start_time = Instant::now();
-        if start_time >= end_time || !run_step(index).await? {
-            break;
+    async fn seal_epochs(&self, end_time: Instant) -> Result<(), DatabaseError> {
+        let sql = "CALL clonesafe.seal_key_epoch($1)";
+        while Instant::now() < end_time {
+            let call = (self.database).query_rows(sql, parameters![PAGE_KEY_COUNT], CALL_TIMEOUT);
+            if !call.await?[0].get::<_, bool>("has_written") {
+                break;
+            }
         }
-        // Running for at most half of the time makes it slow down when the database does.
-        sleep_until(end_time.min(Instant::now() + start_time.elapsed())).await;
+        Ok(())
     }
-    Ok(())
 }

@@ -19,7 +19,7 @@ pub(crate) type Pages = BoxStream<'static, Result<ScanRequestsResponse, Status>>
 
 /// Returns at least every request that was acknowledged before the call.
 pub(crate) async fn scan_requests(database: Database, keys: Keys) -> Result<Pages, Status> {
-    let sql = "SELECT retention_tick, committed_at FROM clonesafe.requests
+    let sql = "SELECT retention_tick, committed_at FROM clonesafe.unexpired_requests
         ORDER BY 1 DESC, 2 DESC LIMIT 1";
     let last_rows = database
         .query_rows(sql, parameters![], PAGE_TIMEOUT)

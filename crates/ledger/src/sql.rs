@@ -198,13 +198,11 @@ impl SqlService {
             Ok(commit) => Arc::new(commit),
             Err(result) => return report_result(result),
         };
-        if !commit.unique_values.is_empty() && !self.commits.backfill.index_requests().await {
-            return report_failure(SqlError::IncompleteIndex);
-        }
         let row = CommitRow::build_row(&keys, commit.clone());
         let (function_name, byte_count) = (&commit.key.function_name, row.count_bytes());
         let primary = transaction.watch_primary();
-        let attempt = transaction.commit_request(statements, build_parameters(vec![row]));
+        let parameters = build_parameters(vec![row], &self.commits.filter);
+        let attempt = transaction.commit_request(statements, parameters);
         let attempt = commit_transaction_in_share(
             &self.commits.shares,
             &self.commits.database,
@@ -226,6 +224,9 @@ impl SqlService {
             CommitAttempt::Rejected { outcome, error } => {
                 match Outcome::parse_outcome(&outcome, Some(error)) {
                     Some(Outcome::LeaseExpired | Outcome::Committed) | None => Outcome::Fenced,
+                    Some(Outcome::IncompleteIndex) => {
+                        return report_failure(SqlError::IncompleteIndex);
+                    }
                     Some(outcome) => outcome,
                 }
             }

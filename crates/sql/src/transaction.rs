@@ -15,7 +15,7 @@ use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message}
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, timeout_at};
-use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::types::{IsNull, ToSql, Type};
 
 use crate::backend::Backend;
 use crate::collector::Collector;
@@ -41,7 +41,7 @@ const COMMIT_RESET_SQL: &str = "SELECT pg_catalog.set_config('client_encoding', 
     pg_catalog.set_config('statement_timeout', NULL, true)";
 
 /// The types of the parameters of `clonesafe_api.authorize_request_v2`.
-const AUTHORIZATION_TYPES: [Type; 21] = [
+const AUTHORIZATION_TYPES: [Type; 25] = [
     Type::BYTEA,
     Type::TEXT_ARRAY,
     Type::INT4_ARRAY,
@@ -63,10 +63,14 @@ const AUTHORIZATION_TYPES: [Type; 21] = [
     Type::INT4_ARRAY,
     Type::UUID_ARRAY,
     Type::TEXT_ARRAY,
+    Type::INT8,
+    Type::UUID,
+    Type::INT4_ARRAY,
+    Type::INT8_ARRAY,
 ];
 const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request_v2(\
     $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, \
-    $21)";
+    $21, $22, $23, $24, $25)";
 
 pub enum CommitAttempt {
     /// The transaction has committed, or may have. A function can cancel the replication wait of
@@ -322,8 +326,10 @@ fn create_authorization(secret: &[u8], arguments: &Parameters) -> io::Result<Sql
     {
         let mut encoded = BytesMut::new();
         let result = value.to_sql_checked(value_type, &mut encoded);
-        result.map_err(io::Error::other)?;
-        binding.put_u32(u32::try_from(encoded.len()).map_err(io::Error::other)?);
+        binding.put_i32(match result.map_err(io::Error::other)? {
+            IsNull::Yes => -1,
+            IsNull::No => i32::try_from(encoded.len()).map_err(io::Error::other)?,
+        });
         binding.put(encoded);
     }
     binding.put_u16(0);

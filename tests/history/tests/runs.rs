@@ -13,6 +13,8 @@ use clonesafe_test_support::reuse_function_builds;
 const SQL_LOAD: &str = "--sql-rate=20";
 /// Keeps workers with SQL alive through a lease outage.
 const LONG_LIVED_SQL_WORKERS: &str = "--sql-invocation-limit=1000000";
+/// Not a defect: ledger nodes rotate the key epoch every second.
+const SHORT_EPOCHS: &str = "short_key_epochs";
 const DEFAULT_HOSTS: &str = "--host-options=";
 
 fn run_with_faults(defects: &str, rounds: &[&str]) -> (bool, String) {
@@ -39,7 +41,7 @@ fn run_with_options(options: &[&str], defects: &str, rounds: &[&str]) -> (bool, 
     let log = std::fs::read_to_string(output_directory.path().join("gateway-0.log"));
     text += &log.unwrap_or_default();
     let has_script = (options.iter()).any(|option| option.starts_with("--database-script"));
-    if output.status.success() != (defects.is_empty() && !has_script) {
+    if output.status.success() != (matches!(defects, "" | SHORT_EPOCHS) && !has_script) {
         text += &format!("The logs are in {}", output_directory.keep().display());
     }
     (output.status.success(), text)
@@ -104,6 +106,20 @@ fn promises_hold_through_pauses_inside_transactions_and_revocations_under_load()
         !output.contains("idle for over 10 s"),
         "a paused node's transaction outlived its deadline:\n{output}"
     );
+}
+
+#[test]
+fn promises_hold_with_short_key_epochs_under_load() {
+    let (has_passed, output) = run_with_options(
+        &[SQL_LOAD],
+        SHORT_EPOCHS,
+        &[
+            "lose-machine:primary:3s:1,kill:ledger-0:1s:2,pause:ledger-1:4s:3",
+            "old-disk:primary:2s:4,packet-loss:gateway-0:5s:5",
+            "restart-cluster:all:1s:6",
+        ],
+    );
+    assert_run_passed(has_passed, &output);
 }
 
 /// Each fault hits the new primary while the former one is still rewinding or catching up.
@@ -225,6 +241,12 @@ fn catches_a_missing_fence() {
 #[test]
 fn catches_missing_deduplication() {
     assert_defect_is_caught("skip_deduplication", &[], "P5, WrongResponse");
+}
+
+#[test]
+fn catches_a_key_filter_without_matches() {
+    let defects = format!("{SHORT_EPOCHS},omit_filter_matches");
+    assert_defect_is_caught(&defects, &["pause:host-0:5s"], "P5, WrongResponse");
 }
 
 /// Only the function with SQL loses its fence, so the stale writes are its own. The cold function

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde_json::json;
 
 use super::{Verdict, assert_violation, require};
-use crate::harness::{Cluster, Signal, wait_for_value};
+use crate::harness::{Binary, Cluster, Signal, wait_for_value, wait_until};
 use crate::sql::mutate_routine;
 
 /// No probe reaches the branch whose IDs are the same in every clone.
@@ -102,6 +102,83 @@ async fn ha_cluster_acknowledges_no_unique_value_twice() {
     crate::harness::send_signal(primary_pid, Signal::KILL);
     assert_eq!(request_refund(&cluster, 1, payload).await, None);
     cluster.run_client(&["audit"]).await.assert_success();
+}
+
+/// Each request of a series returns the same ID, so only one can commit.
+async fn request_constant_refunds(cluster: &Cluster, series: &str, index: usize) -> [bool; 2] {
+    let mut are_acknowledged = [false; 2];
+    for uses_sql in [false, true] {
+        let series = format!("{series}-{uses_sql}");
+        let payload = json!({"series": series, "modulus": 1, "uses_sql": uses_sql});
+        are_acknowledged[usize::from(uses_sql)] =
+            request_refund(cluster, index, payload).await.is_some();
+    }
+    are_acknowledged
+}
+
+async fn assert_only_first_request_commits(cluster: &Cluster, series_names: &[&str]) {
+    for series in series_names {
+        assert_eq!(
+            request_constant_refunds(cluster, series, 0).await,
+            [true; 2]
+        );
+        assert_eq!(
+            request_constant_refunds(cluster, series, 1).await,
+            [false; 2]
+        );
+    }
+    let request_count = usize::try_from(cluster.count_committed_requests().await);
+    assert_eq!(request_count, Ok(2 * series_names.len()));
+}
+
+#[tokio::test]
+async fn keys_outlast_an_upgrade_and_a_downgrade_until_they_expire() {
+    let builder = Cluster::create_builder().inject_faults(&["short_key_epochs"]);
+    let mut cluster = builder.set_binary(Binary::Released).start_cluster().await;
+    deploy_refunds(&cluster).await;
+    assert_only_first_request_commits(&cluster, &["released"]).await;
+    let script = "CREATE ROLE analyst; GRANT SELECT (request_id) ON clonesafe.requests TO analyst";
+    cluster
+        .connect_database()
+        .await
+        .batch_execute(script)
+        .await
+        .unwrap();
+
+    cluster.restart_with_binary(Binary::Current).await;
+    assert_only_first_request_commits(&cluster, &["released", "upgraded"]).await;
+    let query = "SELECT count(*) WHERE has_column_privilege('analyst', 'clonesafe.requests', 'request_id', 'SELECT')";
+    assert_eq!(cluster.query_count(query).await, 1);
+    let query =
+        "SELECT count(*) FROM clonesafe.unique_values JOIN clonesafe.key_epochs USING (epoch)
+        WHERE page_count IS NULL";
+    wait_until("every key is sealed", async || {
+        cluster.query_count(query).await == 0
+    })
+    .await;
+    for binary in [Binary::Released, Binary::Current] {
+        cluster.restart_with_binary(binary).await;
+        assert_only_first_request_commits(&cluster, &["released", "upgraded"]).await;
+        cluster.run_client(&["audit"]).await.assert_success();
+    }
+
+    let script = "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
+        SELECT setval('clonesafe.retention_clock', 8 * 86400)";
+    cluster
+        .connect_database()
+        .await
+        .batch_execute(script)
+        .await
+        .unwrap();
+    let query = "SELECT pg_relation_size('clonesafe.legacy_requests') + pg_relation_size('clonesafe.legacy_values')";
+    wait_until("the released tables are truncated", async || {
+        cluster.query_count(query).await == 0
+    })
+    .await;
+    assert_eq!(
+        request_constant_refunds(&cluster, "released", 1).await,
+        [true; 2]
+    );
 }
 
 #[tokio::test]

@@ -279,7 +279,7 @@ const OBSERVER_SQL: &str = "
         FROM unnest(ARRAY['client_min_messages', 'search_path', 'synchronous_commit']) AS name;
         RETURN NULL;
     END $$;
-    CREATE TRIGGER observe AFTER INSERT ON clonesafe.requests FOR EACH ROW EXECUTE FUNCTION public.observe()";
+    CREATE TRIGGER observe AFTER INSERT ON clonesafe.epoch_requests FOR EACH ROW EXECUTE FUNCTION public.observe()";
 
 async fn check_final_statements(cluster: &Cluster) {
     let observe_commit = async || {

@@ -20,5 +20,6 @@ BEGIN
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,
         encrypted_responses, entry_items, entry_indexes, entry_texts,
         added.attempt_ids, added.canonical_fingerprints,
-        added.value_items, added.value_hashes, added.callers, NULL, NULL, outcomes, errors);
+        added.value_items, added.value_hashes, added.callers, added.filter_first_epoch,
+        added.filter_content_id, added.match_keys, added.match_epochs, NULL, NULL, outcomes, errors);
 END $$;

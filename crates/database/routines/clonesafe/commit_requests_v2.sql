@@ -1,4 +1,4 @@
--- Called by ledger nodes of release 0.2.0, whose commits have no caller.
+-- Called by ledger nodes of release 0.2.0, which have no filter, and whose commits have no caller.
 CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v2(
     INOUT marker bigint[], host_ids text[], slot_indexes integer[], generations bigint[],
     credential_expiries_ms bigint[], deadlines_ms bigint[], function_names text[],
@@ -13,6 +13,6 @@ BEGIN
         marker, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,
         encrypted_responses, entry_items, entry_indexes, entry_texts,
-        attempt_ids, canonical_fingerprints, value_items, value_hashes, NULL, NULL, NULL,
+        attempt_ids, canonical_fingerprints, value_items, value_hashes, NULL, NULL, NULL, NULL, NULL, NULL, NULL,
         outcomes, errors);
 END $$;

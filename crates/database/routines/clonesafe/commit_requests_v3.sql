@@ -1,10 +1,10 @@
 -- Fences, deduplicates and commits a batch. Arrays named entry_* have one element for each entry,
 -- those named value_* one for each unique value, and the others one for each item. An item's values
 -- are consecutive and distinct. No statement has a join, so the generic plans do not depend on
--- table or batch size.
+-- table or batch size. filter_* and match_* come from the node's key filter, and can be NULL.
 --
 -- Outcomes: committed, duplicate, fenced, lease_expired, credential_expired, deadline_exceeded,
--- invalid_entry, repeated_value. For the last, the element of errors is the value's index.
+-- invalid_entry, incomplete_index, repeated_value. For the last, the element of errors is the value's index.
 CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v3(
     INOUT marker bigint[], host_ids text[], slot_indexes integer[], generations bigint[],
     credential_expiries_ms bigint[], deadlines_ms bigint[], function_names text[],
@@ -12,13 +12,19 @@ CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v3(
     fingerprints bytea[], encrypted_responses bytea[],
     entry_items integer[], entry_indexes integer[], entry_texts text[],
     attempt_ids bigint[], canonical_fingerprints bytea[], value_items integer[], value_hashes uuid[],
-    callers text[], takeover_epochs bigint[], takeover_sequences bigint[],
+    callers text[],
+    filter_first_epoch bigint, filter_content_id uuid, match_keys integer[], match_epochs bigint[],
+    takeover_epochs bigint[], takeover_sequences bigint[],
     INOUT outcomes text[] DEFAULT NULL, INOUT errors text[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 DECLARE
     item_count integer := cardinality(host_ids);
     item integer;
     entries jsonb[];
+    closed_epochs bigint[];
+    open_epoch bigint;
+    request_epochs bigint[];
+    value_ticks integer[];
     commit_time timestamptz;
     commit_tick integer;
     expired_host_ids text[];
@@ -34,17 +40,37 @@ BEGIN
     outcomes := clonesafe.check_fences(
         host_ids, slot_indexes, generations, version_ids, takeover_epochs, takeover_sequences, errors);
 
+    IF cardinality(value_hashes) > 0 THEN
+        IF EXISTS (SELECT FROM clonesafe.backfill_position) OR EXISTS (SELECT FROM clonesafe.backfill_queue) THEN
+            FOREACH item IN ARRAY value_items LOOP
+                outcomes[item] := replace(outcomes[item], 'duplicate', 'incomplete_index');
+            END LOOP;
+        END IF;
+    END IF;
+
+    -- A rotation waits for this lock. So the statements below see every key of the closed epochs, and
+    -- concurrent commits meet in the primary keys of the open one.
+    LOCK clonesafe.key_epochs IN ROW SHARE MODE;
+    closed_epochs := clonesafe.list_unfiltered_epochs(filter_first_epoch, filter_content_id);
+    open_epoch := closed_epochs[cardinality(closed_epochs)];
+    closed_epochs := trim_array(closed_epochs, 1);
+    IF closed_epochs || match_epochs <> '{}' THEN
+        request_epochs :=
+            clonesafe.find_request_epochs(function_names, request_ids, closed_epochs, match_keys, match_epochs);
+        value_ticks := clonesafe.find_value_ticks(value_hashes, closed_epochs, match_keys, match_epochs, item_count);
+    END IF;
+
     commit_time := clock_timestamp();
     commit_tick := clonesafe.get_retention_tick();
     FOR item IN
-        INSERT INTO clonesafe.requests
-        SELECT commit_time, generations[index], version_ids[index], deadlines_ms[index], index,
+        INSERT INTO clonesafe.epoch_requests
+        SELECT open_epoch, commit_time, generations[index], version_ids[index], deadlines_ms[index], index,
             declared_counts[index], cold_starts[index], function_names[index], request_ids[index],
             fingerprints[index], encrypted_responses[index], commit_tick, host_ids[index],
             canonical_fingerprints[index], attempt_ids[index], callers[index]
         FROM (
             SELECT index FROM generate_series(1, item_count) AS index
-            WHERE outcomes[index] = 'duplicate'
+            WHERE outcomes[index] = 'duplicate' AND request_epochs[index] IS NULL
             ORDER BY function_names[index] COLLATE "C", request_ids[index] COLLATE "C",
                 deadlines_ms[index] DESC OFFSET 0
         ) AS in_lock_order
@@ -56,8 +82,8 @@ BEGIN
     -- After the request keys, or a resent commit would collide with its own values.
     IF cardinality(value_items) > 0 THEN
         inserted_outcomes := outcomes;
-        repeated_indexes :=
-            clonesafe.insert_unique_values(outcomes, value_items, value_hashes, commit_tick);
+        repeated_indexes := clonesafe.insert_unique_values(
+            outcomes, value_items, value_hashes, value_ticks, open_epoch, commit_tick);
     END IF;
 
     -- The clock is read after the last lock wait, while this transaction holds the request keys.
@@ -75,8 +101,8 @@ BEGIN
             WHEN deadlines_ms[index] <= now_ms THEN 'deadline_exceeded' END;
         CONTINUE WHEN rejection IS NULL;
         IF outcomes[index] = 'committed' THEN
-            DELETE FROM clonesafe.requests
-            WHERE function_name = function_names[index] AND request_id = request_ids[index];
+            DELETE FROM clonesafe.epoch_requests
+            WHERE epoch = open_epoch AND function_name = function_names[index] AND request_id = request_ids[index];
         END IF;
         outcomes[index] := rejection;
     END LOOP;
@@ -84,16 +110,16 @@ BEGIN
     IF cardinality(repeated_indexes) > 0 OR outcomes <> inserted_outcomes THEN
         FOR item, rejection, value_index IN
             SELECT * FROM clonesafe.release_unique_values(
-                inserted_outcomes, outcomes, value_items, value_hashes, repeated_indexes)
+                inserted_outcomes, outcomes, value_items, value_hashes, repeated_indexes, value_ticks, open_epoch)
         LOOP
-            DELETE FROM clonesafe.requests
-            WHERE function_name = function_names[item] AND request_id = request_ids[item];
+            DELETE FROM clonesafe.epoch_requests
+            WHERE epoch = open_epoch AND function_name = function_names[item] AND request_id = request_ids[item];
             outcomes[item] := rejection;
             errors[item] := value_index;
         END LOOP;
     END IF;
 
-    INSERT INTO clonesafe.ledger_entries
+    INSERT INTO clonesafe.open_entries
     SELECT function_names[entry_item], request_ids[entry_item], entry_indexes[index],
         generations[entry_item], entries[index], commit_time, commit_tick
     FROM unnest(entry_items) WITH ORDINALITY AS entry (entry_item, index)

@@ -9,9 +9,10 @@ CREATE OR REPLACE PROCEDURE clonesafe.lookup_requests_v2(
 ) LANGUAGE plpgsql AS $$
 DECLARE
     callers text[];
+    epochs bigint[];
 BEGIN
     CALL clonesafe.lookup_requests_v3(
-        marker, function_names, request_ids, max_bytes, true,
+        marker, function_names, request_ids, max_bytes, true, NULL, NULL, NULL, NULL,
         items, generations, version_ids, deadlines_ms,
-        cold_starts, attempt_ids, fingerprints, canonical_fingerprints, encrypted_responses, callers);
+        cold_starts, attempt_ids, fingerprints, canonical_fingerprints, encrypted_responses, callers, epochs);
 END $$;

@@ -9,7 +9,7 @@ BEGIN
     END IF;
     SET LOCAL synchronous_commit = off;
     WITH page AS (
-        SELECT retention_tick, committed_at, function_name, request_id FROM clonesafe.requests
+        SELECT retention_tick, committed_at, function_name, request_id FROM clonesafe.unexpired_requests
         WHERE (retention_tick, committed_at) <= (bound.last_tick, bound.last_time)
         ORDER BY 1 DESC, 2 DESC FETCH FIRST max_rows ROWS WITH TIES
     ), queued AS (

@@ -4,10 +4,10 @@
 -- The outcome is 'duplicate' if the value was held only by an item that is itself rejected.
 CREATE OR REPLACE FUNCTION clonesafe.release_unique_values(
     inserted_outcomes text[], outcomes text[], value_items integer[], value_hashes uuid[],
-    repeated_indexes integer[]
+    repeated_indexes integer[], stored_ticks integer[], open_epoch bigint
 ) RETURNS TABLE (rejected_item integer, outcome text, value_index integer) LANGUAGE plpgsql AS $$
 BEGIN
-    DELETE FROM clonesafe.unique_values WHERE hash = ANY (ARRAY(
+    DELETE FROM clonesafe.epoch_values WHERE epoch = open_epoch AND hash = ANY (ARRAY(
         SELECT hash FROM unnest(value_items, value_hashes) WITH ORDINALITY AS value (item, hash, index)
         WHERE inserted_outcomes[item] = 'committed'
             AND index NOT IN (SELECT unnest(repeated_indexes))
@@ -15,9 +15,9 @@ BEGIN
                 SELECT value_items[repeated_index] FROM unnest(repeated_indexes) AS repeated_index))));
     RETURN QUERY
         SELECT DISTINCT ON (1) value_items[index],
-            coalesce((
-                SELECT 'repeated_value' FROM clonesafe.unique_values WHERE hash = value_hashes[index]
-            ), 'duplicate'),
+            CASE WHEN stored_ticks[index] IS NOT NULL OR (
+                SELECT true FROM clonesafe.epoch_values WHERE epoch = open_epoch AND hash = value_hashes[index]
+            ) THEN 'repeated_value' ELSE 'duplicate' END,
             index - array_position(value_items, value_items[index])
         FROM unnest(repeated_indexes) AS index WHERE outcomes[value_items[index]] = 'committed'
         ORDER BY 1, 2 DESC, 3;

@@ -15,7 +15,7 @@ CREATE OR REPLACE FUNCTION clonesafe.scan_requests(
                 ORDER BY retention_tick, committed_at
                 GROUPS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
             FROM (
-                SELECT * FROM clonesafe.requests
+                SELECT * FROM clonesafe.unexpired_requests
                 WHERE (retention_tick, committed_at) > (after_tick, after_time)
                     AND (retention_tick, committed_at) <= (until_tick, until_time)
                 ORDER BY retention_tick, committed_at FETCH FIRST max_rows ROWS WITH TIES

@@ -6,13 +6,14 @@ CREATE OR REPLACE FUNCTION clonesafe_api.authorize_request_v2(
     fingerprints bytea[], encrypted_responses bytea[],
     entry_items integer[], entry_indexes integer[], entry_texts text[],
     attempt_ids bigint[], canonical_fingerprints bytea[], value_items integer[], value_hashes uuid[],
-    callers text[]
+    callers text[],
+    filter_first_epoch bigint, filter_content_id uuid, match_keys integer[], match_epochs bigint[]
 ) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     -- A write after authorize_commit would cost guard_commit another round.
     INSERT INTO clonesafe.authorized_requests
     VALUES (pg_current_xact_id(), attempt_ids, canonical_fingerprints, value_items, value_hashes,
-        callers);
+        callers, filter_first_epoch, filter_content_id, match_keys, match_epochs);
     PERFORM clonesafe_api.authorize_commit(
         secret, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,

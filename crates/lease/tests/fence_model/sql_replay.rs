@@ -367,7 +367,7 @@ impl Replay<'_> {
         format!(
             "commit_requests_v3(NULL, '{{host}}', '{{0}}', {generation}, {deadline}, {deadline}, '{{f}}',
                 '{{{request_id}}}', '{{1}}', '{{true}}', '{{0}}', '{{a}}', '{{a}}', '{{}}', '{{}}', '{{}}',
-                '{{1}}', '{{a}}', '{{}}', '{{}}', NULL, {takeover})"
+                '{{1}}', '{{a}}', '{{}}', '{{}}', NULL, NULL, NULL, NULL, NULL, {takeover})"
         )
     }
 }

@@ -42,9 +42,9 @@ impl Backfill {
     }
 
     /// Returns whether the index has the values of every request that was committed before the
-    /// call. Until then, no commit with unique values may be sent.
+    /// call. Until then, the commit procedure accepts no item with unique values.
     pub(crate) async fn index_requests(&self) -> bool {
-        is_injected("skip_backfill") || self.submit_run().await.unwrap_or(false)
+        self.submit_run().await.unwrap_or(false)
     }
 
     pub(crate) async fn run_continuously(&self) -> Infallible {

@@ -12,7 +12,7 @@ async fn prepare_database(url: &str, sql: &Sql) {
     let script = "
         CREATE FUNCTION clear_attempt_id() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN NEW.attempt_id := 0; RETURN NEW; END';
-        CREATE TRIGGER clear_attempt_id BEFORE INSERT ON clonesafe.requests
+        CREATE TRIGGER clear_attempt_id BEFORE INSERT ON clonesafe.epoch_requests
         FOR EACH ROW WHEN (NEW.attempt_id = 1) EXECUTE FUNCTION clear_attempt_id()";
     sql.execute_script(script).await;
     let config = FunctionConfig {
@@ -71,7 +71,7 @@ async fn commit_waits_for_the_values_from_before_the_migration() {
     prepare_database(server.get_url(), &sql).await;
     let mut host = services.start_host("host").await;
     let worker = host.start_worker(0, 1).await;
-    let script = "ALTER TABLE clonesafe.requests DISABLE TRIGGER queue_for_backfill";
+    let script = "ALTER TABLE clonesafe.epoch_requests DISABLE TRIGGER queue_for_backfill";
     sql.execute_script(script).await;
     for first in (0..VALUE_COUNT).step_by(200) {
         host.refresh_credential_key().await;
@@ -105,7 +105,7 @@ async fn backfill_extends_the_retention_of_a_repeated_value() {
         [false, true].map(|is_released| build_item(&host, &worker, 1, is_released));
     assert_eq!(host.commit_item(&first).await, CommitStatus::Committed);
     assert!(is_queue_empty(&sql).await, "an indexed request is queued");
-    let script = "UPDATE clonesafe.unique_values SET retention_tick = -1000";
+    let script = "UPDATE clonesafe.epoch_values SET retention_tick = -1000";
     sql.execute_script(script).await;
 
     assert_eq!(host.commit_item(&repeat).await, CommitStatus::Committed);
@@ -135,7 +135,7 @@ async fn response_under_a_lost_key_does_not_stop_the_backfill() {
     assert_eq!(host.commit_item(&lost).await, CommitStatus::Committed);
     // The first four bytes are the key's version.
     let script =
-        "UPDATE clonesafe.requests SET encrypted_response = set_byte(encrypted_response, 3, 9);
+        "UPDATE clonesafe.epoch_requests SET encrypted_response = set_byte(encrypted_response, 3, 9);
         INSERT INTO clonesafe.backfill_queue
         SELECT committed_at, function_name, request_id FROM clonesafe.requests";
     sql.execute_script(script).await;

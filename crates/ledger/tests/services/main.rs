@@ -10,6 +10,7 @@ mod failover;
 mod fairness;
 mod fence;
 mod harness;
+mod key_epochs;
 mod leases;
 mod lost_history;
 mod negative_controls;

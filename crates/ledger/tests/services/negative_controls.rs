@@ -131,6 +131,19 @@ define_controls! {
         backfill::commit_waits_for_the_values_of_a_released_node,
         backfill::commit_waits_for_the_values_from_before_the_migration,
     ];
+    skip_epoch_lock, "key committed twice": [
+        key_epochs::rotation_waits_for_a_commit_that_has_read_the_open_epoch,
+    ];
+    skip_unfiltered_epochs, "key committed twice": [
+        key_epochs::keys_of_an_unsealed_epoch_are_found,
+        key_epochs::filter_of_another_history_is_ignored,
+    ];
+    omit_filter_matches, "key committed twice": [
+        key_epochs::keys_of_sealed_epochs_are_found_through_the_filter,
+    ];
+    skip_filter_checksum, "key committed twice": [
+        key_epochs::damaged_filter_pages_are_written_again,
+    ];
     trust_standby_names, "unreplicated commit acknowledged": [
         replication_wait::primary_is_unused_until_its_commits_wait_for_standbys,
     ];

@@ -29,7 +29,7 @@ async fn set_clock_offset(sql: &Sql, day_count: i32) {
 }
 
 /// Stands in for the passing of `seconds`.
-async fn add_ticks(sql: &Sql, seconds: i32) {
+pub async fn add_ticks(sql: &Sql, seconds: i32) {
     sql.execute_script(&format!(
         "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
         SELECT setval('clonesafe.retention_clock', clonesafe.get_retention_tick() + {seconds})"
@@ -38,13 +38,13 @@ async fn add_ticks(sql: &Sql, seconds: i32) {
 }
 
 /// Returns once a node has added a tick, had a second to delete, and added the next.
-async fn wait_for_expiry_pass(sql: &Sql) {
+pub async fn wait_for_expiry_pass(sql: &Sql) {
     let expected_tick = sql.get_retention_tick().await + 2;
     let has_ticked = async || sql.get_retention_tick().await >= expected_tick;
     wait_until("the retention clock advances", has_ticked).await;
 }
 
-async fn count_replays(services: &Services, items: &[CommitItem]) -> usize {
+pub async fn count_replays(services: &Services, items: &[CommitItem]) -> usize {
     let results = services.look_up(items).await.unwrap();
     let is_replayed = |(result, item): &(_, &CommitItem)| item.response == *result;
     let responses = results.into_iter().map(|result| result.stored_response);
@@ -110,7 +110,7 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
         host.refresh_credential_key().await;
         let build_item = |index| host.build_item(&worker, &format!("{prefix}-{index}"));
         let mut items = Vec::from_iter((0..item_count).map(build_item));
-        // Larger than one deletion's byte limit.
+        // Too large for the lookup procedure's result.
         items[1].response.as_mut().unwrap().body = vec![b'x'; 1 << 20].into();
         let results = host.commit_batch(0, items.clone()).await.unwrap();
         let is_committed = |status| status == CommitStatus::Committed;
@@ -152,7 +152,7 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
     let database = Database::connect(server.get_url()).await.unwrap();
     let count_orphans = async || database.find_orphan_entries(1).await.unwrap().request_count;
     assert_eq!(count_orphans().await, 0);
-    sql.execute_script("DELETE FROM clonesafe.requests WHERE request_id = 'recent-0'")
+    sql.execute_script("DELETE FROM clonesafe.epoch_requests WHERE request_id = 'recent-0'")
         .await;
     assert_eq!(count_orphans().await, 1);
 }

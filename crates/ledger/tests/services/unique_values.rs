@@ -6,8 +6,9 @@ use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus};
 use futures::future::join_all;
 
 use crate::harness::{Host, Worker, start_all, wait_until};
+use crate::retention::{add_ticks, wait_for_expiry_pass};
 
-fn build_item(host: &Host, worker: &Worker, request_id: &str, values: [u32; 2]) -> CommitItem {
+pub fn build_item(host: &Host, worker: &Worker, request_id: &str, values: [u32; 2]) -> CommitItem {
     let mut item = host.build_item(worker, request_id);
     let [id, nonce] = values;
     let body = format!(r#"{{"id": {id}, "proof": {{"nonce": "{nonce:024x}"}}, "memo": null}}"#);
@@ -123,9 +124,11 @@ async fn value_expires_after_the_retention_period_unless_it_was_repeated() {
         host.commit_item(&item).await
     };
     assert_eq!(commit_values("old", [1, 1]).await, CommitStatus::Committed);
-    let script = "INSERT INTO clonesafe.unique_values SELECT gen_random_uuid(), 0 FROM generate_series(1, 60000);
-        UPDATE clonesafe.unique_values SET retention_tick = retention_tick - 400000";
+    let script = "INSERT INTO clonesafe.epoch_values
+        SELECT epoch, gen_random_uuid(), first_tick FROM clonesafe.key_epochs, generate_series(1, 60000)";
     sql.execute_script(script).await;
+    add_ticks(&sql, 400_000).await;
+    wait_for_expiry_pass(&sql).await;
     let mut host = host.clone();
     host.refresh_credential_key().await;
     let items = [("repeat", [1, 2]), ("recent", [3, 3])];

@@ -60,8 +60,9 @@ impl Sql {
     /// Blocks a commit of `request_id` after its fence check, with an uncommitted duplicate.
     pub async fn hold_request_id(&self, request_id: &str) -> Self {
         self.hold_transaction(&format!(
-            "INSERT INTO clonesafe.requests
-            VALUES (now(), 0, 0, 0, 0, 0, false, 'tokenize', '{request_id}', '', '')"
+            "INSERT INTO clonesafe.epoch_requests
+            SELECT max(epoch), now(), 0, 0, 0, 0, 0, false, 'tokenize', '{request_id}', '', ''
+            FROM clonesafe.key_epochs"
         ))
         .await
     }
