@@ -69,7 +69,12 @@ def _reseed_seed_sequence(sequence: Any, seed: int) -> None:
 
 
 def _reseed_bit_generator(bit_generator: Any, seed: int) -> None:
-    bit_generator.state = type(bit_generator)(seed).state
+    if type(bit_generator) is sys.modules["numpy.random"].MT19937:
+        # Every process with NumPy has one, and CPython expands a seed to its state much faster.
+        *words, index = sys.modules["_random"].Random(seed).getstate()
+        bit_generator.state = {"bit_generator": "MT19937", "state": {"key": words, "pos": index}}
+    else:
+        bit_generator.state = type(bit_generator)(seed).state
 
 
 def _discard_cached_normal(random_state: Any, _seed: int) -> None:
