@@ -155,6 +155,8 @@ fn run_phase<T>(
 /// Blocks until the checkpoint. Returns in each worker, once the process-wide state is its own.
 fn wait_for_restore() -> Result<Response, SdkError> {
     let mut connection = pool::take_connection(Epoch::observe());
+    // Each restore would have to create and reset the other idle connections.
+    pool::replace_connections([]);
     libc_state::register_child_handler();
     let thread_id = libc_state::get_thread_id().to_string();
     let response = connection.send_request(
