@@ -1,11 +1,10 @@
 //! The parser of `/proc/PID/maps` and `/proc/PID/smaps`.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 
-use clonesafe_sandbox::Context;
+use clonesafe_sandbox::{Context, query_next_area};
 use rustix::io::Errno;
 
 use crate::error::CheckpointError;
@@ -92,7 +91,7 @@ fn query_areas(maps: &File, range: &Range<u64>) -> Option<Vec<MemoryArea>> {
     let (mut areas, mut name, mut byte_count) = (Vec::new(), [0u8; 4096], 0);
     let mut address = range.start;
     while address < range.end {
-        let Some(query) = query_next_area(maps, address, &mut name).ok()? else {
+        let Some(query) = query_next_area(maps, address, 0, &mut name).ok()? else {
             break;
         };
         byte_count += u64::from(query.vma_name_size);
@@ -121,31 +120,6 @@ fn query_areas(maps: &File, range: &Range<u64>) -> Option<Vec<MemoryArea>> {
         }
     }
     Some(areas)
-}
-
-/// Returns the first area that ends above `address`, and writes its name to `name`.
-pub(crate) fn query_next_area(
-    maps: &File,
-    address: u64,
-    name: &mut [u8],
-) -> io::Result<Option<libc::procmap_query>> {
-    // SAFETY: the structure holds only integers. The kernel writes it, and at most
-    // `vma_name_size` bytes to `name`.
-    unsafe {
-        let mut query: libc::procmap_query = std::mem::zeroed();
-        query.size = size_of_val(&query) as u64;
-        query.query_flags = libc::PROCMAP_QUERY_COVERING_OR_NEXT_VMA.into();
-        query.query_addr = address;
-        query.vma_name_addr = name.as_mut_ptr().expose_provenance() as u64;
-        query.vma_name_size = name.len().try_into().map_err(io::Error::other)?;
-        if libc::ioctl(maps.as_raw_fd(), libc::PROCMAP_QUERY, &raw mut query) == 0 {
-            return Ok(Some(query));
-        }
-    }
-    match io::Error::last_os_error() {
-        error if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        error => Err(error),
-    }
 }
 
 /// An area that another thread merges between two reads is listed again from its start.

@@ -55,8 +55,8 @@ pub use launch::{ChildRoutine, Command, InitRoutine, LaunchEntry};
 pub use memory_calls::{MemoryCall, MemoryCallFilter, MemoryCallListener};
 pub use network::{ExtraAddress, ExtraListeners, RUNTIME_API_ADDRESS, SlotNetwork};
 pub use procfs::{
-    list_children, list_proc_entries, list_threads, read_proc_field, read_proc_number,
-    read_stat_field,
+    list_children, list_proc_entries, list_threads, query_next_area, read_proc_field,
+    read_proc_number, read_stat_field,
 };
 pub use program::{CloneArguments, Program, Routine};
 pub use root_directory::{prepare_root, resolve_executable};

@@ -1,6 +1,8 @@
 //! Reads the state of a slot's processes from `/proc`. A process that is gone has no state.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
 
 /// Names that a guest chose may be invalid UTF-8.
 pub(crate) fn read_proc_file(pid: u32, name: &str) -> String {
@@ -64,4 +66,55 @@ pub(crate) fn shares_address_space(first_tid: u32, second_tid: u32) -> bool {
     const KCMP_VM: i32 = 1;
     // SAFETY: with KCMP_VM, the kernel accesses no memory of the caller.
     unsafe { libc::syscall(libc::SYS_kcmp, first_tid, second_tid, KCMP_VM, 0, 0) == 0 }
+}
+
+/// Returns the first area that ends above `address` and has `required_flags`. Writes its name to
+/// `name`, unless that is empty. Needs Linux 6.11.
+pub fn query_next_area(
+    maps: &File,
+    address: u64,
+    required_flags: u32,
+    name: &mut [u8],
+) -> io::Result<Option<libc::procmap_query>> {
+    // SAFETY: the structure holds only integers. The kernel writes it, and at most
+    // `vma_name_size` bytes to `name`.
+    unsafe {
+        let mut query: libc::procmap_query = std::mem::zeroed();
+        query.size = size_of_val(&query) as u64;
+        query.query_flags = (libc::PROCMAP_QUERY_COVERING_OR_NEXT_VMA | required_flags).into();
+        query.query_addr = address;
+        if !name.is_empty() {
+            query.vma_name_addr = name.as_mut_ptr().expose_provenance() as u64;
+            query.vma_name_size = name.len().try_into().map_err(io::Error::other)?;
+        }
+        if libc::ioctl(maps.as_raw_fd(), libc::PROCMAP_QUERY, &raw mut query) == 0 {
+            return Ok(Some(query));
+        }
+    }
+    match io::Error::last_os_error() {
+        error if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        error => Err(error),
+    }
+}
+
+/// Returns the inode of each shared anonymous mapping of the process of `tid`.
+pub(crate) fn list_shared_anonymous_inodes(tid: u32) -> Vec<u64> {
+    const NAME: &str = "/dev/zero (deleted)";
+    // The kernel skips private mappings for a query, and formats no text.
+    let query_inodes = || -> io::Result<Vec<u64>> {
+        let maps = File::open(format!("/proc/{tid}/maps"))?;
+        let (mut inodes, mut name, mut address) = (Vec::new(), [0; 4096], 0);
+        while let Some(area) =
+            query_next_area(&maps, address, libc::PROCMAP_QUERY_VMA_SHARED, &mut name)?
+        {
+            inodes.extend(name.starts_with(NAME.as_bytes()).then_some(area.inode));
+            address = area.vma_end;
+        }
+        Ok(inodes)
+    };
+    query_inodes().unwrap_or_else(|_| {
+        (read_proc_file(tid, "maps").lines())
+            .filter_map(|line| line.strip_suffix(NAME)?.split(' ').nth(4)?.parse().ok())
+            .collect()
+    })
 }

@@ -12,8 +12,8 @@ use crate::guest_user::{SlotUser, find_exceeded_quota};
 use crate::launcher::Launcher;
 use crate::pipe_memory::measure_pipe_buffers;
 use crate::procfs::{
-    list_children, list_live_threads, read_proc_file, read_proc_number, read_stat_field,
-    shares_address_space,
+    list_children, list_live_threads, list_shared_anonymous_inodes, read_proc_file,
+    read_proc_number, read_stat_field, shares_address_space,
 };
 use crate::slot::Limits;
 use crate::socket_memory::{GUARANTEED_SOCKET_COUNT, MAX_SOCKET_COUNT, count_sockets};
@@ -232,12 +232,11 @@ fn measure_private_memory(status: &str, anonymous_kib: u64) -> u64 {
 /// A shared anonymous object keeps all of its pages while any part of it is mapped, and only root
 /// can read its size. Each therefore counts as the largest that a guest can create.
 fn measure_shared_memory(tids: &[u32]) -> u64 {
-    let mut inodes = HashSet::new();
-    for maps in tids.iter().map(|tid| read_proc_file(*tid, "maps")) {
-        let lines = maps.lines();
-        let lines = lines.filter_map(|line| line.strip_suffix("/dev/zero (deleted)"));
-        inodes.extend(lines.filter_map(|line| line.split(' ').nth(4)?.parse::<u64>().ok()));
-    }
+    let inodes: HashSet<_> = tids
+        .iter()
+        .copied()
+        .flat_map(list_shared_anonymous_inodes)
+        .collect();
     inodes.len() as u64 * MAX_SHARED_OBJECT_BYTES
 }
 

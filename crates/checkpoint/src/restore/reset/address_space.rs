@@ -7,10 +7,9 @@ use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 
 use clonesafe_sandbox::layout::RESERVED_ADDRESSES;
-use clonesafe_sandbox::{Context, GUEST_ROOT, SystemError, read_proc_number};
+use clonesafe_sandbox::{Context, GUEST_ROOT, SystemError, query_next_area, read_proc_number};
 
 use super::ranges::Ranges;
-use crate::proc_maps::query_next_area;
 use crate::restore::memory::READ_WRITE;
 
 const PAGEMAP_SCAN: libc::Ioctl = libc::_IOWR::<ScanArguments>(b'f' as u32, 16);
@@ -110,7 +109,7 @@ impl AddressSpace {
         let maps = self.open_file("maps")?;
         let (mut areas, mut name, mut address) = (Vec::new(), [0; 4096], 0);
         while let Some(query) =
-            query_next_area(&maps, address, &mut name).context("query a mapping")?
+            query_next_area(&maps, address, 0, &mut name).context("query a mapping")?
         {
             let is_host_file = query.inode != 0 && !name.starts_with(GUEST_ROOT.as_bytes());
             let attributes = AreaAttributes {
