@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
-use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use clonesafe_invoke::ApiError;
 use clonesafe_invoke::http::{CommandStart, PeerAddress, ReceiptTime};
 use clonesafe_protocol::api::COMMAND_AGE_HEADER;
+use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -63,7 +63,6 @@ pub async fn serve_connections(
     drain_delay: Duration,
 ) {
     let is_draining = Arc::<AtomicBool>::default();
-    let router = router.layer(from_fn_with_state(Arc::clone(&is_draining), announce_drain));
     let shutdown = CancellationToken::new();
     let drain = async {
         termination.cancelled().await;
@@ -88,6 +87,7 @@ pub async fn serve_connections(
                         address: PeerAddress(address.ip()),
                         socket_fd: stream.as_raw_fd(),
                         router: router.clone(),
+                        is_draining: Arc::clone(&is_draining),
                         shutdown,
                     };
                     match &certificate {
@@ -116,19 +116,11 @@ pub async fn serve_connections(
 
 /// During a drain, fails the health check and ends each connection with its next response. Closing
 /// an idle connection instead would race with the client's next request.
-async fn announce_drain(
-    State(is_draining): State<Arc<AtomicBool>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_health_check = request.uri().path() == "/healthz";
-    let mut response = next.run(request).await;
-    if is_draining.load(Ordering::Relaxed) {
-        if is_health_check {
-            response = ApiError::Unavailable("the gateway is stopping".to_owned()).into_response();
-        }
-        (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+fn announce_drain(mut response: Response, is_health_check: bool) -> Response {
+    if is_health_check {
+        response = ApiError::Unavailable("the gateway is stopping".to_owned()).into_response();
     }
+    (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
     response
 }
 
@@ -138,6 +130,7 @@ struct Connection {
     /// Owned by the stream that this serves.
     socket_fd: RawFd,
     router: Router,
+    is_draining: Arc<AtomicBool>,
     shutdown: CancellationToken,
 }
 
@@ -163,6 +156,7 @@ impl Connection {
             address,
             socket_fd,
             router,
+            is_draining,
             shutdown,
         } = self;
         let router = TowerToHyperService::new(router);
@@ -179,7 +173,13 @@ impl Connection {
             extensions.insert(address);
             extensions.insert(ReceiptTime(time));
             extensions.insert(CommandStart(compute_upper_bound(time) - age));
-            router.call(request)
+            let (is_draining, is_health_check) = (&is_draining, request.uri().path() == "/healthz");
+            router
+                .call(request)
+                .map_ok(move |response| match is_draining.load(Ordering::Relaxed) {
+                    true => announce_drain(response, is_health_check),
+                    false => response,
+                })
         });
         {
             let connection = http1::Builder::new()
