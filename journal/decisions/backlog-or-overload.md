@@ -12,7 +12,10 @@ existed for a second, and 250 ms after three. A backlog of 3 s at 80% load takes
 
 In simulated time, a stall of 3.5 s at 80% load refuses nothing. The first version failed that test, because its first window still contained up to 500 ms of the stall.
 
-**Cost.** A request of an overload's first 3 s can wait up to 5 s where it was refused before. A queue that is served less than twice a second refuses only at the deadline.
+**Cost.** A request of an overload's first 3 s can wait up to 5 s where it was refused before.
+
+**A wrong guess:** that a slow queue could simply refuse at the deadline. A model tester overloaded eight workers with a handler of 3 s. Each gap counted as a stall, every request waited 5 s, and no handler
+finished in time: no commit in 20 s, against 53 in release 0.2.0. The window, the stall's threshold and the queue's deadline now follow the version's mean execution time.
 
 ## One function's overload
 

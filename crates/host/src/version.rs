@@ -85,11 +85,22 @@ pub struct Version {
     pub secrets: Arc<FunctionSecrets>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
     pub is_retired: AtomicBool,
+    /// A moving average of the time in a request's hooks and handler. `None` before the first one.
+    execution_time: parking_lot::Mutex<Option<Duration>>,
     /// Empty while the image is being built.
     pub cached_tree: OnceLock<CachedTree>,
 }
 
 impl Version {
+    pub fn record_execution(&self, duration: Duration) {
+        let mut mean = self.execution_time.lock();
+        *mean = Some((mean.unwrap_or(duration) * 7 + duration) / 8);
+    }
+
+    pub fn get_execution_time(&self) -> Duration {
+        self.execution_time.lock().unwrap_or_default()
+    }
+
     pub async fn load_image(
         engine: &Engine,
         lease_service: &ReplicaSet,
@@ -121,6 +132,7 @@ impl Version {
             log: Arc::new(FunctionLog::new(function_name, secrets.clone())),
             secrets,
             is_retired: AtomicBool::new(false),
+            execution_time: parking_lot::Mutex::default(),
             cached_tree: OnceLock::new(),
         }))
     }

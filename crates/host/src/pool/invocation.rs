@@ -30,8 +30,12 @@ pub struct Request {
 }
 
 impl Request {
+    /// Leaves time for a typical execution. In an overload, every handler would otherwise start too late.
     pub(super) fn get_queue_deadline(&self) -> Instant {
-        self.received_at + self.budget.get_timeout(Stage::HostQueue)
+        let max_wait = self.budget.get_timeout(Stage::HostQueue);
+        let spare_time = (self.budget.get_timeout(Stage::Resume))
+            .saturating_sub(self.version.get_execution_time());
+        self.received_at + spare_time.clamp(max_wait / 5, max_wait)
     }
 
     pub(super) fn get_resume_deadline(&self) -> Instant {

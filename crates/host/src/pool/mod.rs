@@ -108,6 +108,7 @@ impl Pool {
         let demand = Demand {
             version_id: request.version.id,
             byte_count: request.payload.len() + REQUEST_OVERHEAD_BYTES,
+            execution_time: request.version.get_execution_time(),
             max_wait: queue_deadline - now,
             skips_idle_workers: request.requires_new_worker,
         };

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::scheduler::Demand;
+
+/// This and [`MIN_STALL_DURATION`] grow with the execution time, during which all workers can be busy.
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// A stall can end at any moment, and says nothing about the service rate after it.
 const MIN_STALL_DURATION: Duration = Duration::from_millis(500);
@@ -13,7 +16,6 @@ const MIN_OVERLOAD_WINDOW_COUNT: u32 = 3;
 /// A longer wait then adds no throughput, and holds memory and connections.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 
-/// Replace it whenever its queue is empty.
 pub struct QueueMeter {
     window_start: Instant,
     /// In the current window, with the refused requests.
@@ -25,6 +27,7 @@ pub struct QueueMeter {
     last_arrival_time: Instant,
     /// A request has been served since then.
     progress_time: Instant,
+    last_refusal_time: Option<Instant>,
 }
 
 impl QueueMeter {
@@ -37,6 +40,7 @@ impl QueueMeter {
             undrained_window_count: 0,
             last_arrival_time: now,
             progress_time: now,
+            last_refusal_time: None,
         }
     }
 
@@ -45,24 +49,37 @@ impl QueueMeter {
         self.progress_time = self.last_arrival_time;
     }
 
-    /// Returns whether a request that can wait for `max_wait` may follow `queue_length` others.
-    pub fn admit_request(&mut self, queue_length: usize, max_wait: Duration, now: Instant) -> bool {
+    /// Returns whether a request may wait behind `queue_length` others.
+    pub fn admit_request(&mut self, queue_length: usize, demand: &Demand, now: Instant) -> bool {
+        let window_duration = WINDOW_DURATION.max(demand.execution_time);
+        // An overload's queue can be empty because of the refusals.
+        let has_drained = queue_length == 0
+            && self
+                .last_refusal_time
+                .is_none_or(|time| now - time > window_duration);
         // The first window begins with the first service.
         let is_unserved = self.served_count == 0 && self.service_interval.is_none();
-        if is_unserved || now - self.progress_time >= MIN_STALL_DURATION {
+        let is_stalled = now - self.progress_time >= MIN_STALL_DURATION + demand.execution_time * 2;
+        if has_drained || is_unserved || is_stalled {
             *self = Self::new(now);
-        } else if now - self.window_start >= WINDOW_DURATION {
+        } else if now - self.window_start >= window_duration && self.served_count > 0 {
             self.finish_window(now);
         }
         self.arrival_count += 1;
         self.last_arrival_time = now;
         let max_wait = match self.undrained_window_count {
-            MIN_OVERLOAD_WINDOW_COUNT.. => max_wait.min(MAX_OVERLOAD_WAIT),
-            _ => max_wait,
+            MIN_OVERLOAD_WINDOW_COUNT.. => demand.max_wait.min(MAX_OVERLOAD_WAIT),
+            _ => demand.max_wait,
         };
         let queue_length = u32::try_from(queue_length).unwrap_or(u32::MAX);
-        (self.service_interval)
-            .is_none_or(|interval| interval.saturating_mul(queue_length) <= max_wait)
+        let wait = self
+            .service_interval
+            .unwrap_or_default()
+            .saturating_mul(queue_length);
+        if wait > max_wait {
+            self.last_refusal_time = Some(now);
+        }
+        wait <= max_wait
     }
 
     fn finish_window(&mut self, now: Instant) {
@@ -77,6 +94,7 @@ impl QueueMeter {
                 self.undrained_window_count + 1
             },
             progress_time: self.progress_time,
+            last_refusal_time: self.last_refusal_time,
             ..Self::new(now)
         };
     }

@@ -45,6 +45,8 @@ pub struct Demand {
     pub version_id: u64,
     pub byte_count: usize,
     pub max_wait: Duration,
+    /// The typical duration of the version's hooks and handler.
+    pub execution_time: Duration,
     pub skips_idle_workers: bool,
 }
 
@@ -144,9 +146,6 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         {
             return Admission::Assigned(request, worker);
         }
-        if version.queue.is_empty() {
-            version.meter = QueueMeter::new(now);
-        }
         let free_bytes = self.limits.max_queued_bytes - self.queued_bytes;
         if version.queue.len() >= self.limits.max_queued_requests
             || version.queued_bytes + demand.byte_count > free_bytes
@@ -154,7 +153,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             self.forget_unused_version(demand.version_id);
             return Admission::Refused(Refusal::QueueFull);
         }
-        if !(version.meter).admit_request(version.queue.len(), demand.max_wait, now) {
+        if !(version.meter).admit_request(version.queue.len(), demand, now) {
             return Admission::Refused(Refusal::WaitTooLong);
         }
         version.queue.insert(ticket, (request, demand.byte_count));

@@ -31,6 +31,7 @@ fn create_demand(version_id: u64) -> Demand {
         version_id,
         byte_count: 1,
         max_wait: Duration::from_secs(5),
+        execution_time: Duration::ZERO,
         skips_idle_workers: false,
     }
 }
@@ -212,6 +213,49 @@ fn overload_admits_nothing_beyond_its_deadline_and_then_keeps_a_short_queue() {
         }
         let served_count = requests.iter().filter_map(|request| request.1).count();
         assert!(served_count >= 30_000, "the host was idle: {served_count}");
+    }
+}
+
+#[test]
+fn overload_of_a_slow_handler_is_refused_at_once_and_keeps_the_workers_busy() {
+    for (max_workers, execution_ms) in [(1, 600), (1, 3000), (8, 1000), (8, 3000), (100, 3000)] {
+        let mut scheduler = create_scheduler(PoolLimits {
+            max_workers,
+            max_queued_requests: 10_000,
+            max_queued_bytes: 1 << 20,
+            ..LIMITS
+        });
+        let demand = Demand {
+            execution_time: Duration::from_millis(execution_ms as u64),
+            ..create_demand(1)
+        };
+        let (start_time, mut busy, mut served_count) = (Instant::now(), Vec::new(), 0);
+        for time_ms in 0..90_000_usize {
+            if time_ms.is_multiple_of(execution_ms / max_workers / 3) {
+                let now = start_time + Duration::from_millis(time_ms as u64);
+                scheduler.submit_request((1, time_ms), &demand, now);
+            }
+            for (_, slot_index) in busy.extract_if(.., |(end_ms, _)| *end_ms == time_ms) {
+                scheduler.release_slot(slot_index);
+            }
+            while let Some(((_, arrival_ms), slot_index)) = scheduler.take_start() {
+                scheduler.finish_start(1);
+                busy.push((time_ms + execution_ms, slot_index));
+                if time_ms >= 30_000 {
+                    let wait_ms = time_ms - arrival_ms;
+                    assert!(
+                        wait_ms <= execution_ms,
+                        "waited {wait_ms} ms for {max_workers} workers"
+                    );
+                    served_count += 1;
+                }
+            }
+        }
+        let capacity = 60_000 * max_workers / execution_ms;
+        assert!(
+            served_count >= capacity * 9 / 10,
+            "served {served_count} of {capacity}"
+        );
     }
 }
 

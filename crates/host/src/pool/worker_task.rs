@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::phase::Phase;
+use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
 use clonesafe_sql_endpoint::UsedTransaction;
@@ -256,7 +256,10 @@ impl WorkerTask {
             deadline,
         );
         delivery.ok()?;
-        let output = match worker.wait_for_output().await {
+        let output = worker.wait_for_output().await;
+        let hook_duration = find_duration(&self.timings, Phase::Hooks).unwrap_or_default();
+        (self.version).record_execution(hook_duration + delivered_at.elapsed());
+        let output = match output {
             Ok(output) => output,
             Err(error) => {
                 let (function, id) = (
