@@ -1,6 +1,7 @@
 //! `clonesafe audit`
 
 use clonesafe_protocol::api::AuditReport;
+use clonesafe_protocol::time::convert_from_unix_ms;
 
 use crate::harness::Cluster;
 use crate::invoke_api::deploy_echo;
@@ -39,6 +40,17 @@ async fn audit_finds_a_repeated_value_and_damaged_entries() {
     let expected = r#"requests "first" and "second" of function echo have the same value at /id"#;
     assert_eq!(run_audit(&cluster, 1).await.violations, [expected]);
 
+    let query = "SELECT floor(extract(epoch FROM max(committed_at)) * 1000)::bigint FROM clonesafe.requests";
+    let second_time = convert_from_unix_ms(cluster.query_count(query).await.cast_unsigned());
+    let [since, until] = ["since", "until"]
+        .map(|name| format!("--{name}={}", humantime::format_rfc3339_millis(second_time)));
+    for (range, expected_count) in [(&*since, 1), (&until, 2), ("--until=1h", 0)] {
+        let report: AuditReport = cluster.run_json_command(&format!("audit {range}")).await;
+        assert_eq!(report.request_count, expected_count, "{range}");
+    }
+    let output = cluster.run_client(&["audit", &since, "--until=1h"]).await;
+    output.assert_failure("--since must precede --until");
+
     let sql = "UPDATE clonesafe.ledger_entries SET request_id = 'orphan' WHERE entry_index = 1";
     cluster
         .connect_database()
@@ -48,4 +60,8 @@ async fn audit_finds_a_repeated_value_and_damaged_entries() {
         .unwrap();
     let violations = run_audit(&cluster, 3).await.violations.join("\n");
     assert!(violations.contains("\"staged\"") && violations.contains("\"orphan\""));
+    cluster
+        .run_client(&["audit", &since])
+        .await
+        .assert_success();
 }

@@ -108,4 +108,4 @@ ALTER TABLE clonesafe.authorized_requests
     ADD filter_first_epoch bigint, ADD filter_content_id uuid,
     ADD match_keys integer[], ADD match_epochs bigint[];
 
-DROP FUNCTION clonesafe.insert_unique_values, clonesafe.release_unique_values;
+DROP FUNCTION clonesafe.find_orphan_entries, clonesafe.insert_unique_values, clonesafe.release_unique_values;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use clonesafe_protocol::rpc::ScanRequestsRequest;
+
 use crate::{Database, DatabaseError, parameters};
 
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -15,13 +17,15 @@ pub struct OrphanEntries {
 }
 
 impl Database {
-    /// Reads the whole ledger, and occupies one connection meanwhile.
+    /// Reads the entries of `range`, and occupies one connection meanwhile.
     pub async fn find_orphan_entries(
         &self,
+        range: ScanRequestsRequest,
         max_example_count: u16,
     ) -> Result<OrphanEntries, DatabaseError> {
-        let sql = "SELECT * FROM clonesafe.find_orphan_entries($1)";
-        let parameters = parameters![i32::from(max_example_count.max(1))];
+        let sql = "SELECT * FROM clonesafe.find_orphan_entries($1, $2, $3)";
+        let [start_time, end_time] = range.get_time_range();
+        let parameters = parameters![i32::from(max_example_count.max(1)), start_time, end_time];
         let rows = self.query_rows(sql, parameters, AUDIT_TIMEOUT).await?;
         let request_count: i64 = rows.first().map_or(0, |row| row.get("total_count"));
         Ok(OrphanEntries {

@@ -23,7 +23,7 @@ async fn entry_without_a_request_is_an_orphan() {
     let database = Database::connect(server.get_url()).await.unwrap();
     assert_eq!(
         database
-            .find_orphan_entries(10)
+            .find_orphan_entries(Default::default(), 10)
             .await
             .unwrap()
             .request_count,
@@ -38,7 +38,13 @@ async fn entry_without_a_request_is_an_orphan() {
         request_count: 1,
         examples: vec![("f".into(), "r".into())],
     };
-    assert_eq!(database.find_orphan_entries(10).await.unwrap(), expected);
+    assert_eq!(
+        database
+            .find_orphan_entries(Default::default(), 10)
+            .await
+            .unwrap(),
+        expected
+    );
 }
 
 #[tokio::test]

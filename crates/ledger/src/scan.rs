@@ -6,26 +6,49 @@ use std::time::{Duration, SystemTime};
 use clonesafe_database::{Database, Keys, Row, parameters};
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::{
-    CommittedEntry, CommittedRequest, ScanRequestsResponse, StoredResponse,
+    CommittedEntry, CommittedRequest, ScanRequestsRequest, ScanRequestsResponse, StoredResponse,
 };
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tonic::Status;
 
 const PAGE_ROW_COUNT: i32 = 2000;
 const PAGE_BYTES: i64 = 2 * 1024 * 1024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+const RANGE_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) type Pages = BoxStream<'static, Result<ScanRequestsResponse, Status>>;
 
-/// Returns at least every request that was acknowledged before the call.
-pub(crate) async fn scan_requests(database: Database, keys: Keys) -> Result<Pages, Status> {
+/// Returns at least every request of `range` that was acknowledged before the call.
+pub(crate) async fn scan_requests(
+    database: Database,
+    keys: Keys,
+    range: ScanRequestsRequest,
+) -> Result<Pages, Status> {
     let sql = "SELECT retention_tick, committed_at FROM clonesafe.unexpired_requests
         ORDER BY 1 DESC, 2 DESC LIMIT 1";
-    let last_rows = database
-        .query_rows(sql, parameters![], PAGE_TIMEOUT)
-        .await?;
-    let start = (0, SystemTime::UNIX_EPOCH);
-    let until = last_rows.first().map_or(start, get_position);
+    let last_rows = database.query_rows(sql, parameters![], PAGE_TIMEOUT);
+    let Some(last_position) = last_rows.await?.first().map(get_position) else {
+        return Ok(stream::empty().boxed());
+    };
+    let find_pages = async move {
+        let [start_time, end_time] = range.get_time_range();
+        let sql = "SELECT * FROM clonesafe.find_tick_range($1, $2) WHERE last_tick IS NOT NULL";
+        let rows = database.query_rows(sql, parameters![start_time, end_time], RANGE_TIMEOUT);
+        Ok::<_, Status>(rows.await?.first().map_or(stream::empty().boxed(), |row| {
+            let start = (row.get("first_tick"), SystemTime::UNIX_EPOCH);
+            let until = last_position.min((row.get("last_tick"), end_time));
+            read_pages(database, keys, [start, until], [start_time, end_time])
+        }))
+    };
+    Ok(stream::once(find_pages).try_flatten().boxed())
+}
+
+fn read_pages(
+    database: Database,
+    keys: Keys,
+    [start, until]: [(i32, SystemTime); 2],
+    [start_time, end_time]: [SystemTime; 2],
+) -> Pages {
     let pages = stream::try_unfold(start, move |after| {
         let (database, keys) = (database.clone(), keys.clone());
         async move {
@@ -43,14 +66,18 @@ pub(crate) async fn scan_requests(database: Database, keys: Keys) -> Result<Page
                 return Ok(None);
             };
             let keys = keys.get_ring();
-            let requests = rows.iter().map(|row| decode_request(&keys, row));
+            let is_in_range = |row: &&Row| (start_time..end_time).contains(&get_position(row).1);
+            let requests = rows
+                .iter()
+                .filter(is_in_range)
+                .map(|row| decode_request(&keys, row));
             let page = ScanRequestsResponse {
                 requests: requests.collect::<Result<_, _>>()?,
             };
             Ok(Some((page, get_position(last_row))))
         }
     });
-    Ok(pages.boxed())
+    pages.boxed()
 }
 
 /// Returns the position of a request in the order of the scan.

@@ -77,7 +77,11 @@ impl Ledger for LedgerService {
         request: Request<ScanRequestsRequest>,
     ) -> Result<Response<Pages>, Status> {
         authorize_peer(&request, Role::Gateway)?;
-        let pages = scan_requests(self.database.with_barrier(), self.keys.clone());
+        let pages = scan_requests(
+            self.database.with_barrier(),
+            self.keys.clone(),
+            request.into_inner(),
+        );
         pages.await.map(Response::new)
     }
 }

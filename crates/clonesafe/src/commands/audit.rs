@@ -1,10 +1,11 @@
 //! `clonesafe audit`
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clonesafe_protocol::api::AuditReport;
+use clonesafe_protocol::time::convert_to_unix_ms;
 use reqwest::Method;
 
 use super::deploy::progress::ProgressReporter;
@@ -12,6 +13,27 @@ use crate::client::OutputOptions;
 use crate::output::{print_json, print_line};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Skip earlier commits: an age such as 2h, or a UTC time such as 2027-01-31T12:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = parse_unix_time_ms)]
+    since: Option<u64>,
+    /// Skip the commits from this age or time on
+    #[arg(long, value_name = "TIME", value_parser = parse_unix_time_ms)]
+    until: Option<u64>,
+    #[command(flatten)]
+    options: OutputOptions,
+}
+
+fn parse_unix_time_ms(text: &str) -> Result<u64> {
+    let time = match humantime::parse_duration(text) {
+        Ok(age) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
+        Err(_) => humantime::parse_rfc3339(&text.trim().to_uppercase())
+            .context("expected an age such as 2h, or a UTC time such as 2027-01-31T12:00:00Z")?,
+    };
+    Ok(convert_to_unix_ms(time.max(UNIX_EPOCH)))
+}
 
 async fn report_progress() -> Infallible {
     let reporter = ProgressReporter::new();
@@ -21,14 +43,26 @@ async fn report_progress() -> Infallible {
     }
 }
 
-pub async fn run_command(arguments: OutputOptions) -> Result<()> {
-    let client = arguments.cluster.connect_client().await?;
-    let request = client.build_long_request(Method::POST, "/v1/audit");
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let Arguments {
+        since,
+        until,
+        options,
+    } = arguments;
+    ensure!(
+        until.is_none() || since < until,
+        "--since must precede --until"
+    );
+    let client = options.cluster.connect_client().await?;
+    let bounds = [("since", since), ("until", until)].into_iter();
+    let bounds = bounds.filter_map(|(name, time_ms)| Some(format!("{name}_unix_ms={}", time_ms?)));
+    let path = format!("/v1/audit?{}", Vec::from_iter(bounds).join("&"));
+    let request = client.build_long_request(Method::POST, path.trim_end_matches('?'));
     let report: AuditReport = tokio::select! {
         report = client.fetch_document(request) => report?,
         never = report_progress() => match never {},
     };
-    if arguments.json {
+    if options.json {
         print_json(&report)?;
     } else {
         print_line!(

@@ -31,7 +31,6 @@ mod versions;
 use anyhow::Result;
 
 pub use self::host::{IDENTITY_FILE_NAME, WorkerOptions};
-use crate::client::OutputOptions;
 use crate::output::write_output;
 use crate::standard_error::relay_child_output;
 
@@ -56,7 +55,7 @@ pub enum Command {
     /// Show what happened to one request: its attempts, its commit and its ledger entries
     Request(request::Arguments),
     /// Check every stored response and ledger entry
-    Audit(OutputOptions),
+    Audit(audit::Arguments),
     /// Show or set how long request IDs are remembered
     Retention(retention::Arguments),
     /// Describe images

@@ -1,28 +1,32 @@
-//! The audit of every committed request.
+//! The audit of the requests that were committed in a time range. Its memory does not grow with
+//! their number.
 
 mod checks;
+mod external_sort;
+mod scan;
 mod unique_values;
+mod workers;
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::time::Duration;
+use std::io;
 
 use clonesafe_database::{Database, DatabaseError};
 use clonesafe_protocol::api::AuditReport;
-use clonesafe_protocol::rpc::ledger_client::LedgerClient;
-use clonesafe_protocol::rpc::{CommittedRequest, FunctionVersion, ScanRequestsRequest};
+use clonesafe_protocol::rpc::ScanRequestsRequest;
 use clonesafe_transport::ReplicaSet;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::timeout;
+use tokio::task::{JoinError, spawn_blocking};
 use tonic::Status;
 
-use self::checks::RequestChecker;
+use self::external_sort::ExternalSorter;
+use self::scan::{Scanner, Versions};
 use self::unique_values::ValueCollector;
+use self::workers::{ViolatingWorkers, build_worker_record};
 use crate::guarded_query::run_guarded_query;
 
 const MAX_DESCRIPTION_COUNT: u16 = 100;
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
-const BATCH_TIMEOUT: Duration = Duration::from_secs(300);
+/// The most workers, and the most values, that the second scan examines.
+const MAX_EXAMINED_COUNT: usize = 10_000;
+const SORT_MEMORY_BYTES: usize = 32 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AuditError {
@@ -30,34 +34,33 @@ pub enum AuditError {
     Database(#[from] DatabaseError),
     #[error("the audit cannot scan the ledger: {}", .0.message())]
     Ledger(#[from] Status),
+    #[error("the audit cannot use a file in the gateway's TMPDIR: {0}; audit a shorter time range")]
+    TemporaryFile(#[from] io::Error),
+    #[error("a thread of the audit failed: {0}")]
+    Thread(#[from] JoinError),
 }
 
 /// `guard` excludes other audits.
 pub async fn run_audit(
     database: &Database,
     ledger: &ReplicaSet,
+    range: ScanRequestsRequest,
     guard: OwnedMutexGuard<()>,
 ) -> Result<AuditReport, AuditError> {
-    let mut report = AuditReport::default();
-    let mut checker = RequestChecker::default();
-    let mut collector = ValueCollector::default();
-    scan_requests(database, ledger, |request, version| {
-        checker.check_request(request, version, &mut report);
-        collector.collect_values(request, version, &mut report);
-    })
-    .await?;
-    report.worker_count = checker.into_worker_count();
-
-    if let Some(mut finder) = collector.into_repeat_finder().await {
-        scan_requests(database, ledger, |request, version| {
-            finder.find_repeats(request, version, &mut report);
-        })
-        .await?;
-        report.violation_count += finder.get_unexamined_count();
-    }
+    let scanner = Scanner {
+        database,
+        ledger,
+        range,
+        versions: Versions::default(),
+    };
+    let mut report = check_requests(scanner).await?;
 
     let database = database.clone();
-    let query = async move { database.find_orphan_entries(MAX_DESCRIPTION_COUNT).await };
+    let query = async move {
+        database
+            .find_orphan_entries(range, MAX_DESCRIPTION_COUNT)
+            .await
+    };
     let orphans = run_guarded_query(guard, query).await?;
     report.violation_count += orphans.request_count - orphans.examples.len() as u64;
     for (function_name, request_id) in orphans.examples {
@@ -77,37 +80,37 @@ fn add_violation(report: &mut AuditReport, description: String) {
     }
 }
 
-/// Calls `visit` with each committed request, and with its version if the catalog has it.
-async fn scan_requests(
-    database: &Database,
-    ledger: &ReplicaSet,
-    mut visit: impl FnMut(&CommittedRequest, Option<&FunctionVersion>),
-) -> Result<(), AuditError> {
-    let response = ledger.call_any_replica(OPEN_TIMEOUT, |channel| async move {
-        let mut client = LedgerClient::new(channel).max_decoding_message_size(usize::MAX);
-        client.scan_requests(ScanRequestsRequest {}).await
+/// The first scan checks each request by itself, and collects records. Only if those show a violation
+/// once they are sorted does a second scan find its requests.
+async fn check_requests(mut scanner: Scanner<'_>) -> Result<AuditReport, AuditError> {
+    let state = (
+        AuditReport::default(),
+        ExternalSorter::new(SORT_MEMORY_BYTES),
+        ValueCollector::new(),
+    );
+    let scan = scanner.scan_requests(state, |(report, workers, values), request, versions| {
+        checks::check_request(request, versions, report);
+        workers.add_records(&[build_worker_record(request)])?;
+        values.collect_values(request, versions, report)
     });
-    let mut batches = response.await?.into_inner();
-    let mut versions = HashMap::new();
-    while let Some(batch) = timeout(BATCH_TIMEOUT, batches.message())
-        .await
-        .map_err(|_| Status::deadline_exceeded(format!("no data for {BATCH_TIMEOUT:?}")))??
-    {
-        for request in &batch.requests {
-            let version_id = request.response.as_ref().map_or(0, |item| item.version_id);
-            let version = match versions.entry(version_id) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(
-                    database
-                        .get_version(version_id)
-                        .await?
-                        .map(|stored| stored.version),
-                ),
-            };
-            visit(request, version.as_ref());
-            // Invocations share this thread.
-            tokio::task::consume_budget().await;
-        }
+    let (mut report, workers, values) = scan.await?;
+
+    let versions = scanner.versions.clone();
+    let merge_records = spawn_blocking(move || {
+        let workers = ViolatingWorkers::find_workers(workers, &versions, &mut report)?;
+        let repeats = values.into_repeat_finder(&mut report)?;
+        io::Result::Ok((report, workers, repeats))
+    });
+    let (report, workers, repeats) = merge_records.await??;
+    if workers.is_empty() && repeats.is_empty() {
+        return Ok(report);
     }
-    Ok(())
+
+    let state = (report, workers, repeats);
+    let scan = scanner.scan_requests(state, |(report, workers, repeats), request, versions| {
+        workers.report_violations(request, versions, report);
+        repeats.find_repeats(request, versions, report);
+        Ok(())
+    });
+    Ok(scan.await?.0)
 }

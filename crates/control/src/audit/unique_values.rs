@@ -1,66 +1,70 @@
 //! The check of `unique_fields` across all versions of a function.
 //!
-//! The first scan keeps 8 bytes for each value. Only if two of them are equal does a second scan
+//! The first scan sorts 8 bytes for each value. Only if two of them are equal does a second scan
 //! compare whole digests, which rules out a collision and finds the requests to name.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::LazyLock;
 
 use clonesafe_clone_check::unique_values::list_unique_values;
 use clonesafe_protocol::api::AuditReport;
-use clonesafe_protocol::rpc::{CommittedRequest, FunctionVersion};
+use clonesafe_protocol::rpc::CommittedRequest;
 
-use super::add_violation;
+use super::external_sort::ExternalSorter;
+use super::scan::{Versions, get_response};
+use super::{MAX_EXAMINED_COUNT, SORT_MEMORY_BYTES, add_violation};
 
-/// Bounds the memory of the second scan. Further repeats are counted without confirmation.
-const MAX_EXAMINED_PREFIX_COUNT: usize = 10_000;
+/// Its key is secret, so a temporary file tells nothing about the values.
+static SHORT_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
-type DigestPrefix = u64;
-
-#[derive(Default)]
-pub struct ValueCollector {
-    prefixes: Vec<DigestPrefix>,
-}
+pub struct ValueCollector(ExternalSorter<1>);
 
 pub struct RepeatFinder {
-    repeated_prefixes: HashSet<DigestPrefix>,
-    unexamined_count: u64,
+    repeated_hashes: HashSet<u64>,
     first_request_ids: HashMap<blake3::Hash, String>,
 }
 
 impl ValueCollector {
+    pub fn new() -> Self {
+        Self(ExternalSorter::new(SORT_MEMORY_BYTES))
+    }
+
     pub fn collect_values(
         &mut self,
         request: &CommittedRequest,
-        version: Option<&FunctionVersion>,
+        versions: &Versions,
         report: &mut AuditReport,
-    ) {
-        let Some(digests) = hash_unique_values(request, version) else {
+    ) -> io::Result<()> {
+        let Some(mut digests) = hash_unique_values(request, versions) else {
             let description = format!(
                 "request {:?} of function {} has a response that is not valid JSON, so its \
                  unique_fields cannot be checked",
                 request.request_id, request.function_name
             );
-            return add_violation(report, description);
+            add_violation(report, description);
+            return Ok(());
         };
-        self.prefixes
-            .extend(digests.map(|(_, digest)| get_prefix(&digest)));
+        digests.try_for_each(|(_, digest)| self.0.add_records(&[[SHORT_HASHER.hash_one(digest)]]))
     }
 
-    /// Returns `None` if no value can have repeated.
-    pub async fn into_repeat_finder(mut self) -> Option<RepeatFinder> {
-        let sort_prefixes = tokio::task::spawn_blocking(move || {
-            self.prefixes.sort_unstable();
-            let mut runs = (self.prefixes.chunk_by(PartialEq::eq)).filter(|run| run.len() > 1);
-            let examined_runs = runs.by_ref().take(MAX_EXAMINED_PREFIX_COUNT);
-            RepeatFinder {
-                repeated_prefixes: examined_runs.map(|run| run[0]).collect(),
-                unexamined_count: runs.map(|run| run.len() as u64 - 1).sum(),
-                first_request_ids: HashMap::new(),
+    /// Repeats beyond `MAX_EXAMINED_COUNT` hashes are counted in `report` without confirmation.
+    pub fn into_repeat_finder(self, report: &mut AuditReport) -> io::Result<RepeatFinder> {
+        let (mut repeated_hashes, mut previous_hash) = (HashSet::new(), None);
+        self.0.visit_records(|[hash]| {
+            if previous_hash.replace(hash) == Some(hash) {
+                if repeated_hashes.len() < MAX_EXAMINED_COUNT {
+                    repeated_hashes.insert(hash);
+                }
+                report.violation_count += u64::from(!repeated_hashes.contains(&hash));
             }
-        });
-        let finder = sort_prefixes.await.expect("sorting integers cannot panic");
-        (!finder.repeated_prefixes.is_empty()).then_some(finder)
+        })?;
+        Ok(RepeatFinder {
+            repeated_hashes,
+            first_request_ids: HashMap::new(),
+        })
     }
 }
 
@@ -68,11 +72,14 @@ impl RepeatFinder {
     pub fn find_repeats(
         &mut self,
         request: &CommittedRequest,
-        version: Option<&FunctionVersion>,
+        versions: &Versions,
         report: &mut AuditReport,
     ) {
-        for (pointer, digest) in hash_unique_values(request, version).into_iter().flatten() {
-            if !self.repeated_prefixes.contains(&get_prefix(&digest)) {
+        for (pointer, digest) in hash_unique_values(request, versions).into_iter().flatten() {
+            if !self
+                .repeated_hashes
+                .contains(&SHORT_HASHER.hash_one(digest))
+            {
                 continue;
             }
             match self.first_request_ids.entry(digest) {
@@ -92,8 +99,8 @@ impl RepeatFinder {
         }
     }
 
-    pub fn get_unexamined_count(&self) -> u64 {
-        self.unexamined_count
+    pub fn is_empty(&self) -> bool {
+        self.repeated_hashes.is_empty()
     }
 }
 
@@ -101,18 +108,14 @@ impl RepeatFinder {
 /// function name, the pointer and the value. Returns `None` if the response is malformed JSON.
 fn hash_unique_values<'a>(
     request: &'a CommittedRequest,
-    version: Option<&'a FunctionVersion>,
+    versions: &'a Versions,
 ) -> Option<impl Iterator<Item = (&'a str, blake3::Hash)>> {
-    let config = version.and_then(|version| version.config.as_ref());
+    let response = get_response(request);
+    let config = versions.get_config(response.version_id);
     let pointers = config.map_or(&[][..], |config| &config.unique_fields);
-    let body = (request.response.as_ref()).map_or(&[][..], |response| &response.body);
-    let values = list_unique_values(body, pointers)?.into_iter();
+    let values = list_unique_values(&response.body, pointers)?.into_iter();
     Some(values.map(|value| {
         let digest = blake3::keyed_hash(value.digest.as_bytes(), request.function_name.as_bytes());
         (value.pointer, digest)
     }))
-}
-
-fn get_prefix(digest: &blake3::Hash) -> DigestPrefix {
-    DigestPrefix::from_le_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
 }

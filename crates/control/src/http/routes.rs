@@ -83,7 +83,7 @@ pub(super) fn list_routes() -> Vec<Route> {
             .with_response::<FunctionTraffic>(),
 
         Route::new("POST /v1/audit", Cluster(ReadOnly), audit::audit_ledger)
-            .with_response::<AuditReport>().disable_logging(),
+            .with_query::<audit::AuditQuery>().with_response::<AuditReport>().disable_logging(),
         Route::new("GET /v1/events", Cluster(ReadOnly), events::list_events)
             .with_query::<events::EventQuery>().with_response::<Vec<LoggedEvent>>(),
         Route::new("GET /v1/hosts", Cluster(ReadOnly), hosts::list_hosts)

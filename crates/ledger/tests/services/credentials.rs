@@ -135,7 +135,7 @@ async fn every_method_refuses_the_wrong_role() {
             .await
             .unwrap_err(),
         ledger_as_host
-            .scan_requests(ScanRequestsRequest {})
+            .scan_requests(ScanRequestsRequest::default())
             .await
             .unwrap_err(),
     ];

@@ -308,7 +308,7 @@ async fn overlapping_batches_and_takeovers_never_deadlock() {
     // The audit's scan returns exactly what was acknowledged, over several pages.
     let mut client = services.connect_ledger(Role::Gateway, "gateway", 0);
     let mut pages = client
-        .scan_requests(ScanRequestsRequest {})
+        .scan_requests(ScanRequestsRequest::default())
         .await
         .unwrap()
         .into_inner();
@@ -329,7 +329,11 @@ async fn overlapping_batches_and_takeovers_never_deadlock() {
     assert!(acknowledged.is_empty());
     let database = Database::connect(server.get_url()).await.unwrap();
     assert_eq!(
-        database.find_orphan_entries(1).await.unwrap().request_count,
+        database
+            .find_orphan_entries(Default::default(), 1)
+            .await
+            .unwrap()
+            .request_count,
         0
     );
     assert_eq!(

@@ -142,7 +142,7 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
     assert_eq!(sql.count_rows(entries).await, 4);
 
     let mut client = services.connect_ledger(Role::Gateway, "gateway", 0);
-    let response = client.scan_requests(ScanRequestsRequest {}).await;
+    let response = client.scan_requests(ScanRequestsRequest::default()).await;
     let mut pages = response.unwrap().into_inner();
     let mut entry_counts = Vec::new();
     while let Some(page) = pages.message().await.unwrap() {
@@ -150,7 +150,13 @@ async fn expiry_removes_only_old_request_ids_and_keeps_the_audit_right() {
     }
     assert_eq!(entry_counts, [2; 5]);
     let database = Database::connect(server.get_url()).await.unwrap();
-    let count_orphans = async || database.find_orphan_entries(1).await.unwrap().request_count;
+    let count_orphans = async || {
+        database
+            .find_orphan_entries(Default::default(), 1)
+            .await
+            .unwrap()
+            .request_count
+    };
     assert_eq!(count_orphans().await, 0);
     sql.execute_script("DELETE FROM clonesafe.epoch_requests WHERE request_id = 'recent-0'")
         .await;
@@ -178,4 +184,38 @@ async fn request_id_outlasts_the_longest_attempt() {
     add_ticks(&sql, 420).await;
     let has_expired = async || count_replays(&services, &items).await == 0;
     wait_until("the request ID expires", has_expired).await;
+}
+
+#[tokio::test]
+async fn scan_returns_exactly_its_time_range_although_the_clock_has_jumped() {
+    let (_server, services, sql) = start_all().await;
+    let host = services.start_host("host").await;
+    let worker = host.start_worker(0, 1).await;
+    let items = (1..=40).map(|time_ms| host.build_item(&worker, &time_ms.to_string()));
+    host.commit_batch(0, items.collect()).await.unwrap();
+    add_ticks(&sql, 20).await;
+    let script =
+        "UPDATE clonesafe.epoch_requests SET retention_tick = 1 + request_id::integer * 7 % 17,
+        committed_at = timestamptz 'epoch' + request_id::integer * interval '1 ms'";
+    sql.execute_script(script).await;
+
+    let mut client = services.connect_ledger(Role::Gateway, "gateway", 0);
+    let mut random = fastrand::Rng::with_seed(1);
+    for start_ms in 1..45 {
+        let end_ms = start_ms + random.u64(1..6);
+        let response = client.scan_requests(ScanRequestsRequest {
+            since_unix_ms: Some(start_ms),
+            until_unix_ms: Some(end_ms),
+        });
+        let (mut pages, mut times_ms) = (response.await.unwrap().into_inner(), Vec::<u64>::new());
+        while let Some(page) = pages.message().await.unwrap() {
+            times_ms.extend(
+                page.requests
+                    .iter()
+                    .map(|request| request.request_id.parse::<u64>().unwrap()),
+            );
+        }
+        times_ms.sort_unstable();
+        assert_eq!(times_ms, Vec::from_iter(start_ms..end_ms.min(41)));
+    }
 }
