@@ -41,7 +41,37 @@ rejected, and another that read the version's state earlier then commits.
 `sql_replay.rs` runs 600 interleavings in PostgreSQL with open transactions, and compares each lock wait, outcome and slot row.
 Each of 14 mutated routines disagrees within 91 seeds. With equal weights for all seeds, the lost version took 311, so each seed now delays its own choice of steps.
 
+## Cost
+
+The backend's CPU time for one transaction with `check_fences`, in µs (medians of three runs on an overloaded machine):
+
+| Items | All with a takeover | None |
+|---|---|---|
+| 1 | 129 | 41 |
+| 4 | 186 | 54 |
+| 32 | 813 | 157 |
+
+A start that is restored and only waits for its grant no longer counts toward `max_starts`. That was not timed by itself.
+
+## The host's process
+
+At 400 cold requests a second on four overloaded cores, it took 1,550 µs and 143 system calls for each, without the worker and the launcher.
+
+| Part | Share |
+|---|---|
+| Context switches and wakeups, within the other parts | 19% |
+| The next worker's sockets, outside the request's path | 17% |
+| HTTP/2 connections to the lease and ledger nodes | 9% |
+| Killing the worker and closing its sockets | 7% |
+| Binding parked threads to CPUs | 5% |
+| The scheduler, the grant's own code and the credential | 2% |
+
+A single-use worker is killed before its commit is sent. Yielding first gave a commit p50 of 9.4, 8.9 and 5.6 ms against 5.9, 9.5 and 5.8,
+in a debug build. The expected gain of 0.1 ms is far below that noise, so the change was dropped.
+
 ## Wrong guesses
 
+- Only a lease node commits a takeover alone. An independent test showed that a worker without a commit then returns no function error
+  during a lease outage. An idle worker now commits its takeover at once. A cold request in that state still gets 503.
 - The replay first gave sequences that increased across epochs, and so missed the removal of the epoch's comparison.
 - The control for a paused lease node passed: its range was so short that it reserved the next one as soon as it continued.

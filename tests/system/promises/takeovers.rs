@@ -17,10 +17,11 @@ const BLOCKED_TAKEOVER_QUERY: &str =
     "SELECT count(*) FROM pg_locks WHERE relation = 'clonesafe.slots'::regclass AND NOT granted";
 /// How long a takeover stays blocked.
 const BLOCK_DURATION: Duration = Duration::from_secs(1);
+const ANSWER_DELAY: Duration = Duration::from_secs(3);
 
-async fn start_cluster(settings: &str, faults: &[&str]) -> (Cluster, Dispatcher) {
+async fn start_cluster(settings: &[&str], faults: &[&str]) -> (Cluster, Dispatcher) {
     let cluster = Cluster::start_with_faults(&[faults, &[SKIP_TRIAL_RESUME]].concat()).await;
-    deploy_function(&cluster, "cold", &[SINGLE_USE, settings]).await;
+    deploy_function(&cluster, "cold", settings).await;
     let address = cluster.get_node("host-0").address.unwrap();
     let dispatcher = Dispatcher::connect_host(&cluster, &address, "cold").await;
     (cluster, dispatcher)
@@ -34,7 +35,7 @@ struct Observation {
 }
 
 async fn block_takeover(settings: &str, action: &str, faults: &[&str]) -> Observation {
-    let (cluster, dispatcher) = start_cluster(settings, faults).await;
+    let (cluster, dispatcher) = start_cluster(&[SINGLE_USE, settings], faults).await;
     let blocker = cluster.connect_database().await;
     let script = "BEGIN; LOCK clonesafe.slots IN SHARE MODE";
     blocker.batch_execute(script).await.unwrap();
@@ -102,6 +103,60 @@ async fn worker_with_sql_or_outbound_access_starts_after_its_takeover_unless_tha
     }
 }
 
+async fn check_unused_worker(faults: &[&str]) -> Verdict {
+    let (cluster, dispatcher) = start_cluster(&["env.HOOK = 'wait'"], faults).await;
+    let dispatch = dispatcher.spawn_dispatch("cancelled", "");
+    let worker = wait_for_barrier(|| cluster.list_workers()).await;
+    dispatch.abort();
+    // The host reads the cancellation before a later call on the same connection.
+    dispatch.await.unwrap_err();
+    dispatcher
+        .spawn_dispatch("", "")
+        .await
+        .unwrap()
+        .unwrap_err();
+    release_barrier(&worker);
+    let query = format!(
+        "SELECT count(*) FROM clonesafe.slots WHERE generation = {}",
+        worker.generation
+    );
+    match faults {
+        [] => {
+            wait_until("the takeover commits", async || {
+                cluster.query_count(&query).await == 1
+            })
+            .await
+        }
+        _ => assert_eq!(cluster.query_count(&query).await, 0),
+    }
+    // The lease node's answer follows the commit.
+    tokio::time::sleep(ANSWER_DELAY).await;
+
+    let _pause = Pause::stop_process(cluster.get_node("lease-0").pid);
+    let dispatch = dispatcher.spawn_dispatch("warm", "wait-and-fail");
+    let outcome = release_barriers_during(&cluster, dispatch)
+        .await
+        .unwrap()
+        .unwrap();
+    assert_eq!(count_executions(&cluster, "cancelled"), 0);
+    require!(
+        matches!(outcome, Outcome::FunctionError(_)),
+        "the error was withheld: {outcome:?}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn unused_warm_worker_returns_a_function_error_without_the_lease_service() {
+    check_unused_worker(&[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn unused_warm_worker_needs_the_lease_service_without_its_idle_takeover() {
+    let verdict = check_unused_worker(&["skip_idle_takeover"]).await;
+    assert_violation(verdict, "the error was withheld");
+}
+
 /// Leaves the host only a node of the released version for `role`.
 async fn replace_with_released_node(cluster: &Cluster, role: &str) -> (Pause, ExtraNode) {
     let node = cluster
@@ -114,7 +169,7 @@ async fn replace_with_released_node(cluster: &Cluster, role: &str) -> (Pause, Ex
 }
 
 async fn check_released_ledger_node(faults: &[&str]) -> Verdict {
-    let (cluster, dispatcher) = start_cluster("", faults).await;
+    let (cluster, dispatcher) = start_cluster(&[SINGLE_USE], faults).await;
     let dispatch = dispatcher.spawn_dispatch("deferred", "wait");
     let worker = wait_for_barrier(|| cluster.list_workers()).await;
     let _replacement = replace_with_released_node(&cluster, "ledger").await;
@@ -157,7 +212,7 @@ async fn first_commit_fails_if_a_released_ledger_nodes_rejection_is_trusted() {
 
 #[tokio::test]
 async fn function_error_is_withheld_if_a_released_lease_node_gets_its_takeover() {
-    let (cluster, dispatcher) = start_cluster("", &[]).await;
+    let (cluster, dispatcher) = start_cluster(&[SINGLE_USE], &[]).await;
     let dispatch = dispatcher.spawn_dispatch("deferred", "wait-and-fail");
     let worker = wait_for_barrier(|| cluster.list_workers()).await;
     let _replacement = replace_with_released_node(&cluster, "lease").await;

@@ -447,7 +447,22 @@ impl WorkerTask {
     }
 
     async fn wait_for_invocation(&mut self, mut offer: Offer) -> Option<Invocation> {
-        let error = match self.worker.as_mut()?.serve_until(&mut offer.receiver).await {
+        let receive_invocation = async {
+            // A warm worker must not need the lease service to return a function error.
+            if let Some(takeover) = &self.takeover
+                && !is_injected("skip_idle_takeover")
+            {
+                let deadline = Instant::now() + self.version.limits.idle_timeout;
+                let commit = Box::pin(self.slot.pool.grants.commit_takeover(takeover, deadline));
+                tokio::select! {
+                    biased;
+                    invocation = &mut offer.receiver => return invocation,
+                    Ok(()) = commit => self.takeover = None,
+                }
+            }
+            (&mut offer.receiver).await
+        };
+        let error = match self.worker.as_mut()?.serve_until(receive_invocation).await {
             // The scheduler has evicted the worker.
             Ok(Err(_)) => return None,
             Ok(Ok(invocation)) => {
