@@ -15,8 +15,11 @@ Closing a socket in `SYN_SENT` sends no packet. The host learns of it from the r
 
 The first version refused the 129th connection once the others were 250 ms old. That failed one of ten runs on a busy machine, where the guest had not yet used them. Such a `connect` now blocks.
 
+It also kept an abandoned `connect` in the pace's queue. A model tester ran 30 threads with a timeout of 1 s against a pace of 10 a second: 141 of 151 connections were useless, and 20 threads got none.
+The host now asks `sock_diag` for the guest's socket at its turn. Polling would not do, because the head of such a queue is always about to expire.
+
 **Removed.** The 60 s of retries, the shared turn of ended workers, and the pace's part in the limit of pending deliveries. An ended worker now has only established connections.
 
-**Cost.** A resume with destinations creates one raw socket, and one filter for it and for each listener. `connect` takes a round trip and the wait for the pace, as on a plain server. A host that runs as root needs `CAP_NET_RAW`.
+**Cost.** A resume with destinations creates a netlink and a raw socket, and one filter for the latter and for each listener. `connect` takes a round trip and the wait for the pace, as on a plain server. A host that runs as root needs `CAP_NET_RAW`.
 
 **Tests.** `tests/system/outbound/handshakes.rs`. The fault `admit_before_connecting` acknowledges a message that has no connection.

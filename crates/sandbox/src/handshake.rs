@@ -6,13 +6,16 @@
 
 use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4, TcpListener};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use libc::{
     BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_IND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX, BPF_MSH, BPF_RET,
     BPF_W, SKF_AD_MARK, SKF_AD_OFF,
 };
+use parking_lot::Mutex;
 use socket2::{Domain, Protocol, SockFilter, SockRef, Socket, Type};
+
+use crate::socket_queues::{create_diag_socket, has_tcp_socket};
 
 const HOST_MARK: u32 = 1;
 const MARK_OFFSET: u32 = (SKF_AD_OFF + SKF_AD_MARK).cast_unsigned();
@@ -81,11 +84,14 @@ impl HandshakeSegment {
 }
 
 /// A non-blocking raw socket in a slot's network namespace. It belongs to one generation.
-pub struct HandshakeSocket(Socket);
+pub struct HandshakeSocket {
+    socket: Socket,
+    diag_socket: Mutex<OwnedFd>,
+}
 
 impl AsRawFd for HandshakeSocket {
     fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+        self.socket.as_raw_fd()
     }
 }
 
@@ -105,14 +111,26 @@ impl HandshakeSocket {
         socket.attach_filter(&filter)?;
         socket.set_header_included_v4(true)?;
         socket.set_mark(HOST_MARK)?;
-        Ok(Self(socket))
+        Ok(Self {
+            socket,
+            diag_socket: create_diag_socket()?.into(),
+        })
     }
 
     /// Also returns the segments of connections that stay inside the sandbox.
     pub fn receive_segment(&self) -> io::Result<HandshakeSegment> {
         let mut packet = [0; MAX_HEADER_BYTES];
-        let length = (&self.0).read(&mut packet)?;
+        let length = (&self.socket).read(&mut packet)?;
         HandshakeSegment::parse_packet(&packet[..length]).ok_or(io::ErrorKind::InvalidData.into())
+    }
+
+    /// Returns whether the guest has closed the socket that sent `syn`, which sends no packet.
+    pub fn is_abandoned(&self, syn: &HandshakeSegment) -> bool {
+        let socket = self.diag_socket.lock();
+        // Finding the listener shows that the kernel answers such queries.
+        !has_tcp_socket(&socket, syn.source, syn.destination)
+            && has_tcp_socket(&socket, syn.destination, syn.source)
+            && !clonesafe_faults::is_injected("keep_abandoned_connects")
     }
 
     /// Passes `syn` to its listener. The guest sends any Fast Open data again after the handshake.
@@ -145,7 +163,7 @@ impl HandshakeSocket {
         // IPv4 without options, a TTL of 64, and TCP. The kernel sets the length and the checksum.
         let ip_prefix: [u8; IP_HEADER_BYTES - 8] = [0x45, 0, 0, 0, 0, 0, 0, 0, 64, 6, 0, 0];
         let packet = [&ip_prefix[..], &addresses, &tcp_header].concat();
-        let _ = self.0.send_to(&packet, &target.into());
+        let _ = self.socket.send_to(&packet, &target.into());
     }
 }
 

@@ -1,9 +1,10 @@
-//! Measures the bytes in the sockets of a network namespace, through `sock_diag`.
+//! Reads the queues and states of the sockets of a network namespace, through `sock_diag`.
 //!
 //! A copy of a guest's descriptor would be simpler, but would delay the effect of its `close`.
 
 use std::fs::File;
 use std::io;
+use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, OwnedFd};
 
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, netlink, recv, socket_with};
@@ -47,6 +48,11 @@ pub(crate) fn measure_socket_queues(pid: u32) -> u64 {
 fn open_socket(pid: u32) -> io::Result<OwnedFd> {
     let namespace = File::open(format!("/proc/{pid}/ns/net"))?;
     move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+    create_diag_socket()
+}
+
+/// The socket reports on the network namespace of the calling thread.
+pub(crate) fn create_diag_socket() -> io::Result<OwnedFd> {
     let (flags, protocol) = (SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG));
     Ok(socket_with(
         AddressFamily::NETLINK,
@@ -56,13 +62,32 @@ fn open_socket(pid: u32) -> io::Result<OwnedFd> {
     )?)
 }
 
-/// Returns the sums of the receive queues and of the send queues that `request` lists.
-fn sum_queues(socket: &OwnedFd, request: &[u32], queue_offset: usize) -> Option<[u64; 2]> {
+fn send_request(socket: &OwnedFd, request: &[u32], flags: libc::c_int) -> Option<usize> {
     let length = u32::try_from(HEADER_LENGTH + size_of_val(request)).ok()?;
-    let flags = (libc::NLM_F_REQUEST | libc::NLM_F_DUMP).cast_unsigned();
+    let flags = (libc::NLM_F_REQUEST | flags).cast_unsigned();
     let words = [&[length, SOCK_DIAG_BY_FAMILY | flags << 16, 0, 0], request].concat();
     let message = Vec::from_iter(words.into_iter().flat_map(u32::to_le_bytes));
-    rustix::io::write(socket, &message).ok()?;
+    rustix::io::write(socket, &message).ok()
+}
+
+/// Returns whether a TCP socket at `local` would receive a segment from `peer`. A kernel without
+/// `CONFIG_INET_TCP_DIAG` finds none.
+pub(crate) fn has_tcp_socket(socket: &OwnedFd, local: SocketAddrV4, peer: SocketAddrV4) -> bool {
+    // `struct inet_diag_req_v2`, with no cookie
+    let mut request = [0; 14];
+    request[0] = (libc::AF_INET | libc::IPPROTO_TCP << 8).cast_unsigned();
+    request[2] = u32::from(local.port().to_be()) | u32::from(peer.port().to_be()) << 16;
+    [request[3], request[7]] = [local, peer].map(|address| address.ip().to_bits().to_be());
+    request[12..].fill(u32::MAX);
+    let mut header = [0; HEADER_LENGTH];
+    send_request(socket, &request, 0).is_some()
+        && recv(socket, &mut header[..], RecvFlags::DONTWAIT).is_ok()
+        && u32::from(header[4]) == SOCK_DIAG_BY_FAMILY
+}
+
+/// Returns the sums of the receive queues and of the send queues that `request` lists.
+fn sum_queues(socket: &OwnedFd, request: &[u32], queue_offset: usize) -> Option<[u64; 2]> {
+    send_request(socket, request, libc::NLM_F_DUMP)?;
     let (mut sums, mut buffer) = ([0; 2], vec![0; 32 << 10]);
     loop {
         // The kernel writes each part of its response during the previous call.

@@ -126,9 +126,9 @@ async fn messages_reach_a_destination_whose_backlog_was_full() {
     assert_messages(&listener, 5).await;
 }
 
-#[tokio::test]
-async fn connection_of_an_abandoned_connect_is_reset() {
-    let cluster = Cluster::start_default().await;
+/// Runs a request that abandons five connects, at a pace of one a second.
+async fn abandon_connects(fault_names: &[&str]) -> (Cluster, TcpListener) {
+    let cluster = Cluster::start_with_faults(fault_names).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let settings = format!(
         "idle_timeout = '1h'\nclone_check.enabled = false\n[[outbound]]\n\
@@ -137,12 +137,33 @@ async fn connection_of_an_abandoned_connect_is_reset() {
     );
     let source = "import socket\n\
         def handler(event, context):\n  \
+          if event: return socket.create_connection(('api.example.test', 80)).sendall(b'paid')\n  \
           for _ in range(5):\n    \
             with socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as connection:\n      \
               connection.connect_ex(('api.example.test', 80))";
     let directory = cluster.write_python_function("client", source, &settings);
     cluster.deploy_directory(directory, &[]).await;
     invoke_function(&cluster, "client", json!({})).await;
+    (cluster, listener)
+}
+
+#[tokio::test]
+async fn abandoned_connects_use_no_turn() {
+    let (cluster, listener) = abandon_connects(&[]).await;
+    invoke_function(&cluster, "client", json!({"sends_message": true})).await;
+    for _ in 0..5 {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        if stream.read_u8().await.is_ok() {
+            return;
+        }
+    }
+    panic!("every abandoned connect reached the destination");
+}
+
+#[tokio::test]
+async fn connection_of_an_abandoned_connect_is_reset() {
+    // Without the fault, the guest must close its socket during the host's own handshake.
+    let (_cluster, listener) = abandon_connects(&["keep_abandoned_connects"]).await;
     // The last one waits 3.9 s for the pace, so the guest has closed its socket by then.
     for _ in 0..4 {
         listener.accept().await.unwrap();

@@ -64,10 +64,14 @@ impl Handshake {
         queue: Arc<WorkerQueue>,
         epoch: Arc<Epoch>,
     ) {
+        let is_abandoned = || self.socket.get_ref().is_abandoned(&self.syn);
+        if !target.wait_for_turn(&queue, is_abandoned).await {
+            return;
+        }
         if is_injected("admit_before_connecting") {
             self.socket.get_ref().admit_connection(&self.syn);
         }
-        let upstream = match target.open_connection(&queue, &epoch).await {
+        let upstream = match target.open_connection(&epoch).await {
             Ok(stream) => Peer::new(stream),
             Err(error) => {
                 // After a timeout, the guest's next SYN starts another attempt.

@@ -377,7 +377,7 @@ impl Outbound {
     fn must_delay_connection(&self) -> bool {
         let connections = || (self.connections.iter()).filter(|item| !item.task.is_finished());
         connections().count() >= MAX_CONNECTION_COUNT
-            && !connections().any(Connection::is_half_closed)
+            && self.find_closed_connection().is_none()
             && connections().any(Connection::is_starting)
     }
 
@@ -385,12 +385,28 @@ impl Outbound {
     /// guest has closed, because a stalled destination never closes its direction.
     fn make_room(&mut self) -> bool {
         if self.connections.len() >= MAX_CONNECTION_COUNT {
-            let Some(index) = self.connections.iter().position(Connection::is_half_closed) else {
+            let Some(index) = self.find_closed_connection() else {
                 return false;
             };
             self.connections.remove(index).task.abort();
         }
         true
+    }
+
+    /// Returns the index of a connection that the guest has closed. Only the oldest handshake is queried.
+    fn find_closed_connection(&self) -> Option<usize> {
+        self.connections
+            .iter()
+            .position(Connection::is_half_closed)
+            .or_else(|| {
+                let is_waiting = |item: &Connection| item.admitted_at.get().is_none();
+                let index = self.connections.iter().position(is_waiting)?;
+                let (socket, connection) =
+                    (self.handshake_socket.as_ref()?, &self.connections[index]);
+                // If it was admitted meanwhile, the guest may have written before it closed.
+                (socket.get_ref().is_abandoned(&connection.syn) && is_waiting(connection))
+                    .then_some(index)
+            })
     }
 
     fn iterate_recordings(&self) -> impl Iterator<Item = (&Destination, &Arc<Recording>)> {

@@ -69,14 +69,7 @@ impl Target {
     }
 
     /// Logs the first of a series of failures.
-    pub async fn open_connection(
-        &self,
-        queue: &WorkerQueue,
-        epoch: &Epoch,
-    ) -> io::Result<TcpStream> {
-        if !is_injected("skip_outbound_pacing") {
-            self.wait_for_turn(queue).await;
-        }
+    pub async fn open_connection(&self, epoch: &Epoch) -> io::Result<TcpStream> {
         if !epoch.is_live() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
@@ -88,7 +81,15 @@ impl Target {
         result
     }
 
-    async fn wait_for_turn(&self, queue: &WorkerQueue) {
+    /// Returns false, and uses none of the rate, if the connection `is_abandoned` by its turn.
+    pub async fn wait_for_turn(
+        &self,
+        queue: &WorkerQueue,
+        is_abandoned: impl Fn() -> bool,
+    ) -> bool {
+        if is_injected("skip_outbound_pacing") {
+            return true;
+        }
         let _first_in_queue = queue.lock.lock().await;
         let mut next_time = self.next_connection_time.lock().await;
         let now = Instant::now();
@@ -97,7 +98,11 @@ impl Target {
         if turn > now {
             sleep_until(turn).await;
         }
+        if is_abandoned() {
+            return false;
+        }
         *next_time = Some(turn + Duration::from_secs(1) / queue.connections_per_second);
+        true
     }
 
     async fn connect_to_any_address(&self) -> io::Result<TcpStream> {
@@ -158,7 +163,7 @@ mod tests {
         for worker_index in [vec![0; 100], vec![1]].concat() {
             let (target, queue) = (target.clone(), queues[worker_index].clone());
             turns.spawn(async move {
-                target.wait_for_turn(&queue).await;
+                target.wait_for_turn(&queue, || false).await;
                 worker_index
             });
             tokio::task::yield_now().await;
