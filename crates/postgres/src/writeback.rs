@@ -9,11 +9,15 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, statvfs};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Listing the files takes over 1 ms, so a poll does that only after the free space has changed by this much.
+const MIN_CHANGE_BYTES: u64 = 256 << 10;
+/// A deletion elsewhere can hide a file's growth.
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// `FirstNormalObjectId`. Files with lower numbers belong to the system catalogs.
 const FIRST_USER_FILE_NUMBER: u32 = 16_384;
 /// A table continues in a new file after this size.
@@ -29,7 +33,17 @@ impl TableWriteback {
         let (directory, mut lengths) = (data_directory.join("base"), HashMap::new());
         let (stop_sender, stop_receiver) = mpsc::channel();
         thread::spawn(move || {
+            let (mut scan_time, mut scanned_free_bytes) = (Instant::now(), 0);
             while stop_receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let free_bytes = statvfs(&directory).map_or(0, |statistics| {
+                    statistics.f_bfree.saturating_mul(statistics.f_frsize)
+                });
+                if free_bytes.abs_diff(scanned_free_bytes) < MIN_CHANGE_BYTES
+                    && scan_time.elapsed() < MAX_SCAN_INTERVAL
+                {
+                    continue;
+                }
+                (scan_time, scanned_free_bytes) = (Instant::now(), free_bytes);
                 // The server's checkpoint writes the same pages, and reports a bad disk.
                 if let Err(error) = write_back_new_pages(&directory, &mut lengths) {
                     tracing::debug!(%error, "cannot start the writeback of table files");
