@@ -9,16 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::connection::Connection;
-use crate::marker_log::{SavedMarker, get_marker_log, sync_markers};
+use crate::marker_log::{MarkerLog, SavedMarker, get_marker_log, sync_markers};
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
 pub(crate) struct History {
-    /// One for each pooled connection.
-    writer_ids: Vec<i64>,
     state: Mutex<HistoryState>,
-    /// The first writer's record in the marker log.
-    first_record_index: usize,
 }
 
 #[derive(Clone)]
@@ -27,6 +23,10 @@ struct HistoryState {
     restored_at_us: i64,
     /// The ID of the database that the last check has reached.
     cluster_id: i64,
+    /// One for each pooled connection.
+    writer_ids: Vec<i64>,
+    /// Each writer's record in the marker log.
+    record_indexes: Vec<usize>,
     /// Each writer's last acknowledged sequence, or 0.
     sequences: Vec<i64>,
     /// The markers of an earlier process, until this one has a later one. They share one restore.
@@ -34,7 +34,7 @@ struct HistoryState {
 }
 
 impl History {
-    pub(crate) fn new(writer_count: usize) -> Self {
+    pub(crate) fn new() -> Self {
         let log = get_marker_log();
         let mut inherited_markers = log.map_or_else(Vec::new, |log| log.inherited_markers.clone());
         // A restore has accepted the loss of the earlier ones.
@@ -42,19 +42,30 @@ impl History {
         let last_origin = inherited_markers.iter().map(get_origin).max();
         inherited_markers.retain(|marker| Some(get_origin(marker)) == last_origin);
         Self {
-            writer_ids: (0..writer_count).map(|_| fastrand::i64(..)).collect(),
             state: Mutex::new(HistoryState {
                 restored_at_us: 0,
                 cluster_id: 0,
-                sequences: vec![0; writer_count],
+                writer_ids: Vec::new(),
+                record_indexes: Vec::new(),
+                sequences: Vec::new(),
                 inherited_markers,
             }),
-            first_record_index: log.map_or(0, |log| log.allocate_records(writer_count)),
         }
     }
 
+    /// Returns the new writer's index.
+    pub(crate) fn add_writer(&self) -> usize {
+        let mut state = self.state.lock();
+        state.writer_ids.push(fastrand::i64(..));
+        state
+            .record_indexes
+            .push(get_marker_log().map_or(0, MarkerLog::allocate_record));
+        state.sequences.push(0);
+        state.sequences.len() - 1
+    }
+
     pub(crate) fn build_marker(&self, writer_index: usize, sequence: i64) -> [i64; 2] {
-        [self.writer_ids[writer_index], sequence]
+        [self.state.lock().writer_ids[writer_index], sequence]
     }
 
     /// This and [`sync_markers`] must precede the commit's acknowledgement.
@@ -66,13 +77,13 @@ impl History {
         state.sequences[writer_index] = sequence;
         state.inherited_markers.clear();
         let marker = SavedMarker {
-            writer_id: self.writer_ids[writer_index],
+            writer_id: state.writer_ids[writer_index],
             sequence,
             restored_at_us: state.restored_at_us,
             cluster_id: state.cluster_id,
         };
         if let Some(log) = get_marker_log() {
-            log.store_marker(self.first_record_index + writer_index, marker);
+            log.store_marker(state.record_indexes[writer_index], marker);
         }
     }
 
@@ -96,7 +107,7 @@ impl History {
         }
         let origin = (known.restored_at_us, 0);
         let (restored_at_us, cluster_id) =
-            check_markers(connection, &self.writer_ids, &known.sequences, origin).await?;
+            check_markers(connection, &known.writer_ids, &known.sequences, origin).await?;
         let mut state = self.state.lock();
         state.cluster_id = cluster_id;
         if restored_at_us > state.restored_at_us {

@@ -24,6 +24,7 @@ mod migrations;
 mod mutation;
 mod pool;
 mod primary;
+mod primary_view;
 mod read_confirmation;
 mod replication_wait;
 mod request_history;

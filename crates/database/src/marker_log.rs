@@ -108,10 +108,9 @@ pub(crate) async fn sync_markers() {
 }
 
 impl MarkerLog {
-    /// Returns the first of `record_count` consecutive indexes.
-    pub(crate) fn allocate_records(&self, record_count: usize) -> usize {
-        self.next_record_index
-            .fetch_add(record_count, Ordering::Relaxed)
+    /// Returns an unused index.
+    pub(crate) fn allocate_record(&self) -> usize {
+        self.next_record_index.fetch_add(1, Ordering::Relaxed)
     }
 
     pub(crate) fn store_marker(&self, record_index: usize, marker: SavedMarker) {

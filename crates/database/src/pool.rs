@@ -16,8 +16,8 @@ use tokio_postgres::types::ToSql;
 use crate::connection::Connection;
 use crate::job_queue::JobQueue;
 use crate::marker_log::sync_markers;
-use crate::members::parse_members;
-use crate::primary::{POLL_INTERVAL, Primary, PrimaryTracker};
+use crate::primary::{POLL_INTERVAL, Primary, PrimaryTracker, StatementTimer};
+use crate::primary_view::PrimaryView;
 use crate::{DatabaseError, parameters};
 
 const DEFAULT_CONNECTION_COUNT: usize = 3;
@@ -55,6 +55,7 @@ pub struct Database {
     query_kind: StatementKind,
     awaits_marker_sync: bool,
     _tasks: Arc<JoinSet<()>>,
+    _view: Arc<PrimaryView>,
 }
 
 impl Database {
@@ -66,29 +67,27 @@ impl Database {
     /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
     /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
     pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
-        let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, connection_count));
+        let view = PrimaryView::get_or_start(url)?;
+        let tracker = Arc::clone(&view.tracker);
+        let mut fatal_errors = view.fatal_errors.subscribe();
         let mut tasks = JoinSet::new();
-        let (fatal_sender, mut fatal_errors) = mpsc::channel(1);
-        for member_index in 0..tracker.members.len() {
-            let tracker = Arc::clone(&tracker);
-            tasks.spawn(tracker.monitor_member(member_index, fatal_sender.clone()));
-        }
-
         let jobs = Arc::new(JobQueue::new(QUEUE_CAPACITY));
         let (connecting, mut all_connected) = mpsc::channel(1);
-        for writer_index in 0..connection_count {
+        for _ in 0..connection_count {
             let writer = Writer {
                 tracker: Arc::clone(&tracker),
                 jobs: Arc::clone(&jobs),
                 connecting: Some(connecting.clone()),
-                writer_index,
+                writer_index: tracker.add_writer(),
                 sequence: 0,
             };
             tasks.spawn(writer.follow_primary());
         }
         drop(connecting);
         tokio::select! {
-            Some(error) = fatal_errors.recv() => return Err(error),
+            Ok(()) = fatal_errors.changed() => {
+                return Err(fatal_errors.borrow().clone().expect("only errors are sent"));
+            }
             None = all_connected.recv() => {}
         }
 
@@ -98,6 +97,7 @@ impl Database {
             query_kind: StatementKind::Query,
             awaits_marker_sync: true,
             _tasks: Arc::new(tasks),
+            _view: view,
         };
         database
             .call_procedure("clonesafe.prune_markers", parameters![], Duration::MAX)
@@ -238,6 +238,7 @@ impl Writer {
     async fn serve_jobs(&mut self, primary: Primary) -> Result<Infallible, DatabaseError> {
         let mut connection = self.tracker.open_connection(primary).await?;
         self.connecting = None;
+        let tracker = Arc::clone(&self.tracker);
         loop {
             let job = tokio::select! {
                 job = self.jobs.pop_job() => job,
@@ -246,6 +247,7 @@ impl Writer {
             if job.reply.is_closed() {
                 continue;
             }
+            let _statement = StatementTimer::start(&tracker, self.writer_index);
             match self.run_statement(&mut connection, &job.statement).await {
                 Err(error) if error.is_transient() => return Err(error),
                 result => drop(job.reply.send(result.map(|rows| (rows, primary)))),

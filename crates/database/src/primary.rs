@@ -1,11 +1,12 @@
 //! Polls every member, and selects the primary that the pool uses.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::DatabaseError;
@@ -19,6 +20,9 @@ use crate::ring_copy::RingCopy;
 use crate::spare_connections::SpareConnections;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// While the primary answers polls and statements, a standby is polled once in this many intervals.
+const MAX_STANDBY_INTERVAL_COUNT: usize = 5;
 
 /// A standby is polled this often while the primary does not answer, for at most [`POLL_TIMEOUT`].
 const FAILOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -67,22 +71,50 @@ pub(crate) struct PrimaryTracker {
     pub(crate) ring_copies: Mutex<Vec<Weak<RingCopy>>>,
     pub(crate) selection: watch::Sender<Option<Primary>>,
     pub(crate) lock_monitor: watch::Sender<MonitorState>,
-    /// The number that the database has given to the first primary that this pool has reached.
+    /// The number that the database has given to the first primary that this tracker has reached.
     pub(crate) first_server_number: OnceLock<i64>,
     reports: Mutex<Vec<Report>>,
     report_change: Notify,
     /// When the selected primary last answered a poll.
     primary_answer_time: Mutex<Option<Instant>>,
+    /// By writer index, while a statement runs.
+    statement_start_times: Mutex<HashMap<usize, Instant>>,
     /// By member index.
     spare_connections: Vec<SpareConnections>,
 }
 
+/// Records a writer's running statement until it is dropped.
+pub(crate) struct StatementTimer<'a> {
+    tracker: &'a PrimaryTracker,
+    writer_index: usize,
+}
+
+impl<'a> StatementTimer<'a> {
+    pub(crate) fn start(tracker: &'a PrimaryTracker, writer_index: usize) -> Self {
+        tracker
+            .statement_start_times
+            .lock()
+            .insert(writer_index, Instant::now());
+        Self {
+            tracker,
+            writer_index,
+        }
+    }
+}
+
+impl Drop for StatementTimer<'_> {
+    fn drop(&mut self) {
+        self.tracker
+            .statement_start_times
+            .lock()
+            .remove(&self.writer_index);
+    }
+}
+
 impl PrimaryTracker {
-    pub(crate) fn new(members: Vec<Member>, writer_count: usize) -> Self {
-        // One more is for the probe of the replication wait.
-        let spare_connections = members
-            .iter()
-            .map(|_| SpareConnections::new(writer_count + 1));
+    pub(crate) fn new(members: Vec<Member>) -> Self {
+        // The first one is for the probe of the replication wait.
+        let spare_connections = members.iter().map(|_| SpareConnections::new(1));
         Self {
             spare_connections: spare_connections.collect(),
             report_change: Notify::new(),
@@ -93,15 +125,24 @@ impl PrimaryTracker {
             ring_copies: Mutex::default(),
             first_server_number: OnceLock::new(),
             members,
-            history: History::new(writer_count),
+            history: History::new(),
+            statement_start_times: Mutex::default(),
         }
+    }
+
+    /// Returns the index of a new pooled connection.
+    pub(crate) fn add_writer(&self) -> usize {
+        self.spare_connections
+            .iter()
+            .for_each(SpareConnections::increase_capacity);
+        self.history.add_writer()
     }
 
     /// Polls one member forever. Errors that only an operator can fix go to `fatal_errors`.
     pub(crate) async fn monitor_member(
         self: Arc<Self>,
         member_index: usize,
-        fatal_errors: mpsc::Sender<DatabaseError>,
+        fatal_errors: watch::Sender<Option<DatabaseError>>,
     ) {
         let mut synchronous_primary = None;
         loop {
@@ -118,7 +159,7 @@ impl PrimaryTracker {
                 DatabaseError::UnsafeSetting { .. } | DatabaseError::UnreadableTimeline(_)
             ) || (error.is_access_denied() && self.members.len() == 1)
             {
-                let _ = fatal_errors.try_send(error.clone());
+                fatal_errors.send_replace(Some(error.clone()));
             }
             self.record_report(member_index, Err(error));
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -238,18 +279,39 @@ impl PrimaryTracker {
             let failure = tokio::time::timeout(POLL_INTERVAL, connection.wait_for_failure());
             return failure.await.map_or(Ok(()), Err);
         }
-        let report_change = self.report_change.notified();
-        let interval = if self.is_failover_likely() {
-            FAILOVER_POLL_INTERVAL
-        } else {
-            let member = &self.members[member_index];
-            self.spare_connections[member_index]
-                .add_connection(member)
-                .await;
-            POLL_INTERVAL
-        };
-        let _ = tokio::time::timeout(interval, report_change).await;
+        for _ in 0..MAX_STANDBY_INTERVAL_COUNT {
+            let report_change = self.report_change.notified();
+            let interval = if self.is_failover_likely() {
+                FAILOVER_POLL_INTERVAL
+            } else {
+                let member = &self.members[member_index];
+                self.spare_connections[member_index]
+                    .add_connection(member)
+                    .await;
+                POLL_INTERVAL
+            };
+            let has_changed = tokio::time::timeout(interval, report_change).await.is_ok();
+            if has_changed || !self.is_primary_responsive() {
+                break;
+            }
+        }
         Ok(())
+    }
+
+    /// A deposed primary can still answer polls, but its commits hang.
+    fn is_primary_responsive(&self) -> bool {
+        let has_primary = self.selection.borrow().is_some();
+        has_primary
+            && !self.is_failover_likely()
+            && self
+                .primary_answer_time
+                .lock()
+                .is_some_and(|time| time.elapsed() < 2 * POLL_INTERVAL)
+            && self
+                .statement_start_times
+                .lock()
+                .values()
+                .all(|time| time.elapsed() < POLL_INTERVAL)
     }
 
     async fn inspect_member(

@@ -1,6 +1,7 @@
 //! Idle connections to a standby, so that its promotion is followed by no login.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ const OPEN_INTERVAL_MS: Range<u64> = 200..600;
 
 pub(crate) struct SpareConnections {
     connections: Mutex<Vec<Connection>>,
-    capacity: usize,
+    capacity: AtomicUsize,
     next_open_time: Mutex<Instant>,
 }
 
@@ -22,14 +23,18 @@ impl SpareConnections {
     pub(crate) fn new(capacity: usize) -> Self {
         Self {
             connections: Mutex::default(),
-            capacity,
+            capacity: capacity.into(),
             next_open_time: choose_open_time().into(),
         }
     }
 
+    pub(crate) fn increase_capacity(&self) {
+        self.capacity.fetch_add(1, Ordering::Relaxed);
+    }
+
     /// Opens at most one. A failure costs only time in a failover, and a later call tries again.
     pub(crate) async fn add_connection(&self, member: &Member) {
-        if self.connections.lock().len() < self.capacity
+        if self.connections.lock().len() < self.capacity.load(Ordering::Relaxed)
             && *self.next_open_time.lock() <= Instant::now()
         {
             let result = Connection::open(member).await;
