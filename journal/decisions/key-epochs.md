@@ -18,6 +18,7 @@ Batches of 32 commits like those of `examples/tokenize` ran on PostgreSQL 15 wit
 | `lz4`, the default | 40,000 | 12,900 | 215 |
 | `zstd` | 40,000 | 11,030 | 333 |
 | `lz4`, rarer checkpoints | 200,000 | 5,920 | 193 |
+| Key epochs: the mean over one whole epoch (3,330 at its start, 4,260 at its end) | 40,000 | 3,880 | See below |
 
 Hashes do not compress. Rarer checkpoints help only while an interval has more commits than the indexes have pages, and a week at the target has 300 million pages.
 [Eight time partitions](retention.md#deletes-or-partitions) divide that by eight, which changes nothing, and each further one adds a probe for every key. Small partitions therefore need a filter.

@@ -20,7 +20,8 @@ SET work_mem = '256MB';
 SET synchronous_commit = off;
 SELECT max(epoch) - $1 AS epoch, max(first_tick) AS tick FROM clonesafe.key_epochs \gset
 INSERT INTO clonesafe.epoch_requests
-SELECT :epoch, now(), 1, 1, 0, 1, 0, false, 'tokenize', gen_random_uuid()::text COLLATE "C" AS request_id, '', '', :tick
+SELECT :epoch, now(), 1, 1, 0, 1, 0, false, 'tokenize', gen_random_uuid()::text COLLATE "C" AS request_id,
+    '', '', :tick, '', '', 1
 FROM generate_series(1, $epoch_commit_count) ORDER BY request_id;
 INSERT INTO clonesafe.epoch_values
 SELECT :epoch, gen_random_uuid() AS hash, :tick FROM generate_series(1, 6 * $epoch_commit_count) ORDER BY hash;
