@@ -56,6 +56,9 @@ Values are inserted without `ON CONFLICT`, which is only the fallback; that is t
 through the view with the old table, and 85 for listing the epochs. Nine partitions cost nothing measurable. A procedure that only writes its marker takes 367, and no
 remaining part has more than 40: the backfill check 37, the loop over deadlines 28, the trigger's condition 19, and routing to a partition 7.
 
+Through the services, at 500 commits a second for 30 s, a commit wrote 3,591 B of WAL without history, and 3,620 B with the keys of 4.25 million commits (one run each).
+None of its 105,000 keys probed a sealed epoch. Sealing takes about 7 µs for each commit, so commits with little history cost about what they did.
+
 ## What failed
 
 - The epoch lock was advisory at first. A function's transaction takes it during its commit, so the lock monitor suspended every function with SQL. A table lock is protected by

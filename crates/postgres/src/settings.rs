@@ -31,7 +31,7 @@ const FIXED_SETTINGS: [(&str, &str); 25] = [
     // Vacuum also rewrites the new rows of each interval at once, and commits queue behind that WAL.
     ("autovacuum_naptime", "2s"),
     ("autovacuum_vacuum_cost_limit", "2000"),
-    // Each time that this fills with dead row IDs, vacuum reads the whole index of request keys.
+    // Each time that this fills with dead row IDs, vacuum reads every index of its table.
     ("autovacuum_work_mem", "1GB"),
     // Statement text, parameters and error details can contain payloads.
     ("log_min_error_statement", "panic"),
