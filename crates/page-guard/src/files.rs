@@ -1,7 +1,9 @@
 //! Reads and opens files. The guard keeps none open, so it holds none of PostgreSQL's limited descriptors.
 
+use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -49,4 +51,19 @@ pub(crate) fn encode_words(words: &[u64]) -> Vec<u8> {
 /// Ignores an incomplete last word.
 pub(crate) fn decode_words(bytes: &[u8]) -> Vec<u64> {
     Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes))
+}
+
+/// Frees `length` bytes of `file` at `offset`, which then read as zeros.
+#[allow(unsafe_code)]
+pub(crate) fn punch_hole(file: &File, offset: usize, length: usize) -> io::Result<()> {
+    /// `FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE`.
+    const PUNCH_HOLE: c_int = 3;
+    // SAFETY: This is libc's signature on x86-64, and the function takes no pointer.
+    unsafe extern "C" {
+        safe fn fallocate(descriptor: c_int, mode: c_int, offset: usize, length: usize) -> c_int;
+    }
+    match fallocate(file.as_raw_fd(), PUNCH_HOLE, offset, length) {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

@@ -9,7 +9,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use crate::files::fill_buffer;
+use crate::files::{fill_buffer, punch_hole};
 use crate::page::hash_words;
 
 /// The table is a sparse file, in which the upper 40 bits of a path's hash select a region.
@@ -23,14 +23,11 @@ const VERSIONS_OFFSET: usize = GENERATION_OFFSET + SLOT_BYTES;
 const MAX_READ_ATTEMPTS: usize = 3;
 const SEEK_DATA: c_int = 3;
 const ENXIO: i32 = 6;
-/// `FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE`.
-const PUNCH_HOLE: c_int = 3;
 
-// SAFETY: These are libc's signatures on x86-64, and neither function takes a pointer.
+// SAFETY: This is libc's signature on x86-64, and the function takes no pointer.
 #[allow(unsafe_code)]
 unsafe extern "C" {
     safe fn lseek(descriptor: c_int, offset: usize, origin: c_int) -> isize;
-    safe fn fallocate(descriptor: c_int, mode: c_int, offset: usize, length: usize) -> c_int;
 }
 
 /// One path's part of the table. An unknown value is 0, as is every value without a table.
@@ -93,10 +90,7 @@ impl Region {
             self.locate_offset(offset),
             REGION_BYTES - offset % REGION_BYTES,
         );
-        match fallocate(table.as_raw_fd(), PUNCH_HOLE, start, length) {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        punch_hole(table, start, length)
     }
 
     /// Returns the lowest generation that the path's record on disk may have.

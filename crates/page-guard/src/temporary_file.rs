@@ -9,10 +9,10 @@ use std::ffi::{c_char, c_int, c_uint};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::FromRawFd;
 use std::os::unix::fs::FileExt;
 
-use crate::files::fill_buffer;
+use crate::files::{fill_buffer, punch_hole};
 use crate::page::{PAGE_BYTES, Page, Versioning, hash_words};
 
 /// Each file has a region of the sparse table: its key, its size, and one hash for each block.
@@ -26,14 +26,11 @@ const REGION_COUNT: u64 = 1 << 38;
 const PROBE_COUNT: usize = 4;
 
 const MFD_CLOEXEC: c_uint = 1;
-/// `FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE`.
-const PUNCH_HOLE: c_int = 3;
 const EFBIG: c_int = 27;
 
 #[allow(unsafe_code)]
 unsafe extern "C" {
     fn memfd_create(name: *const c_char, flags: c_uint) -> c_int;
-    safe fn fallocate(number: c_int, mode: c_int, offset: usize, length: usize) -> c_int;
 }
 
 /// Returns the key, which is never 0, if `path` is that of a temporary file.
@@ -67,10 +64,7 @@ impl BlockTable {
         let Some(TemporaryFile { table_offset, .. }) = self.find_file(key)? else {
             return Ok(());
         };
-        match fallocate(self.0.as_raw_fd(), PUNCH_HOLE, table_offset, REGION_BYTES) {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        punch_hole(&self.0, table_offset, REGION_BYTES)
     }
 
     pub(crate) fn find_file(&self, key: u64) -> io::Result<Option<TemporaryFile<'_>>> {
