@@ -61,6 +61,37 @@ async fn bytes_of_a_killed_worker_arrive_before_the_reset() {
     assert_eq!(results, ((true, RESET), (false, RESET)));
 }
 
+/// Reads a closed and an open connection, each only after its worker has ended with full buffers.
+async fn read_uploads_of_ended_workers(
+    settings: &str,
+    fault_names: &[&str],
+) -> Vec<(bool, Result<(), ErrorKind>)> {
+    let cluster = Cluster::start_with_faults(fault_names).await;
+    let listener = deploy_paced_function(&cluster, settings, 500).await;
+    let mut readers = Vec::new();
+    for closes in [true, false] {
+        let payload = json!({"action": "publish", "reads_input": true, "closes": closes, "leaves_thread": true});
+        let invoke = invoke_function(&cluster, "client", payload);
+        let (response, stream) = tokio::join!(invoke, accept_and_greet(&listener));
+        cluster.wait_until_no_worker_is_left().await;
+        let byte_count = response.body.parse().unwrap();
+        readers.push(Upload { stream, byte_count }.read_after_stall());
+    }
+    futures::future::join_all(readers).await
+}
+
+#[tokio::test]
+async fn bytes_outlive_a_single_use_worker_and_one_with_an_unfinished_thread() {
+    let (single_use, unfinished_thread, control) = tokio::join!(
+        read_uploads_of_ended_workers(SINGLE_USE, &[]),
+        read_uploads_of_ended_workers("[sql]", &[]),
+        read_uploads_of_ended_workers("[sql]", &["skip_outbound_delivery"])
+    );
+    assert_eq!(single_use, [(true, Ok(())); 2]);
+    assert_eq!(unfinished_thread, [(true, Ok(())), (true, RESET)]);
+    assert_eq!(control, [(false, RESET); 2]);
+}
+
 #[tokio::test]
 async fn drain_waits_for_the_bytes_of_an_idle_worker_with_unread_input() {
     let (cluster, upload) = start_upload("idle_timeout = '1h'", &[]).await;

@@ -68,6 +68,10 @@ def handler(event, context):
         while True:
             byte_count += connection.send(bytes(65536))
     except socket.timeout:
+        if event.get("closes"):
+            connection.close()
+        if event.get("leaves_thread"):
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
         if event["action"] == "publish":
             return byte_count
     print("the upload is blocked")
