@@ -102,8 +102,11 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
         ))
     };
     let budget = &invocation.route.speculation;
-    let permit = (!invocation.is_request_id_new && !view.backlog.is_waiting())
-        .then(|| budget.acquire_permit());
+    // A host that refuses would otherwise have to refuse each request twice.
+    let permit = (!invocation.is_request_id_new
+        && !view.backlog.is_waiting()
+        && view.route.has_accepting_host())
+    .then(|| budget.acquire_permit());
     let mut speculation =
         (permit.flatten()).and_then(|permit| Some((start_dispatch(&view, false, true)?, permit)));
     loop {
