@@ -27,6 +27,40 @@ A call that waits for the host can fail with `EINTR`. Retention now adds no such
 | A seccomp notification for each `munmap`, `mprotect`, `brk` or fixed `mmap` near the image | Rejected on paper: glibc takes `EINTR` for a new program break, and a JVM would pay 0.2 ms for each call. |
 | **`PROCMAP_QUERY` after the exit, and mapping again only what differs** | Chosen. It costs a guest nothing. |
 
+## Gain
+
+One release build with `CLONESAFE_RETAIN_MEMORY` off and on, two alternating runs, eight clients on four cores of a machine with a load average above 60.
+CPU time of a cold request in ms. The models had 256 MiB and 1 GiB.
+
+| Function | Worker | Launcher | Host | These three | All roles | Page faults | Empty slot |
+|---|---|---|---|---|---|---|---|
+| Python, forked | 28.6, 31.3 | 1.5, 1.5 | 4.4, 4.5 | 34.5, 37.3 | 50.7, 54.7 | 5,770 | |
+| Python, retained | 7.2, 7.4 | 2.5, 2.8 | 7.3, 8.7 | 17.0, 19.0 | 28.2, 34.1 | 22 | 11 MiB |
+| Rust, forked | 2.2, 2.3 | 0.4, 0.5 | 1.7, 1.8 | 4.3, 4.7 | 8.8, 9.8 | 297 | |
+| Rust, retained | 0.5, 0.8 | 0.3, 0.4 | 1.4, 2.4 | 2.2, 3.7 | 5.1, 8.5 | 1 | 0.2 MiB |
+
+| Smaller change | Its own gain |
+|---|---|
+| Small extents map the data file, not a copy with 4 KiB pages | The Python scan fell from about 3.5 to 1.5 ms. It reads each page's descriptor, which took 440 ns in the copy and under 100 ns in files with huge pages. |
+| CPython expands the seed of NumPy's `MT19937` | 342 to 90 µs with cold caches |
+| The Rust SDK closes its idle connections before the checkpoint | Three connections fewer for each worker of the example. Not timed. |
+| Without cgroups, the poller queries only shared mappings | It no longer formats 866 lines for a Python worker. Not timed. |
+
+A wrong guess: that read-only libraries made the scan slow. Skipping them, with `RssAnon` as the proof, would have saved an estimated tenth of it.
+
+## What remains
+
+The Python reset takes about 6 ms on that machine: 1.5 for the scan, 1.1 for the queries of 866 mappings, 1.2 for copying 2,700 pages, and
+the rest for further walks of the mappings. Of the worker's 6 ms, 1.5 preceded the handler before the change to NumPy, 1.4 is SQLAlchemy's first flush, and 3 is what a second call costs too.
+Immortal objects were not tried, because the example ran on Python 3.11.
+
+## Spare slots
+
+A request holds its slot until its commit, so four slots for each core were too few, and a host created them only after it had reported the image as ready.
+It now creates 16 for each core first, within a tenth of its memory. The images of a build get none.
+In one run, bursts of 100 Python requests straight after the deploy had a `resume` p99 of 78, 42 and 44 ms, and created no slot. The client's p99 was 374, 155 and 196 ms.
+PostgreSQL used a third more CPU time in the first, probably to start backends.
+
 ## What it costs
 
 - Small extents were copied into the launcher, and now map the image, so that a discard restores them. Their `mremap` and `madvise` are therefore emulated too.
