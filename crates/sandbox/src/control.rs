@@ -96,14 +96,7 @@ pub(crate) fn create_program() -> (Program, Vec<u8>) {
     let arguments = [VARIABLES_ADDRESS, VARIABLES_CAPACITY, protection, flags];
     first_routine.add_call("map the variables", libc::SYS_mmap, &arguments);
     first_routine.receive_command(&mut program);
-    let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
-    let arguments = [
-        PROGRAM_ADDRESS,
-        PROGRAM_CAPACITY,
-        libc::PROT_READ as u64,
-        flags,
-    ];
-    first_routine.add_call("map the program", libc::SYS_mmap, &arguments);
+    first_routine.map_first_fd("map the program", PROGRAM_ADDRESS, PROGRAM_CAPACITY);
     first_routine.report_finished();
 
     let mut command_loop = Routine::default();

@@ -144,16 +144,11 @@ impl Drop for GenerationPage {
 impl Routine {
     pub(crate) fn map_generation_page(&mut self, program: &mut Program) {
         self.open_file(program, GENERATION_PAGE_PATH, libc::O_RDONLY);
-        let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
-        let arguments = [
+        self.map_first_fd(
+            "map the generation page",
             GENERATION_PAGE_ADDRESS,
             PAGE_SIZE,
-            libc::PROT_READ as u64,
-            flags,
-            0,
-            0,
-        ];
-        self.add_call("map the generation page", libc::SYS_mmap, &arguments);
+        );
     }
 
     /// Needs the thread's capabilities. Where `/proc/sys` is read-only the descriptor is not open,

@@ -181,6 +181,16 @@ impl Routine {
         self.add_call(format!("open {path}"), libc::SYS_open, &arguments);
     }
 
+    /// Maps the file at descriptor 0, shared and read-only.
+    pub(crate) fn map_first_fd(&mut self, operation: &'static str, address: u64, length: u64) {
+        let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
+        self.add_call(
+            operation,
+            libc::SYS_mmap,
+            &[address, length, libc::PROT_READ as u64, flags],
+        );
+    }
+
     pub fn close_range(&mut self, first_fd: u64, last_fd: u64) {
         self.add_call(
             "close descriptors",
