@@ -26,6 +26,10 @@ var (
 	storedPcg       = rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))
 	storedRand      = legacyrand.New(legacyrand.NewSource(time.Now().UnixNano()))
 	storedSource    = legacyrand.NewSource(time.Now().Unix())
+	// The runtime makes the method tables of the first two.
+	storedSource64     = legacyrand.NewSource(time.Now().UnixNano()).(legacyrand.Source64)
+	storedAdapter      = rand.New(legacyrand.NewSource(time.Now().UnixNano()).(rand.Source))
+	storedAny      any = legacyrand.NewSource(time.Now().UnixNano())
 )
 
 // startThread returns a function that generates a value on a thread of its own.
@@ -55,10 +59,15 @@ func generateValues(generateOnImageThread func() uint64) map[string]string {
 		"stored_pcg":        fmt.Sprint(storedPcg.Uint64()),
 		"stored_read":       fmt.Sprint(bufferedBytes),
 		"stored_source":     fmt.Sprint(storedSource.Int63()),
+		"stored_source64":   fmt.Sprint(storedSource64.Uint64()),
+		"stored_adapter":    fmt.Sprint(storedAdapter.Uint64()),
+		"stored_any":        fmt.Sprint(storedAny.(legacyrand.Source).Int63()),
 		"rand":              fmt.Sprint(rand.Uint64()),
 		"rand_legacy":       fmt.Sprint(legacyrand.Uint64()),
 		"rand_image_thread": fmt.Sprint(generateOnImageThread()),
 	}
+	requireSuccess(legacyrand.Read(bufferedBytes))
+	values["rand_read"] = fmt.Sprint(bufferedBytes)
 	// Go 1.23 added this method.
 	if reader, isReader := any(storedChaCha8).(io.Reader); isReader {
 		requireSuccess(reader.Read(bufferedBytes))
@@ -100,6 +109,7 @@ func main() {
 	generateOnImageThread := startThread()
 	generateValues(generateOnImageThread)
 	requireSuccess(storedRand.Read(make([]byte, 2)))
+	requireSuccess(legacyrand.Read(make([]byte, 2)))
 	runtime.GC()
 	imageCollectionCount := countCollections()
 	for {

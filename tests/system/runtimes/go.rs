@@ -66,11 +66,15 @@ async fn clones_of_an_unprepared_runtime_repeat_and_collect() {
         "rand_image_thread",
         "rand_legacy",
         "rand_new_thread",
+        "rand_read",
+        "stored_adapter",
+        "stored_any",
         "stored_chacha8",
         "stored_chacha8_read",
         "stored_pcg",
         "stored_read",
         "stored_source",
+        "stored_source64",
     ];
     assert_eq!(find_repeating_rows(&cluster, 40).await, expected);
     let has_collected = async || count_collections(&cluster).await > 0;

@@ -1,6 +1,7 @@
 //! Go's generators. Its runtime has no at-fork handler and no call that reseeds.
 
 mod chacha8;
+mod method_tables;
 mod program;
 mod sources;
 

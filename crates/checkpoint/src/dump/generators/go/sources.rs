@@ -4,11 +4,12 @@
 //! value in freed memory can point to other data. A source is therefore overwritten only if a
 //! package-level variable keeps it alive, and otherwise refused.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 
+use super::method_tables::{SourceType, find_source_tables};
 use super::program::{Program, read_bytes};
 use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, read_word};
 use crate::dump::memory_scan::{scan_ranges, scan_words};
@@ -21,24 +22,6 @@ const REFUSAL: &str = "initialization has seeded a Go `rand.Rand` that is not in
 const FIBONACCI_WORD_COUNT: u64 = 607;
 /// Of `readVal` in math/rand's `Rand`, after two interface values for its source.
 const READ_BUFFER_OFFSET: u64 = 32;
-
-#[derive(Clone, Copy, PartialEq)]
-enum SourceType {
-    Fibonacci,
-    LockedFibonacci,
-    Pcg,
-}
-
-/// The first method in each type's method table.
-const FIRST_METHODS: [(SourceType, &[u8]); 3] = [
-    (SourceType::Fibonacci, b"math/rand.(*rngSource).Int63\0"),
-    (
-        SourceType::LockedFibonacci,
-        b"math/rand.(*lockedSource).Int63\0",
-    ),
-    (SourceType::Pcg, b"math/rand/v2.(*PCG).Uint64\0"),
-];
-const FIRST_METHOD_OFFSET: u64 = 24;
 
 struct Source {
     pointer: u64,
@@ -64,6 +47,16 @@ pub(super) fn find_generators(
     )?;
     let mut generators = BTreeMap::new();
     for (address, Source { pointer, state }) in sources {
+        // Only the `Rand` of the top-level functions has a stateless source. It still buffers bytes.
+        if state.is_empty() {
+            if live_addresses.contains(&address)
+                && let Some(buffer) = find_read_buffer(memory, address)
+            {
+                let generator: &mut Generator = generators.entry(address).or_default();
+                generator.state_ranges.push(buffer);
+            }
+            continue;
+        }
         let generator = generators.entry(state.start).or_insert_with(|| Generator {
             seed: read_bytes(memory, &state),
             ..Generator::create_refusal(REFUSAL)
@@ -72,23 +65,26 @@ pub(super) fn find_generators(
             if generator.refusal.take().is_some() {
                 generator.state_ranges.push(state);
             }
-            let buffer_address = address + READ_BUFFER_OFFSET;
             if is_legacy_rand(memory, address, pointer) {
                 generator
                     .state_ranges
-                    .push(buffer_address..buffer_address + 8);
+                    .extend(find_read_buffer(memory, address));
             }
         }
     }
     Ok(generators.into_values().collect())
 }
 
-/// Such a `Rand` has its source under two interface types, and then a count of buffered bytes.
+/// Such a `Rand` has its source under two interface types.
 fn is_legacy_rand(memory: &File, address: u64, pointer: u64) -> bool {
     let read_field = |index: u64| read_word(memory, address + 8 * index);
-    read_field(2) != read_field(0)
-        && read_field(3) == Some(pointer)
-        && matches!(read_field(5), Some(1..8))
+    read_field(2) != read_field(0) && read_field(3) == Some(pointer)
+}
+
+/// Returns `readVal` of the `Rand` at `address`, unless the count that follows says that it is empty.
+fn find_read_buffer(memory: &File, address: u64) -> Option<Range<u64>> {
+    let start = address + READ_BUFFER_OFFSET;
+    matches!(read_word(memory, start + 8), Some(1..8)).then_some(start..start + 8)
 }
 
 /// Returns each source by the address of an interface value that holds it.
@@ -98,21 +94,12 @@ fn find_interface_values(
     mappings: &[Mapping],
     program: &Program,
 ) -> io::Result<BTreeMap<u64, Source>> {
-    let types_by_method: HashMap<_, _> = (FIRST_METHODS.iter())
-        .filter_map(|(source_type, name)| {
-            Some((program.find_function(memory, name)?.start, *source_type))
-        })
-        .collect();
-    let (mut types_by_table, mut sources) = (HashMap::new(), BTreeMap::new());
-    let find_type = |table| types_by_method.get(&read_word(memory, table + FIRST_METHOD_OFFSET)?);
+    let tables = find_source_tables(memory, modules, mappings, program)?;
+    let mut sources = BTreeMap::new();
     scan_words(memory, mappings, |address, [table, pointer]| {
-        if program.constants.contains(&table)
-            && modules.has_access(table, libc::PROT_READ)
-            && let Some(source_type) = types_by_table
-                .entry(table)
-                .or_insert_with(|| find_type(table))
+        if let Some(source_type) = tables.get(&table)
             && modules.has_access(pointer, libc::PROT_WRITE)
-            && let Some(state) = locate_state(memory, program, **source_type, pointer)
+            && let Some(state) = locate_state(memory, program, *source_type, pointer)
             && sources.len() < MAX_GENERATOR_COUNT
         {
             sources.insert(address, Source { pointer, state });
@@ -134,6 +121,7 @@ fn locate_state(
 ) -> Option<Range<u64>> {
     let (first_word, second_word) = (read_word(memory, pointer)?, read_word(memory, pointer + 8)?);
     match source_type {
+        SourceType::Runtime => Some(pointer..pointer),
         SourceType::LockedFibonacci => {
             locate_state(memory, program, SourceType::Fibonacci, second_word)
         }
