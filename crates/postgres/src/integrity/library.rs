@@ -11,6 +11,7 @@ use clonesafe_page_guard::Store;
 use clonesafe_page_guard::preload::PROBE_VARIABLE;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
+use rustix::process::{Resource, getrlimit};
 
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
@@ -23,9 +24,7 @@ const MAX_MAJOR_VERSION: u32 = 19;
 const MIN_DESCRIPTOR: i32 = 64;
 const PROBE_TEXT: &str = "the page guard is active";
 /// Other values bypass the guard's functions, or need aligned buffers. Each has its first version.
-const REQUIRED_SETTINGS: [(u32, &str); 4] = [
-    // A start silently aborts a prepared transaction whose file in `pg_twophase` is missing.
-    (15, "--max_prepared_transactions=0"),
+const REQUIRED_SETTINGS: [(u32, &str); 3] = [
     (16, "--debug_io_direct="),
     (18, "--io_method=worker"),
     (18, "--file_copy_method=copy"),
@@ -104,6 +103,12 @@ pub(super) fn attach_empty_table(mut store: Store) -> Result<Store> {
 
 /// Returns an empty file in memory, which child processes inherit.
 fn create_inherited_file(name: &str) -> io::Result<File> {
+    // The tables are sparse files with offsets up to 2^62, where a write would raise SIGXFSZ.
+    if let Some(limit) = getrlimit(Resource::Fsize).current {
+        return Err(io::Error::other(format!(
+            "RLIMIT_FSIZE is {limit} bytes, and must be unlimited; use `ulimit -f unlimited` or LimitFSIZE=infinity"
+        )));
+    }
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let descriptor = fcntl_dupfd_cloexec(memfd_create(name, flags)?, MIN_DESCRIPTOR)?;
     fcntl_setfd(&descriptor, FdFlags::empty())?;

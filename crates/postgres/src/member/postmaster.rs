@@ -36,7 +36,9 @@ const RESERVED_SETTINGS: [&str; 4] = [
 const HBA_RULES: &str =
     "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
 
-const REPLICATION_SETTINGS: [(&str, &str); 11] = [
+const REPLICATION_SETTINGS: [(&str, &str); 12] = [
+    // A start silently aborts a prepared transaction whose file in `pg_twophase` is missing.
+    ("max_prepared_transactions", "0"),
     ("ssl", "on"),
     // A standby flushes WAL without verifying it, so a record that the primary's disk has damaged would
     // be acknowledged, and then be unreadable on all three members.

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use tokio_postgres::Client;
@@ -11,6 +12,7 @@ use tokio_postgres::error::SqlState;
 use crate::auxiliary_files::assert_no_damage;
 use crate::cluster::{Cluster, POLLER};
 use crate::damaged_files::{query_text, stop_members};
+use crate::writer::Writer;
 
 const CREATE_PAYMENTS: &str = "CREATE TABLE payments AS
         SELECT id, id % 7 AS amount, repeat('x', 100) AS note FROM generate_series(1, 20000) AS id;
@@ -217,16 +219,7 @@ async fn intact_temporary_files_give_the_same_results_as_memory() {
 #[tokio::test]
 async fn prepared_transactions_cannot_be_enabled() {
     let mut cluster = Cluster::start("").await;
-    let [primary, first, second] = cluster.wait_until_healthy().await;
-    for index in 0..MEMBER_COUNT {
-        let client = cluster.connect_member(index).await;
-        client
-            .batch_execute("ALTER SYSTEM SET max_prepared_transactions = 5")
-            .await
-            .unwrap();
-    }
-    stop_members(&mut cluster, &[first, second, primary]);
-    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    raise_prepared_transaction_limit(&mut cluster).await;
     let [primary, ..] = cluster.wait_until_healthy().await;
     let client = cluster.connect_member(primary).await;
     let error = client
@@ -236,5 +229,57 @@ async fn prepared_transactions_cannot_be_enabled() {
     assert_eq!(
         error.as_db_error().unwrap().message(),
         "prepared transactions are disabled"
+    );
+}
+
+async fn raise_prepared_transaction_limit(cluster: &mut Cluster) {
+    let [primary, first, second] = cluster.wait_until_healthy().await;
+    for index in 0..MEMBER_COUNT {
+        let client = cluster.connect_member(index).await;
+        client
+            .batch_execute("ALTER SYSTEM SET max_prepared_transactions = 5")
+            .await
+            .unwrap();
+    }
+    stop_members(cluster, &[first, second, primary]);
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+}
+
+/// A standby exits unless it has its primary's limit.
+#[tokio::test]
+async fn upgraded_standby_follows_a_primary_with_prepared_transactions() {
+    let mut cluster = Cluster::start_released().await;
+    raise_prepared_transaction_limit(&mut cluster).await;
+    let [_, standby, _] = cluster.wait_until_healthy().await;
+    let writer = Writer::start(&cluster).await;
+    cluster.kill_member(standby);
+    cluster.is_released[standby] = false;
+    cluster.start_member(standby);
+    writer.assert_recovery(&cluster).await;
+    let client = cluster.connect_member(standby).await;
+    assert_eq!(
+        query_text(&client, "SHOW max_prepared_transactions").await,
+        "5"
+    );
+}
+
+#[tokio::test]
+async fn member_refuses_a_file_size_limit_that_its_tables_would_exceed() {
+    let mut cluster = Cluster::start("").await;
+    cluster.kill_member(2);
+    let directory = cluster.get_directory(2);
+    let mut command = Command::new("prlimit");
+    command.args(["--fsize=1099511627776", env!("CARGO_BIN_EXE_test-member")]);
+    command
+        .arg("--config")
+        .arg(directory.with_file_name("config.json"));
+    command
+        .args(["--member-index", "2", "--data-dir"])
+        .arg(directory);
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains("RLIMIT_FSIZE is 1099511627776 bytes"),
+        "{output:?}"
     );
 }
