@@ -14,9 +14,12 @@ before anything runs, and also where a section only undoes its own file.
 - The model tester destroyed rows in tables that the role may change but does not own, and truncated a table that got its first row while the script ran.
   Both are refused now, and so is a dropped sequence. A row that moves between partitions counts as deleted, and needs the comment.
 - `TRUNCATE t; ALTER TABLE t ADD ...` on a table that was empty at the start looks like a rewrite, and deleted a row that was committed meanwhile. Locking every empty table
-  first would block inserts into unrelated ones for the whole migration. So the script is rolled back, and runs again with only the rewritten ones locked.
+  first would block inserts into unrelated ones for the whole migration. Locking only those that the script names would still change its lock order, and block
+  queries of a table that has an empty partition. Running the script again with the rewritten tables locked was a wrong guess: a rollback undoes neither `setval` nor `PREPARE`,
+  so numbers repeated. Now the script runs once with no added lock, and the rewrite is refused if the script or a routine contains the word `TRUNCATE`.
 - Deferred triggers run before the comparison.
 
 **Boundary.** An `UPDATE`, a type change that rounds, and a table that is truncated and filled again, cannot be told from a conversion.
+Nor can the truncation of an initially empty table whose columns change, if neither the script nor a routine in a usable schema contains the keyword.
 
 **Tests.** `crates/sql/tests/data_loss.rs`.

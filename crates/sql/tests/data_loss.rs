@@ -184,3 +184,35 @@ async fn first_row_that_is_committed_during_a_migration_is_not_truncated() {
     let message = result.unwrap_err();
     assert!(message.contains("truncates table queue"), "{message}");
 }
+
+#[tokio::test]
+async fn migration_that_rewrites_an_empty_table_runs_once() {
+    let runner = Runner::start_database().await;
+    let script = "
+        ALTER TABLE queue ALTER id TYPE bigint;
+        PREPARE statement AS SELECT 1;
+        SELECT nextval('numbers')";
+    assert_eq!(runner.apply_script(script).await, Ok(2));
+    let sql = "SELECT FROM fn_pay.numbers WHERE is_called AND last_value = 1";
+    let query = runner
+        .database
+        .query_rows(sql, parameters![], Duration::MAX);
+    assert_eq!(query.await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn truncation_by_a_routine_is_not_classified_as_a_rewrite() {
+    let runner = Runner::start_database().await;
+    runner.apply_script("SELECT 1 / 0").await.unwrap_err();
+    let sql = "CREATE PROCEDURE fn_pay.clear_queue() LANGUAGE sql AS 'TRUNCATE fn_pay.queue'";
+    let query = runner
+        .database
+        .query_rows(sql, parameters![], Duration::MAX);
+    query.await.unwrap();
+    let script = "
+        CALL clear_queue();
+        DROP PROCEDURE clear_queue;
+        ALTER TABLE queue ALTER id TYPE bigint";
+    let message = runner.apply_script(script).await.unwrap_err();
+    assert!(message.contains("truncates table queue"), "{message}");
+}
