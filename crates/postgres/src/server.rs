@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
-use crate::files::{self, LockedDirectory};
+use crate::files::{self, LockedDirectory, remove_path};
 use crate::initdb::{
     DATA_DIRECTORY, SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command,
 };
 use crate::installation::{find_postgres_directory, run_program};
+use crate::integrity::LOSS_ACCEPTANCE_FILE;
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
 use crate::restore::file_sizes::record_file_sizes;
@@ -103,7 +104,10 @@ impl PrivateServer {
     /// Refuses a backup or a copy, and makes later copies of the data recognizable.
     pub fn renew_binding(&self) -> Result<()> {
         check_data_origin(&self.directory.path)?;
-        bind_data(&self.directory.path.join(DATA_DIRECTORY), &self.account)
+        let data_directory = self.directory.path.join(DATA_DIRECTORY);
+        // A later copy must not inherit the consent.
+        remove_path(&data_directory.join(LOSS_ACCEPTANCE_FILE))?;
+        bind_data(&data_directory, &self.account)
     }
 
     /// Makes a server that is shutting down end its clients' connections, so that it can be restarted.

@@ -118,6 +118,7 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
             "has 8192 bytes instead of",
         ),
         (format!("rm {table_path}"), "is missing"),
+        (format!("rm {table_path} clonesafe_binding"), "is missing"),
         ("rm clonesafe_file_sizes.json".to_owned(), "No such file"),
         (
             "cp ../../../pg_control global".to_owned(),
@@ -126,6 +127,7 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
     ] {
         let script = format!("rm -rf data; cp -a original data; cd data/postgres/data; {damage}");
         run_script(&cluster, &script).await;
+        assert_start_is_refused(&cluster, COPY_MESSAGE).await;
         for arguments in ["accept-move data", "restore --data-dir data --live"] {
             run_clonesafe(&cluster, arguments)
                 .await
@@ -139,6 +141,47 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
         cluster.query_count("SELECT count(*) FROM payments").await,
         1000
     );
+}
+
+#[tokio::test]
+async fn accepted_loss_does_not_apply_to_a_later_copy() {
+    let builder = Cluster::create_builder().set_host_count(0);
+    let mut cluster = builder.start_cluster().await;
+    for _ in 0..2 {
+        cluster.stop_nodes();
+        let script = "mv data original; cp -a original data; rm -r original data/postgres/data/clonesafe_file_sizes.json";
+        run_script(&cluster, script).await;
+        let output = run_clonesafe(&cluster, "accept-move data").await;
+        output.assert_failure("to accept that loss");
+        let script = "touch data/postgres/data/pgsql_tmp_page_loss_accepted";
+        run_script(&cluster, script).await;
+        let output = run_clonesafe(&cluster, "accept-move data").await;
+        output.assert_success();
+        cluster.restart_nodes().await;
+    }
+}
+
+#[tokio::test]
+async fn base_backup_with_stale_file_sizes_is_restored() {
+    let builder = Cluster::create_builder().set_host_count(0);
+    let mut cluster = builder.start_cluster().await;
+    cluster.stop_nodes();
+    run_script(
+        &cluster,
+        "cp data/postgres/data/clonesafe_file_sizes.json .",
+    )
+    .await;
+    cluster.restart_nodes().await;
+    // Release 0.2.0 runs with the record of the last shutdown before a downgrade.
+    run_script(&cluster, "cp clonesafe_file_sizes.json data/postgres/data").await;
+    let event_id = commit_command(&cluster).await;
+    back_up_database(&cluster).await;
+    cluster.stop_nodes();
+    let script = "rm -r data/postgres/data; mv backup data/postgres/data";
+    run_script(&cluster, script).await;
+    restore_to_printed_end(&cluster, "--data-dir data --live").await;
+    cluster.restart_nodes().await;
+    assert_eq!(read_last_event_id(&cluster).await, event_id);
 }
 
 #[tokio::test]

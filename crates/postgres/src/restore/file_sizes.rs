@@ -42,10 +42,15 @@ pub(super) fn clear_file_sizes(data_directory: &Path, account: &Account) -> Resu
     write_record(data_directory, account, None)
 }
 
-/// Refuses data that differs from its record. Data without a binding is an earlier release's, and has none.
+/// Whether the record is other than `null`, which implies that the data has had a binding.
+pub(super) fn has_file_sizes(data_directory: &Path) -> bool {
+    fs::read(data_directory.join(RECORD_FILE)).is_ok_and(|bytes| bytes != b"null")
+}
+
+/// Refuses data that differs from its record. An earlier release's data has neither a binding nor a record.
 pub(super) fn verify_file_sizes(data_directory: &Path) -> Result<()> {
     let marker_path = data_directory.join(LOSS_ACCEPTANCE_FILE);
-    if data_directory.join(BINDING_FILE).exists()
+    if (data_directory.join(BINDING_FILE).exists() || has_file_sizes(data_directory))
         && !marker_path.exists()
         && let Some(cause) = find_difference(data_directory)?
     {

@@ -24,7 +24,7 @@ use self::manifest::verify_base_backup;
 use self::origin::{PENDING_FILE, bind_data};
 use self::settings::{
     RECOVERY_SETTINGS, RECOVERY_SIGNAL, append_setting, disable_archiving, has_recovery_signal,
-    has_setting, remove_settings,
+    has_setting, is_base_backup, remove_settings,
 };
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
@@ -150,7 +150,10 @@ impl RestoredData {
         kill_server_processes(&self.get_path(DATA_DIRECTORY))?;
         verify_base_backup(directory)?;
         self.verify_pages()?;
-        verify_file_sizes(&self.get_path(DATA_DIRECTORY))?;
+        // A base backup is of a running server, so any record in it is stale: release 0.2.0 does not clear it.
+        if !is_base_backup(directory) {
+            verify_file_sizes(&self.get_path(DATA_DIRECTORY))?;
+        }
         clear_file_sizes(&self.get_path(DATA_DIRECTORY), &self.account)?;
         let standby_path = self.get_path("data/standby.signal");
         if !has_recovery_signal(directory) {

@@ -9,7 +9,7 @@ use std::path::Path;
 use clonesafe_transport::read_file_binding;
 
 use super::RestoredData;
-use super::file_sizes::{clear_file_sizes, verify_file_sizes};
+use super::file_sizes::{clear_file_sizes, has_file_sizes, verify_file_sizes};
 use super::settings::{LABEL_FILE, has_recovery_signal, is_base_backup};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
@@ -24,7 +24,7 @@ pub(super) const BINDING_FILE: &str = "clonesafe_binding";
 const MEMBER_COPY_LINES: [&str; 2] = ["LABEL: clonesafe member copy", "BACKUP METHOD: pg_rewind"];
 
 /// Refuses the data in `directory` if it is a backup, a copy or part of an unfinished restore. It accepts
-/// other data without a binding, which is new or was last used by an earlier release.
+/// data with neither a binding nor recorded file sizes, which is new or was last used by an earlier release.
 pub fn check_data_origin(directory: &Path) -> Result<()> {
     let data_directory = directory.join(DATA_DIRECTORY);
     if directory.join(PENDING_FILE).exists() || has_recovery_signal(directory) {
@@ -37,9 +37,11 @@ pub fn check_data_origin(directory: &Path) -> Result<()> {
         };
     }
     let path = data_directory.join(BINDING_FILE);
-    if path.try_exists().with_path("find", &path)?
-        && !clonesafe_faults::is_injected("accept_copied_data")
-    {
+    if !path.try_exists().with_path("find", &path)? {
+        if has_file_sizes(&data_directory) {
+            return Err(PostgresError::CopiedData(data_directory));
+        }
+    } else if !clonesafe_faults::is_injected("accept_copied_data") {
         let binding = read_file_binding(&path).with_path("inspect", &path)?;
         if fs::read(&path).with_path("read", &path)? != binding.as_bytes() {
             return Err(PostgresError::CopiedData(data_directory));
