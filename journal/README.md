@@ -3,6 +3,17 @@
 Each file in `bugs/` says who found a bug, how it showed, its cause, the fix or what was tried, its test and its cost. Those in `decisions/`
 and `runs/` describe the system as it was then.
 
+## Decisions since release 0.2.0
+
+[Ending the losses](decisions/ending-the-losses.md) has the outcome of each known loss, and links to its decision. The others:
+
+| Area | Decisions |
+|---|---|
+| Resumes | [Retained address space](decisions/retained-address-space.md), [Reserved ranges](decisions/reserved-ranges.md), [Lookup beside the resume](decisions/lookup-beside-resume.md) |
+| Requests and commits | [Key epochs](decisions/key-epochs.md), [Read confirmation](decisions/read-confirmation.md), [Backlog or overload](decisions/backlog-or-overload.md), [Callers](decisions/callers.md), [Long handlers](decisions/long-handlers.md) |
+| Database | [Removing Patroni](decisions/removing-patroni.md), [Votes from WAL files](decisions/votes-from-wal-files.md), [Fast failover](decisions/fast-failover.md), [Rejoining](decisions/rejoining.md), [Idle nodes](decisions/idle-nodes.md), [Routine files](decisions/routine-files.md) |
+| Runtimes | [Java](decisions/java-runtime.md), [Node](decisions/node-runtime.md), [Go](decisions/go-runtime.md) |
+
 ## Bugs
 
 The [known issues](../docs/known-issues.md) say what remains of each bug that is not fully fixed, and
@@ -125,6 +136,14 @@ The [known issues](../docs/known-issues.md) say what remains of each bug that is
 | New | [An interrupted archive recovery skipped its checks](bugs/interrupted-archive-recovery.md) | Fixed by a refusal |
 | New | [The archive recovery of a stopped copy skipped its checks](bugs/archive-recovery-of-a-copy.md) | [Replaced by a rule](decisions/restore-command.md) |
 | New | [A host that joined after the backup cannot always be drained or registered](bugs/rejoined-hosts-after-a-restore.md) | [Replaced by a rule](decisions/restore-command.md) |
+| New | [A partial first segment of a timeline hid acknowledged commits](bugs/partial-first-segment.md) | Fixed |
+| New | [One corrupt WAL record reached all three disks](bugs/restreamed-corruption.md) | Fixed |
+| New | [A term was used twice](bugs/reused-term.md) | Fixed |
+| New | [A framework's status 500 committed half a payment](bugs/status-500-commits.md) | Fixed |
+| New | [The SDK's runtime encoded results differently from `awslambdaric`](bugs/response-encoding.md) | Fixed |
+| New | [Powertools replayed an execution that never committed](bugs/powertools-idempotency.md) | Fixed by a refusal |
+| New | [Machine learning libraries drew one value in all workers](bugs/machine-learning-generators.md) | Fixed, with boundaries |
+| New | [Correct functions were refused by chance](bugs/deploys-refused-by-chance.md) | Fixed |
 
 ## Bugs without a file of their own
 

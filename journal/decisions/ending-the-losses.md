@@ -5,14 +5,17 @@ Each earlier fix searched for damage, and left a narrower case. These were repla
 
 | Known issue | Outcome | Decision |
 |---|---|---|
-| A primary overwrites a lost page | Fixed | [Page guard](page-guard.md) |
+| A primary overwrites a lost page, also one that is lost with its map, unlogged or in a copied tablespace | Fixed. Open for a loss before the first start after the upgrade | [Page guard](page-guard.md) |
+| A lost block of a temporary file; a lost prepared transaction | Fixed; refused | [Temporary files](temporary-files.md) |
+| A truncated file in a copy of a single server | Refused. Boundary: a server that had crashed, or that 0.2.0 stopped | [Restore command](restore-command.md) |
 | A restore from an archive ends early; an unchecked base backup; a stopped copy with a gap | Refused | [Restore command](restore-command.md) |
-| A migration's undo section | Refused | [Effects](migration-data-loss.md) |
+| A migration's undo section | Refused. Open for a `TRUNCATE` in computed SQL, of an initially empty table that is also altered | [Effects](migration-data-loss.md) |
 | A trial host with a live identity file | Refused. Boundary: a disk image | [Restore command](restore-command.md) |
 | A commit without a marker on disk | Fixed | [Marker sync](marker-sync.md) |
 | Repeated invocation IDs | Refused. Boundary: cloned kernels | [Invocation IDs](invocation-ids.md) |
 | Nodes of 0.1.0: responses under a lost key, repeated unique values, undone commands | Refused | [Fence](fencing-the-first-release.md) |
 | Generators that no probe reaches | Fixed for `fastrand` in libraries. Boundary: plain states and stripped files | [Generators](../bugs/machine-learning-generators.md) |
+| ONNX Runtime's 31 bits of state | Boundary | [Generators](../bugs/machine-learning-generators.md#onnx-runtimes-31-bits-are-a-boundary) |
 | Sequences after a restore; numbers and the archive of a copy | Fixed; refused. Boundary: disk snapshots, counters in tables | [Restore command](restore-command.md) |
 | Work that outlives a handler | Fixed after a failure. Boundary: after a commit | [Worker reuse](worker-reuse.md) |
 | Settings with computed names | Fixed or refused | [One session](sql-single-session.md) |
@@ -20,7 +23,8 @@ Each earlier fix searched for damage, and left a narrower case. These were repla
 | Triggers that read another connection's rows | Fixed | [One session](sql-single-session.md) |
 | Shared `now()` and `txid_current()` | Boundary | [One session](sql-single-session.md) |
 | Interrupted `MADV_DONTNEED` | Fixed; images of 0.1.0 are refused | [Discards](../bugs/15-dirty-zeroed-allocations.md) |
-| Outbound bytes after a worker's end | Fixed. Open for a destination that refuses the connection | [Outbound delivery](outbound-delivery.md) |
+| Outbound bytes after a worker's end | Fixed | [Outbound delivery](outbound-delivery.md) |
+| A one-way message to a destination that refuses the connection | Fixed | [Outbound handshake](outbound-handshake.md) |
 | Erasure before a claim of the store | Fixed | [Restore command](restore-command.md) |
 
 A model tester of the election found three more losses that 0.2.0 has too. They are fixed: [a partial first segment](../bugs/partial-first-segment.md),

@@ -59,7 +59,7 @@ Only the flight recorder would. The checkpoint now accepts `libjvm.so`.
 
 ## Not tested in CI
 
-Debian has neither `org.crac` nor `aws-lambda-java-core`, so the tests use stand-ins. By hand, `org.crac` 1.3.0, 1.4.0 and 1.5.0,
+Debian has neither `org.crac` nor `aws-lambda-java-core`, so the tests use stand-ins. In one run outside the test suite, `org.crac` 1.3.0, 1.4.0 and 1.5.0,
 `RequestHandler` and `CustomPojoSerializer` worked when built from their sources, as did a pinned root filesystem. On JDK 25, the
 generator, hook and JDBC tests passed, and a virtual thread's generators were reseeded. Maven builds and Spring were not run.
 

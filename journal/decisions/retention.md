@@ -55,7 +55,7 @@ for nearly every commit to a large index. That comparison is still to be made.
 
 ## 70 million IDs with deletes
 
-[The figures](../../docs/operating/database.md#with-expiry-running) are from 8-core VMs, so they do not compare with the
+The figures in `docs/operating/database.md` of commit 4ed48c9, under "With expiry running", are from 8-core VMs, so they do not compare with the
 partitions' above. `COPY FREEZE` loads the table in one pass, where parallel inserts needed a vacuum that
 rewrote it. The table has 10 GB and the key index 5.9 GB, against 4 GB of shared buffers.
 
