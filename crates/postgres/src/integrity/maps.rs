@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 
 use clonesafe_page_guard::{GuardError, MAP_DIRECTORY, MAP_SUBDIRECTORIES, Segment, Store};
@@ -30,7 +30,7 @@ const KERNEL_BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
 /// Beside the data directory.
 const STAGED_MAP_DIRECTORY: &str = "page-maps.incomplete";
 /// The page versions of release 0.2.0, which would be stale after a return to it.
-const OBSOLETE_RECORD_FILE: &str = "global/pgsql_tmp_clonesafe_file_sizes";
+const LEGACY_RECORD_FILE: &str = "global/pgsql_tmp_clonesafe_file_sizes";
 
 /// Each file that is read is also synced, and concurrent syncs share one flush of the disk.
 const THREAD_COUNT: usize = 16;
@@ -107,6 +107,13 @@ fn has_valid_maps(store: &Store) -> Result<bool> {
     Ok(stamp != 0 && !is_foreign_backup && !directory.join(LOSS_ACCEPTANCE_FILE).exists())
 }
 
+/// Returns the path of the record of release 0.2.0, if the data must agree with it before it gets maps.
+pub(crate) fn locate_legacy_record(store: &Store) -> Result<Option<PathBuf>> {
+    let path = store.data_directory.join(LEGACY_RECORD_FILE);
+    let is_loss_accepted = store.data_directory.join(LOSS_ACCEPTANCE_FILE).exists();
+    Ok((path.exists() && !is_loss_accepted && !has_valid_maps(store)?).then_some(path))
+}
+
 /// Makes the next start accept the files in `data_directory` as they are.
 pub(crate) fn invalidate_maps(data_directory: &Path, account: &Account) -> Result<()> {
     write_private_file(&data_directory.join(LOSS_ACCEPTANCE_FILE), "", account)
@@ -124,9 +131,10 @@ fn reset_maps(store: &Store, account: &Account) -> Result<()> {
     store
         .write_stamp(0)
         .with_path("write pg_control in", directory)?;
+    remove_path(&directory.join(LEGACY_RECORD_FILE))?;
+    sync_parent(&directory.join(LEGACY_RECORD_FILE))?;
     remove_path(&directory.join(LOSS_ACCEPTANCE_FILE))?;
     sync_parent(&directory.join(LOSS_ACCEPTANCE_FILE))?;
-    remove_path(&directory.join(OBSOLETE_RECORD_FILE))?;
     remove_path(&store.map_directory)?;
     create_map_directories(store, account)?;
     sync_parent(&store.map_directory)

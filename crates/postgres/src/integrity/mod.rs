@@ -9,5 +9,6 @@ pub(crate) use checker::{Checker, Scope, UnreadablePage};
 pub(crate) use library::GuardLibrary;
 pub(crate) use maps::{
     LOSS_ACCEPTANCE_FILE, MEMBER_COPY_LABEL, StagedMaps, find_lost_page, invalidate_maps,
+    locate_legacy_record,
 };
 pub(crate) use metadata::has_checksum_at;

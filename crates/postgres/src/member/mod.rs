@@ -12,6 +12,8 @@ mod fork_segment;
 mod heartbeat;
 mod identity;
 mod legacy_peers;
+mod legacy_record;
+mod legacy_visibility;
 mod limits;
 mod page_lsns;
 mod postmaster;

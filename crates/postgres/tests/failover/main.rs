@@ -10,6 +10,7 @@ mod damaged_files;
 mod damaged_pages;
 mod divergence;
 mod fork_segment;
+mod legacy_record;
 mod lost_evidence;
 mod missing_position;
 mod mixed_versions;

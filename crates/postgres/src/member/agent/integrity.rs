@@ -14,6 +14,7 @@ use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::control_data::ControlData;
 use crate::member::data::read_backup_start;
 use crate::member::identity::is_seed;
+use crate::member::legacy_record::find_loss_before_upgrade;
 use crate::member::page_lsns::record_page_lsns;
 use crate::member::process_group::ProcessGroup;
 use crate::member::timeline::trim_history_files;
@@ -41,10 +42,11 @@ impl Integrity {
         control_data: ControlData,
     ) -> Result<Option<String>> {
         let timeline = trim_history_files(context)?;
+        let wal_files = WalFiles::new(context, &control_data);
         // The operator's consent covers a seed's lost WAL, and a backup's WAL is still to be replayed.
         let has_crashed = control_data.is_crashed_primary
             && !is_seed(&context.get_path(""))
-            && !WalFiles::new(context, &control_data).is_backup(&control_data);
+            && !wal_files.is_backup(&control_data);
         let store = Store::new(context.get_path(DATA_DIRECTORY), control_data.has_checksums);
         // A copy's control file can name a later checkpoint than the one at which its replay starts.
         let backup_start = read_backup_start(&store.data_directory);
@@ -52,6 +54,11 @@ impl Integrity {
         let checker = Checker::new(store, self.checker.clone())?;
         self.checked_position = None;
         let checker = self.checker.insert(checker);
+        if let Some(damage) =
+            find_loss_before_upgrade(context, &checker.store, &wal_files, redo_lsn).await?
+        {
+            return Ok(Some(damage));
+        }
         let inspection =
             (checker.check_stopped_server(context.account.clone(), redo_lsn, has_crashed)).await?;
         if has_crashed {
