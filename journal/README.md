@@ -111,7 +111,7 @@ The [known issues](../docs/known-issues.md) say what remains of each bug that is
 | New | [A leftover temporary file blocked every copy of a member](bugs/temporary-file-blocks-copies.md) | Fixed |
 | New | [Damaged WAL on one member lost commits or blocked elections](bugs/damaged-wal.md) | Fixed, except that a gap in the longest WAL needs the operator |
 | New | [A missing WAL segment hid a truncated table](bugs/wal-gap-hides-damage.md) | Fixed |
-| New | [An upgrade accepted a truncated table](bugs/upgrade-accepts-truncated-table.md) | Fixed |
+| New | [An upgrade accepted a truncated table](bugs/upgrade-accepts-truncated-table.md) | Fixed, unless 0.2.0 left no usable record |
 | New | [A restarted member of a large database copied the primary forever](bugs/page-check-outlasts-wal.md) | [Replaced by a rule](decisions/page-guard.md) |
 | New | [An intact member whose server refused the agent never returned](bugs/standby-refuses-connections.md) | [Replaced by a rule](decisions/votes-from-wal-files.md) |
 | New | [A committed request got 404 after `delete`](bugs/replay-after-delete.md) | Fixed |
