@@ -14,8 +14,8 @@ const SLOTS_PER_CORE: usize = 16;
 const MAX_IMAGE_SLOT_COUNT: usize = 256;
 /// The default budget serves a burst on this many images at once.
 const BURSTING_IMAGE_COUNT: usize = 2;
-/// A ready slot holds about 19 descriptors. Empty ones may use a quarter of the limit.
-const DESCRIPTORS_PER_SLOT: u64 = 76;
+/// A ready slot holds about 20 descriptors. Empty ones may use a quarter of the limit.
+const DESCRIPTORS_PER_SLOT: u64 = 80;
 
 pub(crate) struct SpareBudget {
     /// Each image holds a reference, so the reference count is the number of images plus one.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -217,7 +218,12 @@ impl CgroupParent {
             // v1 refuses a quota above an ancestor's, which then is the limit.
             let _ = set("cpu.cfs_quota_us", &quota_us.to_string());
         }
+        let events_path = directories.get_path(match directories.is_v2() {
+            true => "memory.events",
+            false => "memory.oom_control",
+        });
         Ok(SlotCgroup {
+            memory_events: File::open(events_path).context("open the cgroup's memory events")?,
             directories,
             _parent: parent,
         })
@@ -320,6 +326,9 @@ fn lock_directories(
 }
 
 pub(crate) struct SlotCgroup {
+    /// It is read after each worker. A lookup of its path would wait for every creation of a cgroup
+    /// or a network namespace. See journal/decisions/burst-bottlenecks.md.
+    memory_events: File,
     directories: Directories,
     /// Last, so that it is removed last.
     _parent: Arc<Directories>,
@@ -353,12 +362,9 @@ impl SlotCgroup {
     }
 
     pub(crate) fn has_killed_for_memory(&self) -> bool {
-        let name = if self.directories.is_v2() {
-            "memory.events"
-        } else {
-            "memory.oom_control"
-        };
-        let events = fs::read_to_string(self.directories.get_path(name)).unwrap_or_default();
+        let mut buffer = [0; 512];
+        let length = self.memory_events.read_at(&mut buffer, 0).unwrap_or(0);
+        let events = String::from_utf8_lossy(&buffer[..length]);
         read_proc_field(&events, "oom_kill ").is_some_and(|count| count != "0")
     }
 }
