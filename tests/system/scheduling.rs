@@ -4,8 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, getpriority_process};
+use rustix::thread::sched_getaffinity;
 
-use crate::harness::{Cluster, build_payment};
+use crate::harness::{Cluster, build_payment, wait_until};
 use crate::sandbox::list_host_cgroups;
 
 const SCHED_OTHER: u64 = 0;
@@ -51,6 +52,28 @@ async fn workers_have_sched_batch_with_cpu_affinity_and_a_nice_value_without_cgr
         check_worker_policy("on", &[], SCHED_BATCH),
         check_worker_policy("off", &["--no-cgroups"], SCHED_OTHER)
     );
+}
+
+/// Returns whether a thread of `pid` may run on only one CPU.
+fn has_bound_thread(pid: u32) -> bool {
+    let mut tids = clonesafe_sandbox::list_threads(pid).into_iter();
+    tids.any(|tid| {
+        sched_getaffinity(Pid::from_raw(tid.cast_signed())).is_ok_and(|mask| mask.count() == 1)
+    })
+}
+
+#[tokio::test]
+async fn cpu_affinity_binds_no_thread_of_a_gateway() {
+    let builder = Cluster::create_builder().set_variable("CLONESAFE_CPU_AFFINITY", "on");
+    let cluster = builder.start_cluster().await;
+    let [ledger_pid, gateway_pid] =
+        ["ledger-0", "gateway-0"].map(|name| cluster.get_node(name).pid);
+    let has_one_cpu = clonesafe_sandbox::list_process_cpus().len() == 1;
+    wait_until("a thread of the ledger node is bound", async || {
+        has_bound_thread(ledger_pid)
+    })
+    .await;
+    assert_eq!(has_bound_thread(gateway_pid), has_one_cpu);
 }
 
 /// Returns the weight of the CPU cgroup at `path` in threads, or `None` for another controller's.

@@ -39,10 +39,12 @@ fn choose_thread_count() -> usize {
 }
 
 /// Nodes of different roles on one machine get different CPUs, if it has enough of them.
+///
+/// A gateway gets none. One parked thread waits for all of a node's sockets and timers, so the node stalls
+/// while that thread's CPU is busy. A gateway would then miss its deadlines. See journal/bugs/bound-gateway-threads.md.
 fn get_cpu_offset(command: &Command) -> Option<usize> {
     match command {
         Command::Host(_) => Some(0),
-        Command::Gateway(_) => Some(1),
         Command::Lease(_) => Some(2),
         Command::Ledger(_) => Some(3),
         _ => None,
