@@ -60,6 +60,10 @@ async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) ->
         Vec::<i32>::new(),
         Vec::<uuid::Uuid>::new(),
         texts("caller"),
+        None::<i64>,
+        None::<uuid::Uuid>,
+        None::<Vec<i32>>,
+        None::<Vec<i64>>,
     ];
     transaction
         .commit_request(&[create_command("INSERT INTO items VALUES (1)")], arguments)
