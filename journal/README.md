@@ -11,7 +11,7 @@ and `runs/` describe the system as it was then.
 |---|---|
 | Resumes | [Retained address space](decisions/retained-address-space.md), [Reserved ranges](decisions/reserved-ranges.md), [Lookup beside the resume](decisions/lookup-beside-resume.md) |
 | Requests and commits | [Key epochs](decisions/key-epochs.md), [Read confirmation](decisions/read-confirmation.md), [Backlog or overload](decisions/backlog-or-overload.md), [Callers](decisions/callers.md), [Long handlers](decisions/long-handlers.md) |
-| Database | [Removing Patroni](decisions/removing-patroni.md), [Votes from WAL files](decisions/votes-from-wal-files.md), [Fast failover](decisions/fast-failover.md), [Rejoining](decisions/rejoining.md), [Idle nodes](decisions/idle-nodes.md), [Routine files](decisions/routine-files.md) |
+| Database | [Removing Patroni](decisions/removing-patroni.md), [Votes from WAL files](decisions/votes-from-wal-files.md), [Fast failover](decisions/fast-failover.md), [Rejoining](decisions/rejoining.md), [Idle nodes](decisions/idle-nodes.md), [Burst bottlenecks](decisions/burst-bottlenecks.md), [Routine files](decisions/routine-files.md) |
 | Runtimes | [Java](decisions/java-runtime.md), [Node](decisions/node-runtime.md), [Go](decisions/go-runtime.md) |
 
 ## Bugs
@@ -111,6 +111,7 @@ The [known issues](../docs/known-issues.md) say what remains of each bug that is
 | New | [A leftover temporary file blocked every copy of a member](bugs/temporary-file-blocks-copies.md) | Fixed |
 | New | [Damaged WAL on one member lost commits or blocked elections](bugs/damaged-wal.md) | Fixed, except that a gap in the longest WAL needs the operator |
 | New | [A missing WAL segment hid a truncated table](bugs/wal-gap-hides-damage.md) | Fixed |
+| New | [One busy CPU stalled a gateway](bugs/bound-gateway-threads.md) | Fixed |
 | New | [An upgrade accepted a truncated table](bugs/upgrade-accepts-truncated-table.md) | Fixed, unless 0.2.0 left no usable record |
 | New | [A restarted member of a large database copied the primary forever](bugs/page-check-outlasts-wal.md) | [Replaced by a rule](decisions/page-guard.md) |
 | New | [An intact member whose server refused the agent never returned](bugs/standby-refuses-connections.md) | [Replaced by a rule](decisions/votes-from-wal-files.md) |

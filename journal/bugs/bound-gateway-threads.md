@@ -27,7 +27,8 @@ Two clusters ran side by side on 12 cores, while 20 busy loops at nice -20 ran o
 | **Never bound** | Under 0.4 s | 1.1 s | 7.0 s |
 
 A gateway's threads are now never bound (`cpu_affinity_binds_no_thread_of_a_gateway`). The other roles stay bound, because the gateway's deadline covers their stalls.
-The cost in speed was not measured.
+That is expensive on a kernel that packs wakeups. In alternating runs, the burst's p99 was 274, 345 and 242 ms, against 127 and 224 ms with bound threads; a third such run exceeded the benchmark's time limit.
+The deadline is a promise, so the change stays. Binding a parked thread to several CPUs has not been tried.
 
 ## What remains
 

@@ -48,6 +48,7 @@ Steal differed more between those runs than the options did, so none was kept.
 
 ## What remains
 
+- The finished build, with 2 GiB, had a p99 of 445, 418 and 919 ms on a slow machine, against 74, 141 and 575 ms for f6590a6. [Unbound gateway threads](../bugs/bound-gateway-threads.md) explain part of that.
 - A cold request costs 3.2 to 3.5 ms at saturation, so 32 cores allow 9,000 to 10,000 a second. The host and its worker take half of that.
 - A warm request costs about 2 ms with the load generator, of which the three members take 0.5, the host 0.6, the gateway 0.2 and the ledger node 0.1. The profiles are flat:
   wakeups are the largest entry, with about 14% of each node. Twice the rate needs fewer messages for each request. Streams in place of unary calls saved at most 7%.
