@@ -8,7 +8,7 @@ use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 30] = [
+const SCRIPTS: [&str; 35] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -39,6 +39,11 @@ const SCRIPTS: [&str; 30] = [
     include_str!("../migrations/28_sql_sessions.sql"),
     include_str!("../migrations/29_takeovers.sql"),
     include_str!("../migrations/30_key_epochs.sql"),
+    include_str!("../migrations/31_sql_commits.sql"),
+    include_str!("../migrations/32_cells.sql"),
+    include_str!("../migrations/33_zones.sql"),
+    include_str!("../migrations/34_messages.sql"),
+    include_str!("../migrations/35_ledger_feed.sql"),
 ];
 
 /// Applied only together with the last script, so a node never replaces a later release's definition.
