@@ -89,7 +89,8 @@ impl ServiceOptions {
     ) -> Result<ServiceNode> {
         let database_url = read_database_url(self.database_url_file.as_deref())?;
         let root_keys = load_root_keys(&self.secrets_dir)?;
-        open_state_directory(prepare_state_directory(role, &root_keys, &database_url)?)?;
+        let state_directory = prepare_state_directory(role, &root_keys, &database_url)?;
+        open_state_directory(state_directory, &database_url)?;
         self.metrics.start_listener()?;
         let mut addresses = Vec::new();
         for (service, listener) in listeners {

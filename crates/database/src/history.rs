@@ -9,11 +9,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::connection::Connection;
-use crate::marker_log::{MarkerLog, SavedMarker, get_marker_log, sync_markers};
+use crate::marker_log::{MarkerLog, SavedMarker};
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
 pub(crate) struct History {
+    /// `None` in a process that is no node.
+    log: Option<&'static MarkerLog>,
     state: Mutex<HistoryState>,
 }
 
@@ -34,14 +36,14 @@ struct HistoryState {
 }
 
 impl History {
-    pub(crate) fn new() -> Self {
-        let log = get_marker_log();
+    pub(crate) fn new(log: Option<&'static MarkerLog>) -> Self {
         let mut inherited_markers = log.map_or_else(Vec::new, |log| log.inherited_markers.clone());
         // A restore has accepted the loss of the earlier ones.
         let get_origin = |marker: &SavedMarker| (marker.restored_at_us, marker.cluster_id);
         let last_origin = inherited_markers.iter().map(get_origin).max();
         inherited_markers.retain(|marker| Some(get_origin(marker)) == last_origin);
         Self {
+            log,
             state: Mutex::new(HistoryState {
                 restored_at_us: 0,
                 cluster_id: 0,
@@ -59,7 +61,7 @@ impl History {
         state.writer_ids.push(fastrand::i64(..));
         state
             .record_indexes
-            .push(get_marker_log().map_or(0, MarkerLog::allocate_record));
+            .push(self.log.map_or(0, MarkerLog::allocate_record));
         state.sequences.push(0);
         state.sequences.len() - 1
     }
@@ -68,7 +70,7 @@ impl History {
         [self.state.lock().writer_ids[writer_index], sequence]
     }
 
-    /// This and [`sync_markers`] must precede the commit's acknowledgement.
+    /// This and [`Self::sync_markers`] must precede the commit's acknowledgement.
     pub(crate) fn record_commit(&self, writer_index: usize, sequence: i64) {
         if clonesafe_faults::is_injected("skip_history_check") {
             return;
@@ -82,8 +84,14 @@ impl History {
             restored_at_us: state.restored_at_us,
             cluster_id: state.cluster_id,
         };
-        if let Some(log) = get_marker_log() {
+        if let Some(log) = self.log {
             log.store_marker(state.record_indexes[writer_index], marker);
+        }
+    }
+
+    pub(crate) async fn sync_markers(&self) {
+        if let Some(log) = self.log {
+            log.sync_markers().await;
         }
     }
 
@@ -141,7 +149,7 @@ async fn check_markers(
 impl Database {
     /// Makes up for [`Self::without_marker_sync`], for a result that acknowledges a write after all.
     pub async fn sync_markers(&self, timeout: Duration) -> Result<(), DatabaseError> {
-        let result = tokio::time::timeout(timeout, sync_markers()).await;
+        let result = tokio::time::timeout(timeout, self.tracker.history.sync_markers()).await;
         result.map_err(|_| DatabaseError::Timeout)
     }
 

@@ -1,5 +1,6 @@
 //! The key ring in the database: creating it, following it and rotating its keys.
 
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -49,7 +50,9 @@ impl Keys {
         let follower = Arc::new(Follower { database, copy });
         follower.restore_authority().await?;
         tokio::spawn(poll_ring(Arc::downgrade(&follower)));
-        tokio::spawn(save_rings(Arc::downgrade(&follower.copy)));
+        if let Some(directory) = follower.database.view.state_directory {
+            tokio::spawn(save_rings(&directory.path, Arc::downgrade(&follower.copy)));
+        }
         Ok(Self(follower))
     }
 
@@ -103,7 +106,8 @@ impl Keys {
 impl Follower {
     async fn restore_authority(&self) -> Result<(), DatabaseError> {
         let mut ring = KeyRing::clone(&self.copy.loaded.read().ring);
-        let saved_ring = read_saved_ring(&self.copy.root_keys);
+        let saved_ring = (self.database.view.state_directory)
+            .and_then(|directory| read_saved_ring(&directory.path, &self.copy.root_keys));
         if let Some(saved_ring) = saved_ring.filter(|saved| add_saved_authority(&mut ring, saved)) {
             tracing::warn!("adding the hosts' certificate authority to the restored key ring");
             let update = |ring: &mut KeyRing| Ok(add_saved_authority(ring, &saved_ring));
@@ -193,14 +197,16 @@ async fn poll_ring(follower: Weak<Follower>) {
 }
 
 /// A task of its own, so that a slow disk delays no poll.
-async fn save_rings(copy: Weak<RingCopy>) {
+async fn save_rings(directory: &'static Path, copy: Weak<RingCopy>) {
     let (mut saved_ring, mut errors) = (Vec::new(), RepeatFilter::default());
     while let Some(ring) = copy
         .upgrade()
         .map(|copy| copy.loaded.read().encrypted_ring.clone())
     {
         if ring != saved_ring {
-            let result = save_ring(ring.clone()).await.map(|()| saved_ring = ring);
+            let result = save_ring(directory, ring.clone())
+                .await
+                .map(|()| saved_ring = ring);
             if let Some(error) = errors.filter_error(result.err().map(|error| error.to_string())) {
                 tracing::warn!(error, "cannot save the key ring");
             }

@@ -27,8 +27,6 @@ const RECORD_BYTES: usize = 64;
 /// The delay of a marker whose sync nothing awaits.
 const BACKGROUND_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The pools of a process share the log.
-static MARKER_LOG: OnceLock<MarkerLog> = OnceLock::new();
 static WRITE_ERROR: SetOnce<DatabaseError> = SetOnce::const_new();
 
 type Record = [u8; RECORD_BYTES];
@@ -50,7 +48,7 @@ pub(crate) struct MarkerLog {
     content: Mutex<Content>,
     synced_revision: watch::Sender<u64>,
     next_record_index: AtomicUsize,
-    sync_thread: Thread,
+    sync_thread: OnceLock<Thread>,
 }
 
 #[derive(Clone)]
@@ -59,55 +57,44 @@ struct Content {
     revision: u64,
 }
 
-/// Makes the later pools of this process keep their markers in `directory`.
-pub(crate) fn open_marker_log(directory: &'static Path) -> Result<(), DatabaseError> {
-    let result = open_file(directory);
-    let describe_error =
-        move |error| DatabaseError::UnusableMarkers(format!("{}: {error}", directory.display()));
-    let (file, records) = result.map_err(&describe_error)?;
-    let inherited_markers = read_stored_markers(directory).map_err(&describe_error)?;
-    let sync_thread = thread::spawn(move || {
-        let error = MARKER_LOG.wait().sync_until_failure(&file);
-        let _ = WRITE_ERROR.set(describe_error(error));
-    });
-    let log = MarkerLog {
-        inherited_markers,
-        content: Mutex::new(Content {
-            records,
-            revision: 0,
-        }),
-        synced_revision: watch::Sender::new(0),
-        next_record_index: AtomicUsize::new(0),
-        sync_thread: sync_thread.thread().clone(),
-    };
-    assert!(
-        MARKER_LOG.set(log).is_ok(),
-        "the marker log is already open"
-    );
-    Ok(())
-}
-
 /// Completes when a marker cannot be synced. The node acknowledges no further write, and must exit.
 pub async fn wait_for_marker_failure() -> DatabaseError {
     WRITE_ERROR.wait().await.clone()
 }
 
-/// Returns `None` in a process that is no node.
-pub(crate) fn get_marker_log() -> Option<&'static MarkerLog> {
-    MARKER_LOG.get()
-}
-
-/// Returns once every marker that this process has stored so far is on its disk.
-pub(crate) async fn sync_markers() {
-    let Some(log) = get_marker_log() else { return };
-    let revision = log.content.lock().revision;
-    log.sync_thread.unpark();
-    let mut synced_revision = log.synced_revision.subscribe();
-    let result = synced_revision.wait_for(|synced| *synced >= revision).await;
-    result.expect("the sender is static");
-}
-
 impl MarkerLog {
+    /// The log lasts until the process exits.
+    pub(crate) fn open_directory(directory: &Path) -> Result<&'static Self, DatabaseError> {
+        let name = directory.display().to_string();
+        let describe_error =
+            move |error| DatabaseError::UnusableMarkers(format!("{name}: {error}"));
+        let (file, records) = open_file(directory).map_err(&describe_error)?;
+        let log: &Self = Box::leak(Box::new(Self {
+            inherited_markers: read_stored_markers(directory).map_err(&describe_error)?,
+            content: Mutex::new(Content {
+                records,
+                revision: 0,
+            }),
+            synced_revision: watch::Sender::new(0),
+            next_record_index: AtomicUsize::new(0),
+            sync_thread: OnceLock::new(),
+        }));
+        let sync_thread = thread::spawn(move || {
+            let _ = WRITE_ERROR.set(describe_error(log.sync_until_failure(&file)));
+        });
+        log.sync_thread.get_or_init(|| sync_thread.thread().clone());
+        Ok(log)
+    }
+
+    /// Returns once every marker that was stored so far is on the disk.
+    pub(crate) async fn sync_markers(&self) {
+        let revision = self.content.lock().revision;
+        self.sync_thread.wait().unpark();
+        let mut synced_revision = self.synced_revision.subscribe();
+        let result = synced_revision.wait_for(|synced| *synced >= revision).await;
+        result.expect("the log holds the sender");
+    }
+
     /// Returns an unused index.
     pub(crate) fn allocate_record(&self) -> usize {
         self.next_record_index.fetch_add(1, Ordering::Relaxed)

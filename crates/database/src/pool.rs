@@ -15,7 +15,6 @@ use tokio_postgres::types::ToSql;
 
 use crate::connection::Connection;
 use crate::job_queue::JobQueue;
-use crate::marker_log::sync_markers;
 use crate::primary::{POLL_INTERVAL, Primary, PrimaryTracker, StatementTimer};
 use crate::primary_view::PrimaryView;
 use crate::{DatabaseError, parameters};
@@ -55,7 +54,7 @@ pub struct Database {
     query_kind: StatementKind,
     awaits_marker_sync: bool,
     _tasks: Arc<JoinSet<()>>,
-    _view: Arc<PrimaryView>,
+    pub(crate) view: Arc<PrimaryView>,
 }
 
 impl Database {
@@ -97,7 +96,7 @@ impl Database {
             query_kind: StatementKind::Query,
             awaits_marker_sync: true,
             _tasks: Arc::new(tasks),
-            _view: view,
+            view,
         };
         database
             .call_procedure("clonesafe.prune_markers", parameters![], Duration::MAX)
@@ -190,7 +189,7 @@ impl Database {
                 // The reply is dropped when the connection is lost or the primary changes.
                 if let Ok(result) = result.await {
                     if awaits_sync {
-                        sync_markers().await;
+                        self.tracker.history.sync_markers().await;
                     }
                     return result;
                 }

@@ -112,7 +112,7 @@ impl Drop for StatementTimer<'_> {
 }
 
 impl PrimaryTracker {
-    pub(crate) fn new(members: Vec<Member>) -> Self {
+    pub(crate) fn new(members: Vec<Member>, history: History) -> Self {
         // The first one is for the probe of the replication wait.
         let spare_connections = members.iter().map(|_| SpareConnections::new(1));
         Self {
@@ -125,7 +125,7 @@ impl PrimaryTracker {
             ring_copies: Mutex::default(),
             first_server_number: OnceLock::new(),
             members,
-            history: History::new(),
+            history,
             statement_start_times: Mutex::default(),
         }
     }

@@ -4,24 +4,20 @@
 //! node that starts on such a database adds the later versions of that one key.
 
 use std::io;
+use std::path::Path;
 
 use clonesafe_protocol::keys::{KeyPurpose, KeyRing, RootKeys};
 use clonesafe_transport::write_private_file;
 
-use crate::state_directory::get_state_directory;
-
 const FILE_NAME: &str = "key-ring";
 
 /// Returns `None` also if no root key of this node decrypts the file.
-pub(crate) fn read_saved_ring(root_keys: &RootKeys) -> Option<KeyRing> {
-    let encrypted_ring = std::fs::read(get_state_directory()?.join(FILE_NAME)).ok()?;
+pub(crate) fn read_saved_ring(directory: &Path, root_keys: &RootKeys) -> Option<KeyRing> {
+    let encrypted_ring = std::fs::read(directory.join(FILE_NAME)).ok()?;
     Some(root_keys.decrypt_ring(&encrypted_ring).ok()?.0)
 }
 
-pub(crate) async fn save_ring(encrypted_ring: Vec<u8>) -> io::Result<()> {
-    let Some(directory) = get_state_directory() else {
-        return Ok(());
-    };
+pub(crate) async fn save_ring(directory: &'static Path, encrypted_ring: Vec<u8>) -> io::Result<()> {
     let write_file = move || write_private_file(&directory.join(FILE_NAME), &encrypted_ring);
     tokio::task::spawn_blocking(write_file).await?
 }

@@ -1,18 +1,40 @@
-//! The directory in which a node keeps its commit markers and its copy of the key ring.
+//! The directories in which a node keeps its commit markers and its copy of the key ring: one for each
+//! database that it uses.
 
-use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::path::PathBuf;
+use std::sync::Weak;
+
+use parking_lot::Mutex;
 
 use crate::DatabaseError;
-use crate::marker_log::open_marker_log;
+use crate::marker_log::MarkerLog;
+use crate::primary_view::PrimaryView;
 
-static STATE_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
+static STATE_DIRECTORIES: Mutex<Vec<&StateDirectory>> = Mutex::new(Vec::new());
 
-/// Every node calls this once, before it opens a pool.
-pub fn open_state_directory(directory: PathBuf) -> Result<(), DatabaseError> {
-    open_marker_log(STATE_DIRECTORY.get_or_init(|| directory))
+/// What the pools of a node share for one database.
+pub(crate) struct StateDirectory {
+    database_url: String,
+    pub(crate) path: PathBuf,
+    pub(crate) marker_log: &'static MarkerLog,
+    pub(crate) view: Mutex<Weak<PrimaryView>>,
 }
 
-pub(crate) fn get_state_directory() -> Option<&'static Path> {
-    STATE_DIRECTORY.get().map(PathBuf::as_path)
+/// Every node calls this once for each database, before it opens a pool.
+pub fn open_state_directory(path: PathBuf, database_url: &str) -> Result<(), DatabaseError> {
+    let directory = StateDirectory {
+        database_url: database_url.to_owned(),
+        marker_log: MarkerLog::open_directory(&path)?,
+        path,
+        view: Mutex::default(),
+    };
+    (STATE_DIRECTORIES.lock()).push(Box::leak(Box::new(directory)));
+    Ok(())
+}
+
+/// Returns `None` in a process that is no node.
+pub(crate) fn find_state_directory(database_url: &str) -> Option<&'static StateDirectory> {
+    let directories = STATE_DIRECTORIES.lock();
+    let mut directories = directories.iter().copied();
+    directories.find(|directory| directory.database_url == database_url)
 }
