@@ -2,6 +2,7 @@
 //! cluster's status.
 
 mod audit;
+mod cell;
 mod deploy;
 mod function_logs;
 mod guarded_query;
@@ -18,15 +19,16 @@ use std::time::SystemTime;
 use clonesafe_database::{Database, Keys};
 use clonesafe_image::StoreService;
 use clonesafe_invoke::InvokePath;
-use clonesafe_invoke::routing::RoutingTable;
 use clonesafe_protocol::rpc::activity_server::ActivityServer;
 use clonesafe_protocol::rpc::gateway_server::GatewayServer;
 use clonesafe_telemetry::publish_probe;
-use clonesafe_transport::{NodeIdentity, ReplicaSet, accept_connections, build_server};
+use clonesafe_transport::{NodeIdentity, accept_connections, build_server};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore, SetOnce};
+use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+pub use crate::cell::CellPeers;
+use crate::cell::ControlCell;
 pub use crate::http::build_router;
 pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
 use crate::image_store::{ImageStore, LiveHosts};
@@ -39,10 +41,8 @@ const MAX_LOG_READER_COUNT: usize = 16;
 pub type FindCertificateExpiry = Box<dyn Fn() -> Option<SystemTime> + Send + Sync>;
 
 pub struct ControlConfig {
-    pub join_address: String,
-    pub ledger: ReplicaSet,
-    pub gateways: ReplicaSet,
-    pub leases: ReplicaSet,
+    /// In the order of the cells.
+    pub cell_peers: Vec<CellPeers>,
     pub store_location: StoreLocation,
     pub shutdown: CancellationToken,
     pub find_certificate_expiry: FindCertificateExpiry,
@@ -51,17 +51,11 @@ pub struct ControlConfig {
 /// The state that management requests share.
 pub struct ControlPlane {
     invoke_path: Arc<InvokePath>,
-    /// That of `invoke_path`, so a deployment waits for the routes that invocations use.
-    routing: Arc<RoutingTable>,
-    /// Set before the database of `invoke_path`.
-    keys: SetOnce<Keys>,
-    ledger: ReplicaSet,
+    cells: Vec<ControlCell>,
     store: ImageStore,
     deployment_permits: Arc<Semaphore>,
     /// Audits run one at a time, since each needs memory in proportion to the ledger.
     audit_lock: Arc<Mutex<()>>,
-    gateways: ReplicaSet,
-    join_address: String,
     monitoring: Monitoring,
     request_search_lock: Arc<Mutex<()>>,
     log_permits: Arc<Semaphore>,
@@ -71,17 +65,14 @@ pub struct ControlPlane {
 
 impl ControlPlane {
     pub fn new(config: ControlConfig, invoke_path: Arc<InvokePath>) -> Result<Self, BucketError> {
+        let cells = std::iter::zip(invoke_path.cells.clone(), config.cell_peers);
         Ok(Self {
-            routing: Arc::clone(&invoke_path.routing),
+            cells: Vec::from_iter(cells.map(|(shared, peers)| ControlCell { shared, peers })),
             invoke_path,
-            keys: SetOnce::new(),
-            ledger: config.ledger,
             store: ImageStore::open_location(config.store_location)?,
             deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
             audit_lock: Arc::default(),
-            gateways: config.gateways,
-            join_address: config.join_address,
-            monitoring: Monitoring::new(config.leases),
+            monitoring: Monitoring::new(),
             request_search_lock: Arc::default(),
             log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
             shutdown: config.shutdown,
@@ -89,37 +80,46 @@ impl ControlPlane {
         })
     }
 
-    /// Must precede [`InvokePath::follow_database`], which lets management requests start.
-    pub fn set_database(&self, database: &Database, keys: &Keys) {
-        self.store.set_index(database.clone(), keys.clone());
-        let _ = self.keys.set(keys.clone());
+    fn get_catalog_cell(&self) -> &ControlCell {
+        &self.cells[0]
     }
 
-    /// Checks the image store's identity and the images' formats, and reloads the versions that hosts have lost.
-    pub async fn follow_database(&self, database: &Database) -> Infallible {
+    /// Must precede [`InvokePath::follow_database`], which lets management requests start.
+    pub fn set_catalog_database(&self, database: &Database, keys: &Keys) {
+        self.store.set_index(database.clone(), keys.clone());
+    }
+
+    /// Checks the images' formats, and reloads the versions that the hosts of a cell have lost.
+    pub async fn follow_database(&self, cell_index: usize, database: &Database) -> Infallible {
+        let routing = &self.cells[cell_index].routing;
         tokio::select! {
-            never = self.store.monitor_identity() => never,
-            never = image_manifests::check_formats(&self.routing, &self.store) => never,
-            never = deploy::reload_current_versions(&self.routing, database) => never,
+            never = self.store.monitor_identity(), if cell_index == 0 => never,
+            never = image_manifests::check_formats(routing, &self.store) => never,
+            never = deploy::reload_current_versions(routing, database) => never,
         }
     }
 
-    /// Serves the image store to hosts and diagnostics to gateways, and runs the periodic tasks.
+    /// Serves the image store to a cell's hosts, and diagnostics to gateways.
     pub async fn serve_nodes(
         self: &Arc<Self>,
+        cell_index: usize,
         identity: &NodeIdentity,
         listener: TcpListener,
     ) -> Result<(), tonic::transport::Error> {
-        let peers = LiveHosts(Arc::clone(&self.routing));
-        let server = build_server()
+        let peers = LiveHosts(Arc::clone(&self.cells[cell_index].routing));
+        build_server()
             .add_service(StoreService::new(self.store.clone(), peers).into_server())
             .add_service(GatewayServer::new(self.invoke_path.request_events.clone()))
             .add_service(publish_probe(GatewayProbe(Arc::clone(self))))
             .add_service(ActivityServer::new(GatewayProbe(Arc::clone(self))))
-            .serve_with_incoming(accept_connections(identity, listener));
+            .serve_with_incoming(accept_connections(identity, listener))
+            .await
+    }
+
+    /// Never returns.
+    pub async fn run_periodic_tasks(&self) {
         tokio::select! {
-            result = server => result,
-            () = self.store.run_collector() => Ok(()),
+            () = self.store.run_collector() => {}
             never = record_activity(&self.monitoring, &self.invoke_path.metrics) => match never {},
         }
     }

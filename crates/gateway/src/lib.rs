@@ -7,13 +7,16 @@ mod tls;
 
 use std::sync::Arc;
 
-pub use clonesafe_control::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
+pub use clonesafe_control::{
+    BucketError, CellPeers, S3Location, StoreLocation, WRONG_STORE_MESSAGE,
+};
 use clonesafe_control::{ControlConfig, ControlPlane, build_router};
 use clonesafe_database::{Database, DatabaseError, Keys};
 pub use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
-use clonesafe_invoke::{InvokeConfig, InvokePath};
+use clonesafe_invoke::{Cell, InvokeConfig, InvokePath};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_transport::{NodeIdentity, ReplicaSet};
+use futures::future::select_all;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -27,28 +30,29 @@ const POLLING_CONNECTION_COUNT: usize = 2;
 /// See journal/bugs/55-late-answers.md.
 pub const DEFAULT_MAX_STARVED_ATTEMPT_COUNT: usize = 128;
 
-pub struct GatewayConfig {
+/// A gateway is a member of every cell, with another identity in each.
+pub struct CellConfig {
     pub identity: NodeIdentity,
+    pub database_url: String,
+    /// Serves the image store to the cell's hosts.
+    pub store_listener: TcpListener,
+    pub ledger: ReplicaSet,
+    pub peers: CellPeers,
+}
+
+pub struct GatewayConfig {
+    /// At least one, by index.
+    pub cells: Vec<CellConfig>,
     /// Serves the HTTP API to clients.
     pub http_listener: TcpListener,
     /// `None` serves plain HTTP.
     pub tls_certificate: Option<TlsCertificate>,
-    /// Serves the image store to hosts.
-    pub store_listener: TcpListener,
-    /// The HOST:PORT at which hosts join through this gateway.
-    pub join_address: String,
     /// How long after `shutdown` the gateway still accepts requests.
     pub drain_delay: std::time::Duration,
     /// The most open attempts while the gateway is short of CPU time.
     pub max_starved_attempt_count: usize,
     pub api_token: String,
-    pub database_url: String,
     pub root_keys: RootKeys,
-    pub ledger: ReplicaSet,
-    /// All gateways, this one included.
-    pub gateways: ReplicaSet,
-    /// Only for their health and metrics.
-    pub leases: ReplicaSet,
     /// The image store, which all gateways of a cluster share.
     pub store_location: StoreLocation,
 }
@@ -76,34 +80,29 @@ pub async fn run_gateway(
     }
     let invoke_path = Arc::new(InvokePath::new(InvokeConfig {
         api_token,
-        ledger: config.ledger.clone(),
+        ledgers: Vec::from_iter(config.cells.iter().map(|cell| cell.ledger.clone())),
         max_starved_attempt_count: config.max_starved_attempt_count,
     }));
     let tls_certificate = config.tls_certificate.map(Arc::new);
     let certificate = tls_certificate.clone();
     let control_config = ControlConfig {
-        join_address: config.join_address,
-        ledger: config.ledger,
-        gateways: config.gateways,
-        leases: config.leases,
+        cell_peers: Vec::from_iter(config.cells.iter().map(|cell| cell.peers.clone())),
         store_location: config.store_location,
         shutdown: shutdown.clone(),
         find_certificate_expiry: Box::new(move || certificate.as_ref()?.find_imminent_expiry()),
     };
     let control = Arc::new(ControlPlane::new(control_config, Arc::clone(&invoke_path))?);
-    let follow_database = async {
-        let (database, polling_database) = tokio::try_join!(
-            Database::connect(&config.database_url),
-            Database::connect_pool(&config.database_url, POLLING_CONNECTION_COUNT),
-        )?;
-        let keys = Keys::follow(database.clone(), config.root_keys).await?;
-        control.set_database(&database, &keys);
-        tokio::select! {
-            () = invoke_path.follow_database(&database, &polling_database, &keys, &config.identity) => Ok(()),
-            error = keys.wait_for_failure() => Err(error.into()),
-            never = control.follow_database(&database) => match never {},
-        }
-    };
+    let cells = std::iter::zip(&invoke_path.cells, config.cells).map(|(cell, cell_config)| {
+        let root_keys = config.root_keys.clone();
+        Box::pin(serve_cell(
+            &invoke_path,
+            &control,
+            cell,
+            cell_config,
+            root_keys,
+        ))
+    });
+    let serve_cells = select_all(cells);
     let serve_http = async {
         server::serve_connections(
             config.http_listener,
@@ -113,15 +112,44 @@ pub async fn run_gateway(
             config.drain_delay,
         )
         .await;
-        if let Some(database) = invoke_path.database.get() {
+        if let Some(database) = invoke_path.get_catalog_cell().database.get() {
             let write = invoke_path.failed_logins.write_remaining(database);
             let _ = tokio::time::timeout(FINAL_WRITE_TIMEOUT, write).await;
         }
     };
     tokio::select! {
         () = serve_http => Ok(()),
-        () = invoke_path.health.probe_hosts() => Ok(()),
+        () = control.run_periodic_tasks() => Ok(()),
+        (result, ..) = serve_cells => result,
+    }
+}
+
+async fn serve_cell(
+    invoke_path: &InvokePath,
+    control: &Arc<ControlPlane>,
+    cell: &Cell,
+    config: CellConfig,
+    root_keys: RootKeys,
+) -> Result<(), GatewayError> {
+    let identity = &config.identity;
+    let follow_database = async {
+        let (database, polling_database) = tokio::try_join!(
+            Database::connect(&config.database_url),
+            Database::connect_pool(&config.database_url, POLLING_CONNECTION_COUNT),
+        )?;
+        let keys = Keys::follow(database.clone(), root_keys).await?;
+        if cell.index == 0 {
+            control.set_catalog_database(&database, &keys);
+        }
+        tokio::select! {
+            () = invoke_path.follow_database(cell, &database, &polling_database, &keys, identity) => Ok(()),
+            error = keys.wait_for_failure() => Err(error.into()),
+            never = control.follow_database(cell.index, &database) => match never {},
+        }
+    };
+    tokio::select! {
+        () = cell.health.probe_hosts() => Ok(()),
         result = follow_database => result,
-        result = control.serve_nodes(&config.identity, config.store_listener) => Ok(result?),
+        result = control.serve_nodes(cell.index, identity, config.store_listener) => Ok(result?),
     }
 }

@@ -5,6 +5,7 @@
 pub mod access;
 pub mod admission;
 mod attempts;
+mod cell;
 mod error;
 mod health;
 pub mod http;
@@ -15,5 +16,6 @@ pub mod routing;
 mod state;
 pub mod versions;
 
+pub use crate::cell::Cell;
 pub use crate::error::{ApiError, create_function_name_error};
 pub use crate::state::{InvokeConfig, InvokePath};

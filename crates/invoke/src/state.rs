@@ -4,17 +4,14 @@ use std::sync::Arc;
 
 use clonesafe_database::{Database, Keys};
 use clonesafe_transport::{NodeIdentity, ReplicaSet};
-use tokio::sync::SetOnce;
 
 use crate::access::{CredentialDirectory, FailedLogins};
 use crate::admission::{Admission, MAX_REQUEST_COUNT};
-use crate::attempts::Invoker;
-use crate::health::Health;
+use crate::cell::Cell;
+use crate::error::ApiError;
 use crate::metrics::RequestMetrics;
 use crate::payload_hasher::PayloadHasher;
 use crate::request_events::RequestEvents;
-use crate::routing::RoutingTable;
-use crate::versions::VersionDirectory;
 
 const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
 /// For the signed invocations whose payloads are still arriving. An access key ID suffices to send one,
@@ -24,7 +21,8 @@ const MAX_UNVERIFIED_BYTES: usize = 128 * 1024 * 1024;
 
 pub struct InvokeConfig<'a> {
     pub api_token: &'a [u8],
-    pub ledger: ReplicaSet,
+    /// The ledger nodes of each cell.
+    pub ledgers: Vec<ReplicaSet>,
     /// The most open attempts of one function while the gateway is short of CPU time.
     pub max_starved_attempt_count: usize,
 }
@@ -36,27 +34,18 @@ pub struct InvokePath {
     /// For the bodies of signed management requests, until their signatures are verified.
     pub(crate) unverified_uploads: Admission,
     pub(crate) payload_hasher: PayloadHasher,
-    pub health: Health,
-    pub routing: Arc<RoutingTable>,
-    pub(crate) versions: VersionDirectory,
-    pub(crate) invoker: Arc<Invoker>,
+    /// By index. The first one's database holds the catalog.
+    pub cells: Vec<Arc<Cell>>,
     pub(crate) max_starved_attempt_count: usize,
-    /// Empty until the first connection succeeds.
-    pub database: SetOnce<Database>,
     pub metrics: RequestMetrics,
     pub request_events: RequestEvents,
 }
 
 impl InvokePath {
     pub fn new(config: InvokeConfig<'_>) -> Self {
-        let routing = Arc::new(RoutingTable::default());
         let request_events = RequestEvents::default();
-        let invoker = Invoker::new(
-            Arc::clone(&routing),
-            config.ledger.clone(),
-            request_events.clone(),
-            MAX_REQUEST_COUNT,
-        );
+        let cells = (config.ledgers.into_iter().enumerate())
+            .map(|(index, ledger)| Arc::new(Cell::new(index, ledger, request_events.clone())));
         Self {
             credentials: CredentialDirectory::new(config.api_token),
             failed_logins: FailedLogins::default(),
@@ -71,33 +60,51 @@ impl InvokePath {
                 MAX_UNVERIFIED_BYTES,
             ),
             payload_hasher: PayloadHasher::default(),
-            health: Health::new(Arc::clone(&routing), config.ledger),
-            routing,
-            versions: VersionDirectory::default(),
-            invoker: Arc::new(invoker),
+            cells: cells.collect(),
             max_starved_attempt_count: config.max_starved_attempt_count,
-            database: SetOnce::new(),
             metrics: RequestMetrics::default(),
             request_events,
         }
     }
 
-    /// Keeps the routes, the credentials and the clock current through `polling_database`, and
-    /// runs the periodic writes on `database`.
+    pub fn get_catalog_cell(&self) -> &Arc<Cell> {
+        &self.cells[0]
+    }
+
+    /// Returns the only cell that can commit the request.
+    pub fn find_cell(
+        &self,
+        _function_name: &str,
+        _request_id: &str,
+    ) -> impl Future<Output = Result<&Arc<Cell>, ApiError>> {
+        std::future::ready(Ok(self.get_catalog_cell()))
+    }
+
+    /// Returns the number of live hosts, or a dependency that this gateway does not reach. One
+    /// usable cell is enough, because all gateways share the outage of another.
+    pub fn check_dependencies(&self) -> Result<usize, &'static str> {
+        let results = (self.cells.iter()).map(|cell| cell.health.check_dependencies());
+        let add_counts = |left: Result<usize, _>, right| match (left, right) {
+            (Ok(left), Ok(right)) => Ok(left + right),
+            _ => left.or(right),
+        };
+        results.reduce(add_counts).unwrap_or(Ok(0))
+    }
+
+    /// Keeps the routes, the credentials and the clock of `cell` current through `polling_database`,
+    /// and runs the periodic writes on `database`.
     pub async fn follow_database(
         &self,
+        cell: &Cell,
         database: &Database,
         polling_database: &Database,
         keys: &Keys,
         identity: &NodeIdentity,
     ) {
-        let _ = self.database.set(database.clone());
         tokio::select! {
-            () = self.routing.run_refreshes(polling_database, identity) => {}
+            () = cell.follow_database(database, polling_database, keys, identity) => {}
             never = self.credentials.follow_database(polling_database, keys) => match never {},
-            never = self.invoker.database_clock.follow_database(polling_database) => match never {},
-            never = self.failed_logins.write_continuously(database) => match never {},
-            never = self.versions.maintain_retentions(database) => match never {},
+            never = self.failed_logins.write_continuously(database), if cell.index == 0 => match never {},
         }
     }
 }

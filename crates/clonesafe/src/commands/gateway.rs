@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clonesafe_gateway::{GatewayConfig, StoreLocation, TlsCertificate};
+use clonesafe_gateway::{CellConfig, CellPeers, GatewayConfig, StoreLocation, TlsCertificate};
 use clonesafe_protocol::rpc::Service;
 use clonesafe_transport::Role;
 
@@ -84,20 +84,26 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         (Service::Membership, &join_listener),
     ];
     let node = arguments.service.prepare_node(Role::Gateway, &listeners)?;
+    let view = &node.member.view;
+    let cell = CellConfig {
+        identity: view.identity.clone(),
+        database_url: node.database_url,
+        store_listener,
+        ledger: view.connect_service(Service::Ledger, &arguments.ledger)?,
+        peers: CellPeers {
+            join_address: (arguments.service).format_address(join_listener.local_addr()?)?,
+            gateways: view.connect_service(Service::Store, &[])?,
+            leases: view.connect_service(Service::Lease, &[])?,
+        },
+    };
     let config = GatewayConfig {
-        identity: node.member.view.identity.clone(),
+        cells: vec![cell],
         api_token: arguments.service.load_api_token()?,
         root_keys: node.root_keys,
-        database_url: node.database_url,
         http_listener: bind_listener(arguments.listen)?,
         tls_certificate,
-        store_listener,
-        join_address: (arguments.service).format_address(join_listener.local_addr()?)?,
         drain_delay: arguments.drain_delay,
         max_starved_attempt_count: clonesafe_gateway::DEFAULT_MAX_STARVED_ATTEMPT_COUNT,
-        ledger: (node.member.view).connect_service(Service::Ledger, &arguments.ledger)?,
-        gateways: node.member.view.connect_service(Service::Store, &[])?,
-        leases: node.member.view.connect_service(Service::Lease, &[])?,
         store_location,
     };
     let role = clonesafe_gateway::run_gateway(config, listen_for_shutdown()?);

@@ -39,7 +39,13 @@ pub(super) async fn audit_ledger(
         "`since_unix_ms` and `until_unix_ms` must be times in milliseconds, in that order";
     let range = range.ok_or_else(|| ApiError::InvalidRequest(message.into()))?;
     let guard = Arc::clone(&control.audit_lock).lock_owned().await;
-    let report = audit::run_audit(&get_database(&control)?, &control.ledger, range, guard).await;
+    let report = audit::run_audit(
+        &get_database(&control)?,
+        &control.get_catalog_cell().ledger,
+        range,
+        guard,
+    )
+    .await;
     let report = report.map_err(|error| ApiError::Unavailable(error.to_string()))?;
     caller
         .confirm_credential(&control.invoke_path, Instant::now())

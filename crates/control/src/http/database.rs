@@ -1,4 +1,4 @@
-//! The handles that a gateway has once it has reached the database.
+//! The handles that a gateway has once it has reached the catalog's database.
 
 use clonesafe_database::{Database, Keys};
 use clonesafe_invoke::ApiError;
@@ -7,18 +7,9 @@ use crate::ControlPlane;
 
 /// Its reads end with a replication barrier, so no answer comes from a deposed primary.
 pub(super) fn get_database(control: &ControlPlane) -> Result<Database, ApiError> {
-    let database = control
-        .invoke_path
-        .database
-        .get()
-        .ok_or_else(describe_outage)?;
-    Ok(database.with_barrier())
+    control.get_catalog_cell().get_database()
 }
 
 pub(super) fn get_keys(control: &ControlPlane) -> Result<&Keys, ApiError> {
-    control.keys.get().ok_or_else(describe_outage)
-}
-
-fn describe_outage() -> ApiError {
-    ApiError::Unavailable("the database is unavailable".to_owned())
+    control.get_catalog_cell().get_keys()
 }

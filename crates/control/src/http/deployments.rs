@@ -55,7 +55,7 @@ pub(super) async fn deploy_function(
         };
         deploy::run_deployment(
             &database,
-            &control.routing,
+            &control.get_catalog_cell().routing,
             &control.store,
             ticket,
             function_name,

@@ -55,7 +55,10 @@ pub(super) async fn read_logs(
     })?;
     let permit = Arc::clone(&control.log_permits).try_acquire_owned();
     let permit = permit.map_err(|_| ApiError::Refused("too many clients read logs".to_owned()))?;
-    let reader = LogReader::new(Arc::clone(&control.routing), function_name);
+    let reader = LogReader::new(
+        Arc::clone(&control.get_catalog_cell().routing),
+        function_name,
+    );
     Ok(stream_events(async move |sender| {
         let transfer = reader.send_lines(lines.unwrap_or(100), follow, sender);
         // A gateway that stops waits for its responses, and this one has no end of its own.
@@ -94,7 +97,7 @@ pub(super) async fn describe_request(
     };
     let (history, (events, unreachable_gateways)) = tokio::join!(
         timeout(SEARCH_TIMEOUT, search),
-        collect_events(&control.gateways, &query)
+        collect_events(&control.get_catalog_cell().peers.gateways, &query)
     );
     let (commit, mut entries) = history.unwrap_or(Err(DatabaseError::Timeout))?;
     if !caller.credential.has_scope(Scope::Ledger) {

@@ -63,8 +63,13 @@ pub(super) async fn create_join_token(
         .await
         .map_err(convert_membership_error)?;
     // A gateway serves requests before its first announcement has committed.
-    if !token.join_addresses.contains(&control.join_address) {
-        token.join_addresses.push(control.join_address.clone());
+    if !token
+        .join_addresses
+        .contains(&control.get_catalog_cell().peers.join_address)
+    {
+        token
+            .join_addresses
+            .push(control.get_catalog_cell().peers.join_address.clone());
     }
     Ok(Json(token))
 }

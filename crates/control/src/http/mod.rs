@@ -81,7 +81,7 @@ pub fn build_router(control: Arc<ControlPlane>) -> Router {
 }
 
 async fn check_health(State(control): ControlState) -> Result<Json<serde_json::Value>, ApiError> {
-    let count = (control.invoke_path.health.check_dependencies())
+    let count = (control.invoke_path.check_dependencies())
         .map_err(|cause| ApiError::Unavailable(cause.to_owned()))?;
     Ok(Json(serde_json::json!({ "live_host_count": count })))
 }

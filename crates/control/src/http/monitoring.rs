@@ -52,7 +52,12 @@ pub(super) async fn list_scrape_targets(
     let address = headers.get(HOST).and_then(|value| value.to_str().ok());
     let address = address.ok_or(ApiError::InvalidRequest("Host must be set".to_owned()))?;
     // After an error Prometheus keeps its targets, whereas an empty list would remove them.
-    if control.routing.get_live_host_count().is_none() {
+    if control
+        .get_catalog_cell()
+        .routing
+        .get_live_host_count()
+        .is_none()
+    {
         let message = "this gateway has not reached the database yet";
         return Err(ApiError::Unavailable(message.to_owned()));
     }

@@ -33,7 +33,7 @@ pub(super) async fn list_versions(
 ) -> Result<Json<VersionList>, ApiError> {
     let database = get_database(&control)?;
     Ok(Json(
-        versions::list_versions(&database, &control.routing, &name).await?,
+        versions::list_versions(&database, &control.get_catalog_cell().routing, &name).await?,
     ))
 }
 
@@ -62,7 +62,7 @@ pub(super) async fn change_traffic(
         };
         deploy::run_traffic_change(
             &database,
-            &control.routing,
+            &control.get_catalog_cell().routing,
             ticket,
             &name,
             request,
@@ -116,6 +116,12 @@ pub(super) async fn revoke_version(
     let RevocationRequest { version } = read_document(&control, body).await?;
     let database = get_database(&control)?;
     Ok(Json(
-        versions::revoke_version(&database, &control.routing, &name, version).await?,
+        versions::revoke_version(
+            &database,
+            &control.get_catalog_cell().routing,
+            &name,
+            version,
+        )
+        .await?,
     ))
 }

@@ -42,7 +42,7 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
             hosts.insert(member.name, (member.address, condition));
         }
     }
-    let live_hosts = control.routing.list_live_hosts();
+    let live_hosts = control.get_catalog_cell().routing.list_live_hosts();
     for host in &live_hosts {
         let entry = hosts.entry(host.get_id().to_owned());
         let (address, condition) = entry.or_insert((None, HostCondition::Offline));
@@ -56,9 +56,12 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
     }
 
     let mut image_counts = HashMap::<_, u64>::new();
-    for (traffic, routes) in control.routing.list_functions() {
+    for (traffic, routes) in control.get_catalog_cell().routing.list_functions() {
         for route in routes {
-            let ready_hosts = control.routing.list_ready_hosts(route.get_version_id());
+            let ready_hosts = control
+                .get_catalog_cell()
+                .routing
+                .list_ready_hosts(route.get_version_id());
             for host in &ready_hosts {
                 *image_counts.entry(host.get_key()).or_default() += 1;
             }
@@ -92,8 +95,11 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
 }
 
 async fn query_database(control: &ControlPlane) -> Option<(DatabaseStatus, Vec<HostStatus>)> {
-    let database = control.invoke_path.database.get()?;
-    let registry = Registry::new(database.clone(), control.keys.get()?.clone());
+    let database = control.get_catalog_cell().database.get()?;
+    let registry = Registry::new(
+        database.clone(),
+        control.get_catalog_cell().keys.get()?.clone(),
+    );
     // One after the other, so that routing keeps the pool's other connections.
     let status = database.read_status().await.ok()?;
     Some((status, registry.list_hosts().await.ok()?))

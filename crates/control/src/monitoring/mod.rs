@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_protocol::status::ClusterStatus;
-use clonesafe_transport::ReplicaSet;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,16 +23,14 @@ pub use self::status::get_status;
 const CACHE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Monitoring {
-    leases: ReplicaSet,
     samples: activity::ActivitySamples,
     inventory: Cache<inventory::Inventory>,
     status: Cache<ClusterStatus>,
 }
 
 impl Monitoring {
-    pub fn new(leases: ReplicaSet) -> Self {
+    pub fn new() -> Self {
         Self {
-            leases,
             samples: Default::default(),
             inventory: Cache(Mutex::default()),
             status: Cache(Mutex::default()),

@@ -26,10 +26,10 @@ pub struct Node {
 /// Hosts are listed while they hold a lease, and other nodes until a minute after they stop.
 pub fn list_nodes(control: &ControlPlane, role: Role) -> Vec<Node> {
     let channels = match role {
-        Role::Gateway => control.gateways.list_channels(),
-        Role::Lease => control.monitoring.leases.list_channels(),
-        Role::Ledger => control.ledger.list_channels(),
-        Role::Host => (control.routing.list_live_hosts().iter())
+        Role::Gateway => control.get_catalog_cell().peers.gateways.list_channels(),
+        Role::Lease => control.get_catalog_cell().peers.leases.list_channels(),
+        Role::Ledger => control.get_catalog_cell().ledger.list_channels(),
+        Role::Host => (control.get_catalog_cell().routing.list_live_hosts().iter())
             .map(|host| (host.get_id().to_owned(), host.get_channel().clone()))
             .collect(),
     };

@@ -13,14 +13,13 @@ pub struct GatewayProbe(pub Arc<ControlPlane>);
 #[tonic::async_trait]
 impl Probe for GatewayProbe {
     async fn find_problem(&self) -> Option<&'static str> {
-        (self.0.invoke_path.health.check_dependencies().err())
-            .or_else(|| self.0.store.find_problem())
+        (self.0.invoke_path.check_dependencies().err()).or_else(|| self.0.store.find_problem())
     }
 
     async fn collect_metrics(&self, metrics: &mut MetricSet) {
         let control = &self.0;
         control.invoke_path.metrics.collect_metrics(metrics);
-        for (_, routes) in control.routing.list_functions() {
+        for (_, routes) in control.get_catalog_cell().routing.list_functions() {
             for route in routes {
                 route.metrics.collect_metrics(metrics);
             }

@@ -69,7 +69,7 @@ async fn load_status(control: &ControlPlane) -> ClusterStatus {
         &inventory.functions,
         expiries,
         incomplete_functions,
-        &list_obsolete_versions(&control.routing),
+        &list_obsolete_versions(&control.get_catalog_cell().routing),
         control.invoke_path.credentials.list_names_without_caller(),
     );
     status

@@ -150,28 +150,27 @@ impl Gateway {
         max_starved_attempt_count: usize,
     ) -> TestResult<Self> {
         let identity = authority.issue_identity(Role::Gateway, "gateway")?;
-        let config = GatewayConfig {
+        let follow_no_node =
+            |role| ReplicaSet::follow(&identity, role, tokio::sync::watch::channel(Vec::new()).1);
+        let cell = clonesafe_gateway::CellConfig {
             identity: identity.clone(),
+            database_url: postgres.get_url().to_owned(),
+            store_listener: TcpListener::bind("127.0.0.1:0").await?,
+            ledger: ReplicaSet::new(&identity, Role::Ledger, [&ledger_node.address])?,
+            peers: clonesafe_gateway::CellPeers {
+                join_address: JOIN_ADDRESS.to_owned(),
+                gateways: follow_no_node(Role::Gateway),
+                leases: follow_no_node(Role::Lease),
+            },
+        };
+        let config = GatewayConfig {
+            cells: vec![cell],
             http_listener: TcpListener::bind("127.0.0.1:0").await?,
             tls_certificate: None,
-            store_listener: TcpListener::bind("127.0.0.1:0").await?,
-            join_address: JOIN_ADDRESS.to_owned(),
             drain_delay: Duration::ZERO,
             max_starved_attempt_count,
             api_token: API_TOKEN.to_owned(),
-            database_url: postgres.get_url().to_owned(),
             root_keys: clonesafe_protocol::keys::RootKeys::parse(&"7".repeat(64))?,
-            ledger: ReplicaSet::new(&identity, Role::Ledger, [&ledger_node.address])?,
-            leases: ReplicaSet::follow(
-                &identity,
-                Role::Lease,
-                tokio::sync::watch::channel(Vec::new()).1,
-            ),
-            gateways: ReplicaSet::follow(
-                &identity,
-                Role::Gateway,
-                tokio::sync::watch::channel(Vec::new()).1,
-            ),
             store_location: clonesafe_gateway::StoreLocation::Directory(
                 store_directory.path().to_owned(),
             ),

@@ -7,9 +7,9 @@ use clonesafe_protocol::deadline::{Stage, TimeBudget};
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use tokio::time::{Instant, timeout_at};
 
+use crate::cell::Cell;
 use crate::error::ApiError;
 use crate::routing::{Route, RouteError, Selection, Target};
-use crate::state::InvokePath;
 use crate::versions::VersionError;
 
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,12 +55,12 @@ pub(super) fn parse_qualifier(
 }
 
 pub(super) async fn find_destination(
-    invoke_path: &InvokePath,
+    cell: &Cell,
     target: Target<'_>,
 ) -> Result<Destination, ApiError> {
     let name = || target.function_name.to_owned();
     let create_outage_error = || ApiError::OutcomeUnknown("the database is unavailable".to_owned());
-    let mut selection = match invoke_path.routing.find_route(target).await {
+    let mut selection = match cell.routing.find_route(target).await {
         Ok(selection) => selection,
         Err(RouteError::FunctionNotFound) => {
             // The requests of a deleted function stay committed.
@@ -70,13 +70,13 @@ pub(super) async fn find_destination(
         Err(RouteError::DatabaseUnavailable) => return Err(create_outage_error()),
     };
     if let (Selection::InactiveVersion, Some(number)) = (&selection, target.qualifier) {
-        let InvokePath {
+        let Cell {
             routing, versions, ..
-        } = invoke_path;
+        } = cell;
         let deadline = Instant::now() + ACTIVATION_TIMEOUT;
         let activation = timeout_at(deadline, async {
             // The snapshot's barrier has just confirmed the primary.
-            let database = invoke_path.database.get()?;
+            let database = cell.database.get()?;
             let result = versions.find_version_id(database, (name(), number), deadline);
             let result = result.await?;
             if let Ok(version_id) = result {
@@ -94,9 +94,7 @@ pub(super) async fn find_destination(
     Ok(match selection {
         Selection::Route(route) => {
             if target.qualifier.is_some() {
-                invoke_path
-                    .versions
-                    .record_qualifier(route.get_version_id());
+                cell.versions.record_qualifier(route.get_version_id());
             }
             Destination::Route(route)
         }
@@ -111,16 +109,16 @@ pub(super) async fn find_destination(
 /// Returns `None` only if the version is inactive and this gateway cannot reach the database. That
 /// is no reason to withhold a committed response.
 pub(super) async fn find_version_number(
-    invoke_path: &InvokePath,
+    cell: &Cell,
     version_id: u64,
     attempt_deadline: Instant,
 ) -> Option<u32> {
-    if let Some(number) = invoke_path.routing.get_version_number(version_id) {
+    if let Some(number) = cell.routing.get_version_number(version_id) {
         return Some(number);
     }
-    let lookup = invoke_path
+    let lookup = cell
         .versions
-        .find_version_number(invoke_path.database.get()?, version_id);
+        .find_version_number(cell.database.get()?, version_id);
     timeout_at(compute_number_deadline(attempt_deadline), lookup)
         .await
         .ok()?

@@ -17,6 +17,7 @@ use super::request_key::{complete_request_key, create_request_key};
 use super::response::encode_outcome;
 use crate::admission::limit_admission;
 use crate::attempts::{Invocation, Outcome};
+use crate::cell::Cell;
 use crate::error::ApiError;
 use crate::http::authorization::Caller;
 use crate::http::qualifier::{Destination, find_destination};
@@ -33,6 +34,7 @@ const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Returns what `outcome`, the result of a lookup with the incomplete `key`, means for the request.
 async fn resolve_replay(
     invoke_path: &InvokePath,
+    cell: &Cell,
     request_id: &RequestId,
     mut outcome: Outcome,
     mut key: RequestKey,
@@ -43,7 +45,7 @@ async fn resolve_replay(
         let replay = match complete_request_key(invoke_path, &mut key, payload, receipt_time).await
         {
             Ok(()) => {
-                (invoke_path.invoker)
+                (cell.invoker)
                     .find_replay(key, receipt_time + REPLAY_TIMEOUT)
                     .await
             }
@@ -75,9 +77,11 @@ pub(super) async fn run_invocation(
         (invoke_path.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
     let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
     let mut key = create_request_key(target, caller.credential.status.caller.clone(), &payload);
-    let destination = limit_admission(receipt_time, find_destination(invoke_path, target)).await?;
+    let cell = invoke_path.find_cell(target.function_name, target.request_id);
+    let cell = limit_admission(receipt_time, cell).await??;
+    let destination = limit_admission(receipt_time, find_destination(cell, target)).await?;
     caller.confirm_credential(invoke_path, receipt_time).await?;
-    let find_replay = |key| (invoke_path.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
+    let find_replay = |key| (cell.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
     if !options.is_dry_run
         && let Err(error) = options.request_id.check_uniqueness(&caller.credential)
     {
@@ -91,6 +95,7 @@ pub(super) async fn run_invocation(
     let resolve_replay = |outcome, key| {
         resolve_replay(
             invoke_path,
+            cell,
             &options.request_id,
             outcome,
             key,
@@ -101,7 +106,7 @@ pub(super) async fn run_invocation(
     let destination = match destination? {
         Destination::Route(_)
             if !options.is_dry_run
-                && invoke_path.invoker.is_starved()
+                && cell.invoker.is_starved()
                 && invoke_path.admission.exceeds_starved_share(
                     target.function_name,
                     invoke_path.max_starved_attempt_count,
@@ -137,7 +142,7 @@ pub(super) async fn run_invocation(
                         deadline,
                         route,
                     };
-                    invoke_path.invoker.run_invocation(invocation).await
+                    cell.invoker.run_invocation(invocation).await
                 }
                 Err(refusal) if is_request_id_new => return Err(refusal),
                 // A replay needs no worker.
@@ -159,6 +164,7 @@ pub(super) async fn run_invocation(
     };
     encode_outcome(
         invoke_path,
+        cell,
         target.function_name,
         options,
         outcome,

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::options::Options;
 use crate::attempts::{Acknowledgement, Outcome};
+use crate::cell::Cell;
 use crate::error::ApiError;
 use crate::http::qualifier::find_version_number;
 use crate::metrics::{Observation, RequestOutcome};
@@ -31,6 +32,7 @@ const WORKER_ID: HeaderName = HeaderName::from_static("clonesafe-worker-id");
 
 pub(super) async fn encode_outcome(
     invoke_path: &InvokePath,
+    cell: &Cell,
     function_name: &str,
     options: &Options,
     outcome: Outcome,
@@ -67,7 +69,7 @@ pub(super) async fn encode_outcome(
         Outcome::Unavailable(cause) => return Err(ApiError::OutcomeUnknown(cause)),
         Outcome::TimedOut => return Err(ApiError::TimedOut),
     };
-    if let Some(number) = find_version_number(invoke_path, version_id, deadline).await {
+    if let Some(number) = find_version_number(cell, version_id, deadline).await {
         response
             .headers_mut()
             .insert(EXECUTED_VERSION, number.into());
