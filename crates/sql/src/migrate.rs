@@ -31,7 +31,13 @@ const HISTORY_SQL: &str = "
     SELECT checksum || name FROM clonesafe_migrations";
 
 const DATA_LOSS_CHECK_SQL: &str = include_str!("check_data_loss.sql");
+const TRIGGER_CREATION_SQL: &str = include_str!("create_truncate_triggers.sql");
+const MIGRATION_SQL: &str = include_str!("run_migration.sql");
 const DATA_LOSS_CODE: &str = "CSDL0";
+/// A lock failure whose rollback has undone the whole script. The detail is the original SQLSTATE.
+const RETRY_CODE: &str = "CSRT0";
+/// A lock failure after the use of a sequence, whose name is the message.
+const USED_SEQUENCE_CODE: &str = "CSSQ0";
 
 #[derive(Debug, thiserror::Error)]
 pub enum MigrationError {
@@ -69,6 +75,12 @@ pub enum MigrationError {
          a .down.sql file. If the loss is intended, add the line `-- clonesafe: allow-data-loss`"
     )]
     DataLoss(String, String),
+    #[error(
+        "migration {0} got no lock in time and was rolled back. It was not repeated, because it had \
+         used the sequence {1}, and a rollback does not undo nextval or setval. Remove a setval that \
+         has run, or take the locks first with LOCK TABLE, and then migrate again"
+    )]
+    UsedSequence(String, String),
     #[error(
         "the credential was revoked or has expired, so the migrations were stopped; those that had \
          finished stay applied"
@@ -141,8 +153,8 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
             if !is_permitted().await {
                 return Err(MigrationError::NotPermitted);
             }
-            let text = format_transaction(&script);
-            let error = match backend.run_query(&text).await {
+            backend.run_query(TRIGGER_CREATION_SQL).await?;
+            let error = match backend.run_query(&format_transaction(&script)).await {
                 Ok(_) => {
                     applied_names.push(script.name.to_owned());
                     backend.run_query("RESET ALL").await?;
@@ -151,17 +163,23 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
                 Err(SqlError::Server(error)) if !error.is_fatal => error,
                 Err(error) => return Err(error.into()),
             };
-            let previous_count = history.len();
+            // A rollback keeps prepared statements and the session's advisory locks.
+            backend.run_query("DISCARD ALL").await?;
             history = backend.run_query(HISTORY_SQL).await?;
-            // A concurrent run may have applied this script with another text.
+            // A concurrent run may have applied this script, or one with its name and another text.
             list_new_scripts(migrations, &history)?;
-            let is_lock_failure = matches!(error.code.as_str(), "55P03" | "40P01");
-            let was_concurrent = error.code == "23505" && history.len() > previous_count;
-            if !(is_lock_failure || was_concurrent) || Instant::now() > retry_deadline {
+            if history.contains(&script.format_record()) {
+                break;
+            }
+            if error.code != RETRY_CODE || Instant::now() > retry_deadline {
                 return Err(describe_script_error(script.name.to_owned(), error));
             }
             sleep(LOCK_RETRY_DELAY).await;
         }
+    }
+    // No invocation uses the new tables yet, so their locks delay none.
+    if !applied_names.is_empty() {
+        backend.run_query(TRIGGER_CREATION_SQL).await?;
     }
     Ok(())
 }
@@ -177,23 +195,42 @@ fn format_transaction(script: &Script) -> String {
     if is_injected("allow_migration_commit") {
         return format!("{insert}; {text}");
     }
-    let literal = escape_literal(&format!("{text}\n; SELECT"));
-    let template = match script.allows_data_loss {
-        true => "BEGIN EXECUTE :script; END",
-        false => DATA_LOSS_CHECK_SQL,
-    };
-    let block = escape_literal(&template.replace(":script", &literal));
-    format!("{insert}; DO {block}")
+    // A deferred trigger can delete rows and wait for locks too.
+    let mut statements = format!("{text}\n; SET CONSTRAINTS ALL IMMEDIATE");
+    if !script.allows_data_loss {
+        statements = format_block(DATA_LOSS_CHECK_SQL, &statements);
+    }
+    format_block(MIGRATION_SQL, &format!("{insert}; {statements}"))
+}
+
+/// Returns a `DO` statement whose body is `template`, with `statements` as its literal `:script`.
+fn format_block(template: &str, statements: &str) -> String {
+    let body = template.replace(":script", &quote_with_dollars(statements));
+    format!("DO {}", quote_with_dollars(&body))
+}
+
+/// Escaping would double each quote at each level of nesting. `text` cannot contain its own hash.
+fn quote_with_dollars(text: &str) -> String {
+    let hash = blake3::hash(text.as_bytes());
+    format!("$_{hash}${text}$_{hash}$")
 }
 
 fn describe_script_error(name: String, error: ServerError) -> MigrationError {
-    let ServerError { code, message, .. } = error;
+    let ServerError {
+        code,
+        message,
+        detail,
+        ..
+    } = error;
     if code == "0A000" && message.contains("transaction commands") {
         return MigrationError::TransactionCommand(name);
     }
-    if code == DATA_LOSS_CODE {
-        return MigrationError::DataLoss(name, message);
-    }
+    let code = match code.as_str() {
+        DATA_LOSS_CODE => return MigrationError::DataLoss(name, message),
+        USED_SEQUENCE_CODE => return MigrationError::UsedSequence(name, message),
+        RETRY_CODE => detail,
+        _ => code,
+    };
     MigrationError::Script {
         name,
         code,

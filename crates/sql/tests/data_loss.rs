@@ -24,7 +24,7 @@ const SCHEMA: &str = "
     DELETE FROM queue";
 
 struct Runner {
-    _server: TemporaryServer,
+    server: TemporaryServer,
     database: Database,
     keys: Keys,
 }
@@ -35,7 +35,7 @@ impl Runner {
         let database = Database::connect(server.get_url()).await.unwrap();
         let keys = Keys::follow(database.clone(), RootKeys::generate()).await;
         Self {
-            _server: server,
+            server,
             database,
             keys: keys.unwrap(),
         }
@@ -54,10 +54,19 @@ impl Runner {
         }
     }
 
-    async fn count_payments(&self) -> usize {
-        let sql = "SELECT amount FROM fn_pay.payments";
+    async fn count_rows(&self, sql: &'static str) -> usize {
         let rows = self.database.query_rows(sql, parameters![], Duration::MAX);
         rows.await.unwrap().len()
+    }
+
+    async fn wait_for_row(&self, sql: &'static str) {
+        while self.count_rows(sql).await == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn count_payments(&self) -> usize {
+        self.count_rows("SELECT amount FROM fn_pay.payments").await
     }
 }
 
@@ -90,6 +99,16 @@ async fn migration_that_destroys_data_is_rolled_back() {
             "truncates table payments",
         ),
         ("TRUNCATE queue", "truncates table queue"),
+        (
+            "TRUNCATE payments; INSERT INTO payments VALUES (3, 30)",
+            "truncates table payments",
+        ),
+        (
+            "ALTER TABLE payments DISABLE TRIGGER USER; TRUNCATE payments;
+            ALTER TABLE payments ENABLE ALWAYS TRIGGER clonesafe_refuse_truncation",
+            "truncates table payments",
+        ),
+        ("RESET ALL; TRUNCATE payments", "truncates table payments"),
         ("DROP SEQUENCE numbers", "drops sequence numbers"),
         ("TRUNCATE hidden", "truncates table hidden"),
         ("TRUNCATE events", "truncates table all_events"),
@@ -120,12 +139,16 @@ async fn tables_of_another_owner_are_checked_too() {
     let sql = "DO 'BEGIN
         CREATE TABLE fn_pay.imported AS SELECT 1;
         CREATE TABLE public.orders AS SELECT 1;
-        GRANT DELETE ON public.orders TO fn_pay; END'";
+        GRANT DELETE, TRUNCATE ON public.orders TO fn_pay; END'";
     let query = runner
         .database
         .query_rows(sql, parameters![], Duration::MAX);
     query.await.unwrap();
-    for script in ["DROP TABLE imported", "DELETE FROM public.orders"] {
+    for script in [
+        "DROP TABLE imported",
+        "DELETE FROM public.orders",
+        "TRUNCATE public.orders",
+    ] {
         let message = runner.apply_script(script).await.expect_err(script);
         assert!(message.contains("allow-data-loss"), "{message}");
     }
@@ -162,27 +185,85 @@ async fn comment_allows_the_loss_and_is_no_change_of_an_applied_migration() {
 async fn first_row_that_is_committed_during_a_migration_is_not_truncated() {
     let runner = Runner::start_database().await;
     runner.apply_script("SELECT 1 / 0").await.unwrap_err();
-    let count_rows = async |sql| {
-        let rows = runner
-            .database
-            .query_rows(sql, parameters![], Duration::MAX);
-        rows.await.unwrap().len()
-    };
+    for statements in [
+        "TRUNCATE queue; ALTER TABLE queue ADD amount integer",
+        "DO $$ BEGIN EXECUTE 'TRUN' || 'CATE queue'; END $$; ALTER TABLE queue ADD amount integer",
+        "DO $$ BEGIN EXECUTE 'TRUN' || 'CATE queue'; END $$; ALTER TABLE queue ALTER id TYPE bigint",
+    ] {
+        runner.count_rows("DELETE FROM fn_pay.queue").await;
+        runner
+            .count_rows("ALTER SEQUENCE fn_pay.numbers RESTART")
+            .await;
+        let script = format!(
+            "SELECT nextval('numbers');
+            DO 'BEGIN WHILE NOT EXISTS (SELECT FROM queue) LOOP PERFORM pg_sleep(0.01); END LOOP; END';
+            {statements}"
+        );
+        let insert_row = async {
+            runner
+                .wait_for_row("SELECT FROM fn_pay.numbers WHERE is_called")
+                .await;
+            runner
+                .count_rows("INSERT INTO fn_pay.queue VALUES (1)")
+                .await
+        };
+        let (result, _) = tokio::join!(runner.apply_script(&script), insert_row);
+        let row_count = runner.count_rows("SELECT FROM fn_pay.queue").await;
+        assert_eq!(row_count, 1, "{statements}");
+        let message = result.unwrap_err();
+        assert!(message.contains("truncates table queue"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn migration_is_repeated_after_a_lock_timeout_only_if_it_used_no_sequence() {
+    let runner = Runner::start_database().await;
+    runner.apply_script("SELECT 1 / 0").await.unwrap_err();
+    let connect = tokio_postgres::connect(runner.server.get_url(), tokio_postgres::NoTls);
+    let (client, connection) = connect.await.unwrap();
+    tokio::spawn(connection);
+    // Like a table of release 0.2.0, it has no trigger.
+    let sql = "DROP TRIGGER IF EXISTS clonesafe_refuse_truncation ON fn_pay.queue";
+    runner.count_rows(sql).await;
+    let sql = "BEGIN; INSERT INTO fn_pay.queue VALUES (1)";
+    client.batch_execute(sql).await.unwrap();
+    for (statement, expected_value) in [
+        ("SELECT nextval('numbers')", 1_i64),
+        ("SELECT setval('numbers', last_value + 10) FROM numbers", 11),
+        (
+            "SELECT setval('numbers', last_value + 10, false) FROM numbers",
+            21,
+        ),
+        (
+            "-- clonesafe: allow-data-loss\nSELECT nextval('numbers')",
+            21,
+        ),
+    ] {
+        let script = format!("{statement}; ALTER TABLE queue ADD amount integer");
+        let message = runner.apply_script(&script).await.unwrap_err();
+        let row = client.query_one("SELECT last_value FROM fn_pay.numbers", &[]);
+        let value: i64 = row.await.unwrap().get(0);
+        assert_eq!(value, expected_value, "{statement}");
+        assert!(message.contains("used the sequence numbers"), "{message}");
+    }
+
     let script = "
-        SELECT nextval('numbers');
-        DO 'BEGIN WHILE NOT EXISTS (SELECT FROM queue) LOOP PERFORM pg_sleep(0.01); END LOOP; END';
-        TRUNCATE queue;
-        ALTER TABLE queue ADD amount integer";
-    let insert_row = async {
-        while count_rows("SELECT FROM fn_pay.numbers WHERE is_called").await == 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        count_rows("INSERT INTO fn_pay.queue VALUES (1)").await
+        PREPARE statement AS SELECT 1;
+        CREATE TABLE items (id serial);
+        INSERT INTO items DEFAULT VALUES;
+        ALTER TABLE queue ALTER id TYPE bigint";
+    // The first attempt times out. The second gets the lock, but has no trigger. The third has both.
+    let release_lock = async {
+        let waiter_sql = "SELECT FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND NOT granted";
+        runner.wait_for_row(waiter_sql).await;
+        let sql = "SELECT FROM pg_locks WHERE mode = 'ShareRowExclusiveLock' AND NOT granted";
+        runner.wait_for_row(sql).await;
+        runner.wait_for_row(waiter_sql).await;
+        client.batch_execute("COMMIT").await.unwrap();
     };
-    let (result, _) = tokio::join!(runner.apply_script(script), insert_row);
-    assert_eq!(count_rows("SELECT FROM fn_pay.queue").await, 1);
-    let message = result.unwrap_err();
-    assert!(message.contains("truncates table queue"), "{message}");
+    let (result, ()) = tokio::join!(runner.apply_script(script), release_lock);
+    assert_eq!(result, Ok(1));
+    assert_eq!(runner.count_rows("SELECT FROM fn_pay.queue").await, 1);
 }
 
 #[tokio::test]

@@ -14,7 +14,8 @@ BEGIN
     SELECT count(*) FILTER (WHERE locktype = 'transactionid') > 1,
         bool_or(locktype = 'advisory' OR locktype = 'relation' AND mode <> 'AccessShareLock'
             AND (mode NOT IN ('RowShareLock', 'RowExclusiveLock') OR relkind = 'f')),
-        bool_or(mode = 'RowExclusiveLock' AND relhastriggers AND relnamespace <> 'clonesafe'::regnamespace),
+        bool_or(mode = 'RowExclusiveLock' AND relnamespace <> 'clonesafe'::regnamespace AND EXISTS (
+            SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname <> 'clonesafe_refuse_truncation' OFFSET 0)),
         bool_or(mode IN ('RowShareLock', 'RowExclusiveLock') AND relkind = 'r' AND relnamespace <> 'clonesafe'::regnamespace)
     INTO has_writes, has_locks, may_have_fired_triggers, may_have_locked_rows
     FROM pg_locks LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) AS locked ON true

@@ -1,0 +1,15 @@
+-- The body of a DO block that runs a migration, and classifies a lock failure. The script may run
+-- again (CSRT0) only if it has used no existing sequence (CSSQ0), because a rollback does not undo that.
+DECLARE
+    sequence_name text;
+BEGIN
+    EXECUTE :script;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    -- nextval and setval lock their sequence for the top-level transaction, so the lock outlasts this block.
+    SELECT min(relname) INTO sequence_name FROM pg_locks JOIN pg_class ON pg_class.oid = relation
+    WHERE pid = pg_backend_pid() AND relkind = 'S';
+    IF sequence_name IS NOT NULL THEN
+        RAISE SQLSTATE 'CSSQ0' USING MESSAGE = quote_ident(sequence_name);
+    END IF;
+    RAISE SQLSTATE 'CSRT0' USING MESSAGE = SQLERRM, DETAIL = SQLSTATE;
+END
