@@ -61,6 +61,14 @@ CREATE TABLE clonesafe.filter_pages (
 ALTER TABLE clonesafe.filter_pages ALTER short_hashes SET STORAGE EXTERNAL;
 CREATE TABLE clonesafe.filter_pages_0 PARTITION OF clonesafe.filter_pages FOR VALUES FROM (0) TO (1);
 
+-- The range of commit times in each span of ticks that has requests. It can be computed again from them.
+CREATE TABLE clonesafe.tick_spans (
+    first_tick integer NOT NULL,
+    last_tick integer PRIMARY KEY,
+    min_commit_time timestamptz,
+    max_commit_time timestamptz
+);
+
 -- Keys expire by leaving these two views. Their partition is dropped later.
 CREATE VIEW clonesafe.unique_values AS
 SELECT * FROM (

@@ -23,20 +23,15 @@ pub fn check_request(request: &CommittedRequest, versions: &Versions, report: &m
             .then_some("one of its ledger entries has another generation"),
     ];
     for violation in violations.into_iter().flatten() {
-        add_request_violation(report, request, violation);
+        add_violation(report, describe_request_violation(request, violation));
     }
 }
 
-pub fn add_request_violation(
-    report: &mut AuditReport,
-    request: &CommittedRequest,
-    violation: &str,
-) {
-    let description = format!(
+pub fn describe_request_violation(request: &CommittedRequest, violation: &str) -> String {
+    format!(
         "request {:?} of function {} (generation {}): {violation}",
         request.request_id,
         request.function_name,
         get_response(request).generation
-    );
-    add_violation(report, description);
+    )
 }

@@ -26,6 +26,8 @@ use crate::guarded_query::run_guarded_query;
 const MAX_DESCRIPTION_COUNT: u16 = 100;
 /// The most workers, and the most values, that the second scan examines.
 const MAX_EXAMINED_COUNT: usize = 10_000;
+const EXPIRED_CONFLICT_DESCRIPTION: &str =
+    "two requests conflict in their generation or a unique value, and one expired during the audit";
 const SORT_MEMORY_BYTES: usize = 32 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -80,8 +82,8 @@ fn add_violation(report: &mut AuditReport, description: String) {
     }
 }
 
-/// The first scan checks each request by itself, and collects records. Only if those show a violation
-/// once they are sorted does a second scan find its requests.
+/// The first scan checks each request by itself, and collects records, which show the other violations
+/// once they are sorted. A second scan only describes those, because requests can expire before it.
 async fn check_requests(mut scanner: Scanner<'_>) -> Result<AuditReport, AuditError> {
     let state = (
         AuditReport::default(),
@@ -95,22 +97,34 @@ async fn check_requests(mut scanner: Scanner<'_>) -> Result<AuditReport, AuditEr
     });
     let (mut report, workers, values) = scan.await?;
 
+    let single_request_violation_count = report.violation_count;
     let versions = scanner.versions.clone();
     let merge_records = spawn_blocking(move || {
         let workers = ViolatingWorkers::find_workers(workers, &versions, &mut report)?;
         let repeats = values.into_repeat_finder(&mut report)?;
         io::Result::Ok((report, workers, repeats))
     });
-    let (report, workers, repeats) = merge_records.await??;
-    if workers.is_empty() && repeats.is_empty() {
+    let (mut report, workers, repeats) = merge_records.await??;
+    let conflict_count = report.violation_count - single_request_violation_count;
+    let free_count = usize::from(MAX_DESCRIPTION_COUNT) - report.violations.len();
+    let description_count = free_count.min(conflict_count.try_into().unwrap_or(usize::MAX));
+    if description_count == 0 {
         return Ok(report);
     }
 
-    let state = (report, workers, repeats);
-    let scan = scanner.scan_requests(state, |(report, workers, repeats), request, versions| {
-        workers.report_violations(request, versions, report);
-        repeats.find_repeats(request, versions, report);
-        Ok(())
-    });
-    Ok(scan.await?.0)
+    let state = (Vec::new(), workers, repeats);
+    let scan = scanner.scan_requests(
+        state,
+        |(descriptions, workers, repeats), request, versions| {
+            if descriptions.len() < MAX_DESCRIPTION_COUNT.into() {
+                workers.describe_violations(request, versions, descriptions);
+                repeats.describe_repeats(request, versions, descriptions);
+            }
+            Ok(())
+        },
+    );
+    let mut descriptions = scan.await?.0;
+    descriptions.resize(description_count, EXPIRED_CONFLICT_DESCRIPTION.to_owned());
+    report.violations.append(&mut descriptions);
+    Ok(report)
 }

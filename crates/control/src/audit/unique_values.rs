@@ -1,7 +1,7 @@
 //! The check of `unique_fields` across all versions of a function.
 //!
-//! The first scan sorts 8 bytes for each value. Only if two of them are equal does a second scan
-//! compare whole digests, which rules out a collision and finds the requests to name.
+//! The first scan sorts a 128-bit hash of each value, and counts the repeats. A second scan only finds
+//! the requests to name.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
@@ -20,10 +20,10 @@ use super::{MAX_EXAMINED_COUNT, SORT_MEMORY_BYTES, add_violation};
 /// Its key is secret, so a temporary file tells nothing about the values.
 static SHORT_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
-pub struct ValueCollector(ExternalSorter<1>);
+pub struct ValueCollector(ExternalSorter<2>);
 
 pub struct RepeatFinder {
-    repeated_hashes: HashSet<u64>,
+    repeated_hashes: HashSet<[u64; 2]>,
     first_request_ids: HashMap<blake3::Hash, String>,
 }
 
@@ -47,18 +47,18 @@ impl ValueCollector {
             add_violation(report, description);
             return Ok(());
         };
-        digests.try_for_each(|(_, digest)| self.0.add_records(&[[SHORT_HASHER.hash_one(digest)]]))
+        digests.try_for_each(|(_, digest)| self.0.add_records(&[shorten_digest(digest)]))
     }
 
-    /// Repeats beyond `MAX_EXAMINED_COUNT` hashes are counted in `report` without confirmation.
+    /// Counts the repeats in `report`.
     pub fn into_repeat_finder(self, report: &mut AuditReport) -> io::Result<RepeatFinder> {
         let (mut repeated_hashes, mut previous_hash) = (HashSet::new(), None);
-        self.0.visit_records(|[hash]| {
+        self.0.visit_records(|hash| {
             if previous_hash.replace(hash) == Some(hash) {
                 if repeated_hashes.len() < MAX_EXAMINED_COUNT {
                     repeated_hashes.insert(hash);
                 }
-                report.violation_count += u64::from(!repeated_hashes.contains(&hash));
+                report.violation_count += 1;
             }
         })?;
         Ok(RepeatFinder {
@@ -69,17 +69,14 @@ impl ValueCollector {
 }
 
 impl RepeatFinder {
-    pub fn find_repeats(
+    pub fn describe_repeats(
         &mut self,
         request: &CommittedRequest,
         versions: &Versions,
-        report: &mut AuditReport,
+        descriptions: &mut Vec<String>,
     ) {
         for (pointer, digest) in hash_unique_values(request, versions).into_iter().flatten() {
-            if !self
-                .repeated_hashes
-                .contains(&SHORT_HASHER.hash_one(digest))
-            {
+            if !self.repeated_hashes.contains(&shorten_digest(digest)) {
                 continue;
             }
             match self.first_request_ids.entry(digest) {
@@ -93,15 +90,15 @@ impl RepeatFinder {
                         request.request_id,
                         request.function_name
                     );
-                    add_violation(report, description);
+                    descriptions.push(description);
                 }
             }
         }
     }
+}
 
-    pub fn is_empty(&self) -> bool {
-        self.repeated_hashes.is_empty()
-    }
+fn shorten_digest(digest: blake3::Hash) -> [u64; 2] {
+    [0u8, 1].map(|word_index| SHORT_HASHER.hash_one((word_index, digest)))
 }
 
 /// Returns each pointer at which the response has a value other than null, with a digest of the

@@ -1,7 +1,7 @@
 //! The check that each generation was one worker.
 //!
-//! The first scan sorts 16 bytes for each request. Only if those show a violation does a second scan
-//! find the requests to name.
+//! The first scan sorts 16 bytes for each request, and counts the violations. A second scan only finds
+//! the requests to name.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,7 +10,7 @@ use clonesafe_protocol::api::AuditReport;
 use clonesafe_protocol::rpc::CommittedRequest;
 
 use super::MAX_EXAMINED_COUNT;
-use super::checks::add_request_violation;
+use super::checks::describe_request_violation;
 use super::external_sort::ExternalSorter;
 use super::scan::{Versions, get_response};
 
@@ -61,7 +61,7 @@ impl Worker {
 }
 
 impl ViolatingWorkers {
-    /// Counts the workers in `report`, and the violations of those beyond `MAX_EXAMINED_COUNT`.
+    /// Counts the workers and their violations in `report`.
     pub fn find_workers(
         records: ExternalSorter<2>,
         versions: &Versions,
@@ -78,26 +78,22 @@ impl ViolatingWorkers {
                 if workers.len() < MAX_EXAMINED_COUNT {
                     workers.insert(generation, Worker::default());
                 }
-                report.violation_count += u64::from(!workers.contains_key(&generation));
+                report.violation_count += 1;
             }
         })?;
         Ok(Self(workers))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn report_violations(
+    pub fn describe_violations(
         &mut self,
         request: &CommittedRequest,
         versions: &Versions,
-        report: &mut AuditReport,
+        descriptions: &mut Vec<String>,
     ) {
         let record = build_worker_record(request);
         if let Some(worker) = self.0.get_mut(&record[0]) {
             for violation in worker.add_request(record, versions) {
-                add_request_violation(report, request, violation);
+                descriptions.push(describe_request_violation(request, violation));
             }
         }
     }

@@ -65,4 +65,6 @@ BEGIN
         CALL clonesafe.rotate_entry_table(1::bigint << 40);
         COMMIT;
     END IF;
+    CALL clonesafe.summarize_tick_span();
+    COMMIT;
 END $$;

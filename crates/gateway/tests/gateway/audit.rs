@@ -1,5 +1,6 @@
 //! The audit of a ledger with seeded violations.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clonesafe_database::parameters;
@@ -105,9 +106,14 @@ async fn audit_finds_each_seeded_violation() -> TestResult {
         let mut response = requests[2499].response.take().unwrap();
         change(&mut requests[2499], &mut response);
         requests[2499].response = Some(response);
-        let report = audit_requests(&cluster, requests).await?;
+        let report = audit_requests(&cluster, requests.clone()).await?;
         assert_eq!(report.violation_count, 1, "{report:?}");
         assert!(report.violations[0].contains(text), "{report:?}");
+
+        (cluster.ledger.expiring_request_count).store(2499, Ordering::SeqCst);
+        let report = audit_requests(&cluster, requests).await?;
+        let counts = (report.violation_count, report.violations.len());
+        assert_eq!(counts, (1, 1), "an expiry after the first scan hid: {text}");
     }
 
     let sql = "INSERT INTO clonesafe.ledger_entries VALUES ('echo', 'orphan', 0, 1, '{}', now())";

@@ -81,6 +81,8 @@ pub struct TestLedger {
     pub looked_up_key_count: AtomicUsize,
     pub defers_once: AtomicBool,
     pub scanned_requests: Mutex<Vec<CommittedRequest>>,
+    /// This many of `scanned_requests` expire after the next scan.
+    pub expiring_request_count: AtomicUsize,
 }
 
 fn is_same_payload(left: &RequestKey, right: &RequestKey) -> bool {
@@ -144,6 +146,10 @@ impl ledger_server::Ledger for TestLedger {
         _: Request<ScanRequestsRequest>,
     ) -> RpcResult<Self::ScanRequestsStream> {
         let requests = self.scanned_requests.lock().clone();
+        let expired_count = self
+            .expiring_request_count
+            .swap(0, std::sync::atomic::Ordering::SeqCst);
+        self.scanned_requests.lock().drain(..expired_count);
         let batches = stream::iter(requests).chunks(1000);
         let batches = batches.map(|requests| Ok(ScanRequestsResponse { requests }));
         Ok(Response::new(batches.boxed()))

@@ -219,3 +219,58 @@ async fn scan_returns_exactly_its_time_range_although_the_clock_has_jumped() {
         assert_eq!(times_ms, Vec::from_iter(start_ms..end_ms.min(41)));
     }
 }
+
+#[tokio::test]
+async fn search_for_a_time_range_skips_the_ticks_of_other_spans() {
+    const TICK_COUNT: i32 = 60_000;
+    let (_server, services, sql) = start_all().await;
+    let host = services.start_host("host").await;
+    let worker = host.start_worker(0, 1).await;
+    let item = host.build_item(&worker, "template");
+    host.commit_batch(0, vec![item]).await.unwrap();
+    // A request's time in seconds is its tick, but the clock is 50,000 s ahead in tick 700.
+    sql.execute_script(&format!(
+        "INSERT INTO clonesafe.epoch_requests SELECT copy.*
+        FROM clonesafe.epoch_requests AS template, generate_series(1, {TICK_COUNT}) AS tick,
+            jsonb_populate_record(template, jsonb_build_object('request_id', tick, 'retention_tick', tick,
+                'committed_at', to_timestamp(CASE tick WHEN 700 THEN 50700 ELSE tick END))) AS copy"
+    ))
+    .await;
+    add_ticks(&sql, TICK_COUNT).await;
+    sql.execute_script("CALL clonesafe.rotate_key_epoch()")
+        .await;
+    let has_span = async || sql.count_rows("clonesafe.tick_spans").await > 0;
+    wait_until("a ledger node summarizes a span", has_span).await;
+    for _ in 0..TICK_COUNT / 512 {
+        sql.execute_script("CALL clonesafe.summarize_tick_span()")
+            .await;
+    }
+
+    for (start_s, end_s, expected_ticks) in [
+        (59_990, 70_000, "(59990,60000)"),
+        (30_000, 30_010, "(30000,30009)"),
+        (511, 513, "(511,512)"),
+        (50_700, 50_702, "(700,50701)"),
+        (700, 701, "(,)"),
+    ] {
+        let scan_count_query = "SELECT sum(idx_scan)::bigint FROM pg_stat_xact_user_tables
+            WHERE relname = 'epoch_requests_1'";
+        sql.execute_script("BEGIN").await;
+        let initial_scan_count = sql.query_number(scan_count_query).await;
+        let source = format!(
+            "clonesafe.find_tick_range(to_timestamp({start_s}), to_timestamp({end_s})) AS ticks
+            WHERE ticks::text = '{expected_ticks}'"
+        );
+        assert_eq!(
+            sql.count_rows(&source).await,
+            1,
+            "expected {expected_ticks}"
+        );
+        let scan_count = sql.query_number(scan_count_query).await - initial_scan_count;
+        assert!(
+            (1..3000).contains(&scan_count),
+            "{scan_count} index scans for {start_s}..{end_s}"
+        );
+        sql.execute_script("COMMIT").await;
+    }
+}
