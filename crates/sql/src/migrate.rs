@@ -168,7 +168,7 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
             history = backend.run_query(HISTORY_SQL).await?;
             // A concurrent run may have applied this script, or one with its name and another text.
             list_new_scripts(migrations, &history)?;
-            if history.contains(&script.format_record()) {
+            if error.code == "23505" && history.contains(&script.format_record()) {
                 break;
             }
             if error.code != RETRY_CODE || Instant::now() > retry_deadline {
