@@ -81,3 +81,4 @@ mod upgrade;
 mod user_quotas;
 mod worker_known_issues;
 mod workers;
+mod zones;

@@ -12,7 +12,7 @@ use clonesafe_database::{open_state_directory, wait_for_marker_failure};
 use clonesafe_membership::{MembershipError, ServiceMember, ServiceMemberConfig};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::Service;
-use clonesafe_transport::{DEFAULT_CERTIFICATE_LIFETIME, Role};
+use clonesafe_transport::{DEFAULT_CERTIFICATE_LIFETIME, Role, parse_zone};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -45,9 +45,25 @@ pub struct ServiceOptions {
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
     #[command(flatten)]
+    zone: ZoneOption,
+    #[command(flatten)]
     certificates: CertificateOptions,
     #[command(flatten)]
     metrics: MetricsOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ZoneOption {
+    /// The availability zone of this machine; calls stay inside it where they can [default: none]
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+    zone: Option<String>,
+}
+
+impl ZoneOption {
+    /// Returns an empty string without `--zone`.
+    pub fn get_name(&self) -> &str {
+        self.zone.as_deref().unwrap_or_default()
+    }
 }
 
 /// The service options that `up` has too.
@@ -103,6 +119,7 @@ impl ServiceOptions {
             addresses,
             certificate_lifetime: self.certificates.certificate_lifetime,
         })?;
+        member.view.identity.set_zone(self.zone.get_name());
         Ok(ServiceNode {
             member,
             database_url,

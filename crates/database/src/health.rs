@@ -18,7 +18,9 @@ const STATUS_QUERY: &str = "
         count(*),
         max(pg_wal_lsn_diff(pg_current_wal_lsn(), flush_lsn))::bigint,
         current_setting('synchronous_standby_names') <> '',
-        clonesafe.list_exhausted_sequences()
+        clonesafe.list_exhausted_sequences(),
+        string_to_array(coalesce(current_setting('clonesafe.member_zones', true), ''), ',') AS member_zones,
+        nullif(current_setting('clonesafe.zone', true), '') AS primary_zone
     FROM pg_stat_replication WHERE state IS NULL OR state = 'streaming'";
 
 impl Database {
@@ -46,6 +48,8 @@ impl Database {
             max_standby_lag_bytes: get_count(5),
             is_synchronous: row.get(6),
             exhausted_sequences: row.get(7),
+            member_zones: row.get("member_zones"),
+            primary_zone: row.get("primary_zone"),
         })
     }
 }

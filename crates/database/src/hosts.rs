@@ -5,14 +5,18 @@ use crate::{Database, DatabaseError, Row, parameters};
 
 /// The stored digest ignores the epoch while a host has no ready version.
 const DIGEST: &str = "hashint8extended(epoch, route_digest)";
-const ROUTE_COLUMNS: &str = "host_id, address, epoch, ready_version_ids";
+const ROUTE_COLUMNS: &str = "host_id, address, epoch, ready_version_ids,
+    coalesce((SELECT zone FROM clonesafe.host_zones
+        WHERE (host_zones.host_id, host_zones.epoch) = (hosts.host_id, hosts.epoch)), '') AS zone";
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HostRoute {
     /// Changes with the epoch and with the ready versions.
     pub digest: i64,
     pub host_id: String,
     pub address: String,
+    /// Empty for a host without a zone.
+    pub zone: String,
     pub epoch: u64,
     pub ready_version_ids: Vec<u64>,
 }
@@ -80,6 +84,7 @@ fn decode_route(row: &Row) -> HostRoute {
         digest: row.get("route_digest"),
         host_id: row.get("host_id"),
         address: row.get("address"),
+        zone: row.get("zone"),
         epoch: row.get::<_, i64>("epoch").cast_unsigned(),
         ready_version_ids: version_ids.map(i64::cast_unsigned).collect(),
     }

@@ -131,11 +131,13 @@ pub async fn run_host(config: HostConfig, shutdown: CancellationToken) -> Result
         pool.clone(),
         images.clone(),
         drain.clone(),
+        !identity.get_zone().is_empty(),
     ))
     .max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
     let keeper = Arc::new(LeaseKeeper {
         service: lease_service,
         advertised_address: config.advertised_address,
+        zone: identity.get_zone().to_owned(),
         current_epoch,
         is_draining: drain.is_started.subscribe(),
         pool,

@@ -34,16 +34,30 @@ pub struct HostService {
     images: Arc<ImageCache>,
     drain: Arc<Drain>,
     build_permits: Arc<Semaphore>,
+    has_zone: bool,
 }
 
 impl HostService {
-    pub fn new(pool: Arc<Pool>, images: Arc<ImageCache>, drain: Arc<Drain>) -> Self {
+    pub fn new(
+        pool: Arc<Pool>,
+        images: Arc<ImageCache>,
+        drain: Arc<Drain>,
+        has_zone: bool,
+    ) -> Self {
         let build_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BUILDS));
         Self {
             pool,
             images,
             drain,
             build_permits,
+            has_zone,
+        }
+    }
+
+    fn get_queue_delay_us(&self) -> u32 {
+        match self.has_zone {
+            true => u32::try_from(self.pool.get_queue_delay().as_micros()).unwrap_or(u32::MAX),
+            false => 0,
         }
     }
 
@@ -91,6 +105,7 @@ impl HostService {
                 .unwrap_or_default(),
             is_overloaded,
             is_ledger_unreachable: self.pool.commits.is_ledger_unreachable(),
+            queue_delay_us: self.get_queue_delay_us(),
             outcome: Some(outcome),
             idle_worker_count: u32::try_from(idle_worker_count).unwrap_or(u32::MAX),
         })
@@ -134,6 +149,7 @@ impl Host for HostService {
         Ok(Response::new(PingResponse {
             available_memory_bytes,
             is_ledger_unreachable: self.pool.commits.is_ledger_unreachable(),
+            queue_delay_us: self.get_queue_delay_us(),
         }))
     }
 

@@ -52,19 +52,19 @@ impl ObjectStore for CountingStore {
     }
 }
 
-/// The host ID and the address of every host, also after it has died.
+/// The host ID, the zone and the address of every host, also after it has died.
 #[derive(Clone, Default)]
-struct HostList(Arc<Mutex<Vec<(String, String)>>>);
+struct HostList(Arc<Mutex<Vec<(String, String, String)>>>);
 
 impl PeerDirectory for HostList {
-    fn sample_addresses(&self, host_id: &str, count: usize) -> Vec<String> {
+    fn sample_addresses(&self, host_id: &str, zone: &str, count: usize) -> Vec<String> {
         let others = self
             .0
             .lock()
             .clone()
             .into_iter()
-            .filter(|(id, _)| id != host_id);
-        fastrand::choose_multiple(others.map(|(_, address)| address), count)
+            .filter(|(id, host_zone, _)| id != host_id && (zone.is_empty() || host_zone == zone));
+        fastrand::choose_multiple(others.map(|(.., address)| address), count)
     }
 }
 
@@ -186,12 +186,17 @@ impl Fleet {
     }
 
     async fn add_hosts(&self, count: usize) -> Vec<Host> {
+        self.add_hosts_in_zone(count, "").await
+    }
+
+    async fn add_hosts_in_zone(&self, count: usize, zone: &str) -> Vec<Host> {
         let mut hosts = Vec::new();
         for _ in 0..count {
             let node = Node::start_runtime();
             let (listener, address) = node.bind_listener().await;
             let host_id = format!("host-{}", self.host_list.0.lock().len());
             let identity = self.authority.issue_identity(Role::Host, &host_id).unwrap();
+            identity.set_zone(zone);
             let context = node.runtime.enter();
             let distributor = Distributor::new(
                 &identity,
@@ -201,7 +206,10 @@ impl Fleet {
             tokio::spawn(server.serve_with_incoming(accept_connections(&identity, listener)));
             drop(context);
             let directory = self.directory.path().join(&host_id);
-            self.host_list.0.lock().push((host_id, address));
+            self.host_list
+                .0
+                .lock()
+                .push((host_id, zone.to_owned(), address));
             hosts.push(Host {
                 node,
                 distributor,
@@ -368,4 +376,26 @@ fn the_tests_fail_without_their_protections() {
         "skip_object_verification",
         "has wrong content",
     );
+}
+
+#[tokio::test]
+async fn each_zone_reads_the_store_about_once_and_other_zones_only_without_it() {
+    let fleet = Fleet::start_gateways().await;
+    let image = fleet.upload_image(0).await;
+    let mut zones = Vec::new();
+    for zone in ["a", "b"] {
+        let hosts = fleet.add_hosts_in_zone(7, zone).await;
+        let trees = finish_downloads(&hosts, start_downloads(&hosts, &image), &image).await;
+        let store_bytes: u64 = trees.iter().map(|(_, counters)| counters.store_bytes).sum();
+        // Two seeds can request the same objects at the same time.
+        let copy_count = store_bytes / MODEL_BYTES as u64;
+        assert!(
+            (1..=2).contains(&copy_count),
+            "zone {zone} read {store_bytes} bytes"
+        );
+        zones.push((hosts, trees));
+    }
+    fleet.store.is_down.store(true, SeqCst);
+    let hosts = fleet.add_hosts_in_zone(8, "c").await;
+    finish_downloads(&hosts, start_downloads(&hosts, &image), &image).await;
 }

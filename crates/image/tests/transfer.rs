@@ -22,7 +22,7 @@ const MIB: usize = 1024 * 1024;
 struct NoHosts;
 
 impl PeerDirectory for NoHosts {
-    fn sample_addresses(&self, _: &str, _: usize) -> Vec<String> {
+    fn sample_addresses(&self, _: &str, _: &str, _: usize) -> Vec<String> {
         Vec::new()
     }
 }

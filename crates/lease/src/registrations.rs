@@ -2,7 +2,7 @@
 
 use clonesafe_database::{Database, parameters};
 use clonesafe_protocol::rpc::RegisterHostRequest;
-use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher, PublicKey};
+use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher, PublicKey, parse_zone};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
@@ -23,6 +23,7 @@ struct Registration {
     instance_id: String,
     previous_epoch: i64,
     address: String,
+    zone: String,
 }
 
 pub(crate) struct NewEpoch {
@@ -53,6 +54,12 @@ impl Registrations {
             instance_id: check_text("instance_id", request.instance_id)?,
             previous_epoch: check_counter("previous_epoch", request.previous_epoch)?,
             address: check_text("address", request.address)?,
+            zone: match request.zone.as_str() {
+                "" => String::new(),
+                zone => {
+                    parse_zone(zone).map_err(|error| Status::invalid_argument(error.to_string()))?
+                }
+            },
         };
         let mut epochs = self
             .0
@@ -74,6 +81,9 @@ async fn register_batch(
         Vec::from_iter(items.iter().map(|item| item.address.clone())),
         i64::from(ttl_ms),
         Vec::from_iter(items.iter().map(|item| item.public_key.to_vec())),
+        None::<Vec<i64>>,
+        None::<i64>,
+        Vec::from_iter(items.iter().map(|item| item.zone.clone())),
     ];
     let call = database.call_procedure(
         "clonesafe.register_hosts_with_keys",

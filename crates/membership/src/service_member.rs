@@ -156,7 +156,7 @@ impl ServiceMember {
             for (service, address) in &self.config.addresses {
                 let version = progress.certificate.authority_version;
                 registry
-                    .announce_service(*service, address, version)
+                    .announce_service(*service, address, self.view.identity.get_zone(), version)
                     .await?;
             }
             progress.announced_at = Some(Instant::now());

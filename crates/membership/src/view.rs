@@ -1,8 +1,10 @@
 //! What one node knows about the cluster, in the form that its connections use.
 
 use bytes::Bytes;
-use clonesafe_protocol::rpc::{ClusterState, NodeCertificate, Service};
-use clonesafe_transport::{NodeIdentity, PublicKey, ReplicaSet, Role, TransportError};
+use clonesafe_protocol::rpc::{ClusterState, NodeCertificate, Service, ServiceAddress};
+use clonesafe_transport::{
+    NodeIdentity, PrimaryDistance, PublicKey, ReplicaLocation, ReplicaSet, Role, TransportError,
+};
 use tokio::sync::watch;
 
 const SERVICES: [Service; 4] = [
@@ -15,7 +17,7 @@ const SERVICES: [Service; 4] = [
 pub struct ClusterView {
     pub identity: NodeIdentity,
     /// In the order of `SERVICES`.
-    addresses: [watch::Sender<Vec<String>>; SERVICES.len()],
+    addresses: [watch::Sender<Vec<ReplicaLocation>>; SERVICES.len()],
 }
 
 impl ClusterView {
@@ -56,9 +58,9 @@ impl ClusterView {
         let authority_keys = decode_keys(&state.authority_keys);
         (self.identity).set_credentials(&certificate.chain, &authority_keys)?;
         for (service, sender) in SERVICES.into_iter().zip(&self.addresses) {
-            let mut addresses = list_addresses(state, service);
+            let mut addresses = Vec::from_iter(list_entries(state, service).map(decode_location));
             if service == Service::Membership {
-                addresses.extend_from_slice(join_addresses);
+                addresses.extend(join_addresses.iter().map(ReplicaLocation::from_address));
             }
             sender.send_replace(addresses);
         }
@@ -67,9 +69,24 @@ impl ClusterView {
 }
 
 pub(crate) fn list_addresses(state: &ClusterState, service: Service) -> Vec<String> {
-    let entries = state.addresses.iter();
-    let entries = entries.filter(|entry| entry.service() == service);
+    let entries = list_entries(state, service);
     entries.map(|entry| entry.address.clone()).collect()
+}
+
+fn list_entries(state: &ClusterState, service: Service) -> impl Iterator<Item = &ServiceAddress> {
+    (state.addresses.iter()).filter(move |entry| entry.service() == service)
+}
+
+fn decode_location(entry: &ServiceAddress) -> ReplicaLocation {
+    ReplicaLocation {
+        address: entry.address.clone(),
+        zone: entry.zone.clone(),
+        primary_distance: match (entry.is_on_primary_machine, entry.is_in_primary_zone) {
+            (true, _) => PrimaryDistance::SameMachine,
+            (false, true) => PrimaryDistance::SameZone,
+            (false, false) => PrimaryDistance::Remote,
+        },
+    }
 }
 
 fn decode_keys(keys: &[Bytes]) -> Vec<PublicKey> {

@@ -73,6 +73,7 @@ pub struct NodeStatus {
     pub role: String,
     /// A host's name, or the address of any other node.
     pub name: String,
+    pub zone: Option<String>,
     /// Absent if the node is healthy.
     pub problem: Option<String>,
     /// Absent if the node did not answer.
@@ -83,6 +84,8 @@ pub struct NodeStatus {
 pub struct HostActivity {
     pub name: String,
     pub address: Option<String>,
+    /// Absent for a host without a zone or without a lease.
+    pub zone: Option<String>,
     pub condition: HostCondition,
     /// In flight, from all gateways.
     pub call_count: u64,
@@ -144,6 +147,10 @@ pub struct DatabaseStatus {
     /// The functions' sequences that await the operator's `setval` after a restore.
     #[serde(default)]
     pub exhausted_sequences: Vec<String>,
+    /// By member index. Empty if the members have no zones.
+    #[serde(default)]
+    pub member_zones: Vec<String>,
+    pub primary_zone: Option<String>,
 }
 
 /// An element of the response of `GET /v1/nodes`, in the format of Prometheus's `http_sd_configs`.

@@ -1,5 +1,6 @@
 //! One stream to each ledger node, shared by all workers of a host and opened on first use.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -96,14 +97,20 @@ impl SqlClient {
         links.server_version.get().map_or("", String::as_str)
     }
 
-    /// Waits for a ledger node that is not stalled, and picks one of the most responsive.
+    /// Waits for a ledger node that is not stalled, and picks one of the most responsive, in this
+    /// host's zone if possible. All of those get a share, because each has its own limit of connections.
     pub(crate) async fn choose_route(&self) -> Option<Route> {
         let mut receiver = self.get_links().current.subscribe();
         let links = receiver.wait_for(|links| links.iter().any(|link| link.1 > Health::Stalled));
         let links = links.await.ok()?;
+        let replicas = self.service.list_replicas();
+        let get_preference = |link: &Link| {
+            let replica = (replicas.iter()).find(|item| item.location.address == link.address);
+            replica.map(|replica| Reverse(replica.rank.is_in_other_zone))
+        };
         let (link, _) = links
             .iter()
-            .max_by_key(|link| (link.1, fastrand::u32(..)))?;
+            .max_by_key(|link| (link.1, get_preference(&link.0), fastrand::u32(..)))?;
         Some(Route {
             link: link.clone(),
             transaction_id: 1 + self.last_transaction_id.fetch_add(1, Ordering::Relaxed),

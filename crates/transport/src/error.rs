@@ -11,6 +11,8 @@ pub enum TransportError {
         "node name {0:?} is invalid: use 1 to 63 lowercase letters, digits and interior hyphens"
     )]
     InvalidNodeName(String),
+    #[error("zone {0:?} is invalid: use 1 to 63 lowercase letters, digits and interior hyphens")]
+    InvalidZone(String),
     #[error("role {0:?} is unknown: expected gateway, host, lease or ledger")]
     UnknownRole(String),
     #[error("address {0:?} is invalid: expected HOST:PORT")]

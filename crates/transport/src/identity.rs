@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use rustls::client::Resumption;
@@ -22,6 +22,7 @@ pub struct NodeIdentity(Arc<State>);
 struct State {
     role: Role,
     name: String,
+    zone: OnceLock<String>,
     key: PrivateKey,
     tls: watch::Sender<Option<TlsConfigs>>,
     revoked_keys: RwLock<HashSet<PublicKey>>,
@@ -45,6 +46,7 @@ impl NodeIdentity {
         Ok(Self(Arc::new(State {
             role,
             name: name.to_owned(),
+            zone: OnceLock::new(),
             key,
             tls: watch::Sender::new(None),
             revoked_keys: RwLock::default(),
@@ -58,6 +60,16 @@ impl NodeIdentity {
 
     pub fn get_name(&self) -> &str {
         &self.0.name
+    }
+
+    /// Only the first call has an effect. It must precede the first use of a replica set.
+    pub fn set_zone(&self, zone: &str) {
+        self.0.zone.get_or_init(|| zone.to_owned());
+    }
+
+    /// Returns an empty string for a node without a zone.
+    pub fn get_zone(&self) -> &str {
+        self.0.zone.get().map_or("", String::as_str)
     }
 
     pub fn get_public_key(&self) -> PublicKey {

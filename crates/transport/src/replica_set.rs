@@ -13,15 +13,22 @@ use tokio::time::{Instant, sleep};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
-use crate::{NodeIdentity, Role, TransportError, check_address, connect_lazily};
+use crate::{
+    NodeIdentity, ReplicaLocation, ReplicaRank, Role, TransportError, check_address, connect_lazily,
+};
 
 /// A request can wait for two hedges, its lookup's and its commit's. The delay follows the mean
 /// latency within these bounds, so that an overload does not double the calls.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// With zones, distance alone can exceed `MAX_HEDGE_DELAY`. The delay is then at least twice the
+/// mean latency, of which each sample counts up to this.
+const MAX_ZONE_LATENCY: Duration = Duration::from_millis(500);
 /// After this long, one call probes a replica that failed or lost to a hedge.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// For a replica whose substitute costs each call a further round trip.
+const PREFERRED_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A probe is hedged this many times sooner, because its replica is likely to be stalled still.
 const PROBE_HEDGE_DIVISOR: u32 = 25;
 
@@ -38,34 +45,31 @@ pub struct ReplicaSet {
 }
 
 struct ReplicaList {
-    addresses: watch::Receiver<Vec<String>>,
+    addresses: watch::Receiver<Vec<ReplicaLocation>>,
     /// In order of preference, which differs between callers to spread their load.
-    replicas: Arc<[Arc<Replica>]>,
+    replicas: Arc<[Replica]>,
 }
 
-struct Replica {
-    address: String,
-    channel: Channel,
-    /// `None` while the replica is healthy.
-    next_probe_time: Mutex<Option<Instant>>,
+/// Clones share the connection and health.
+#[derive(Clone)]
+pub struct Replica {
+    pub location: ReplicaLocation,
+    pub rank: ReplicaRank,
+    pub channel: Channel,
+    /// The time of the last failure or probe. `None` while the replica is healthy.
+    failure_time: Arc<Mutex<Option<Instant>>>,
+    /// Orders replicas of equal rank. It is random, so that each receives its share of the callers.
+    tie_breaker: u32,
 }
 
 impl Replica {
-    fn connect(identity: &NodeIdentity, role: Role, address: &str) -> Option<Arc<Self>> {
-        Some(Arc::new(Self {
-            address: address.to_owned(),
-            channel: connect_lazily(identity, role, address).ok()?,
-            next_probe_time: Mutex::new(None),
-        }))
-    }
-
     /// Returns whether the replica is healthy, or the caller is the one that probes it.
-    fn claim_turn(&self) -> bool {
-        let mut next_probe_time = self.next_probe_time.lock();
-        match *next_probe_time {
+    fn claim_turn(&self, probe_interval: Duration) -> bool {
+        let mut failure_time = self.failure_time.lock();
+        match *failure_time {
             None => true,
-            Some(time) if time <= Instant::now() => {
-                *next_probe_time = Some(Instant::now() + PROBE_INTERVAL);
+            Some(time) if time.elapsed() >= probe_interval => {
+                *failure_time = Some(Instant::now());
                 true
             }
             Some(_) => false,
@@ -73,11 +77,11 @@ impl Replica {
     }
 
     fn is_healthy(&self) -> bool {
-        self.next_probe_time.lock().is_none()
+        self.failure_time.lock().is_none()
     }
 
     fn record_health(&self, is_healthy: bool) {
-        *self.next_probe_time.lock() = (!is_healthy).then(|| Instant::now() + PROBE_INTERVAL);
+        *self.failure_time.lock() = (!is_healthy).then(Instant::now);
     }
 }
 
@@ -88,12 +92,12 @@ impl ReplicaSet {
         peer_role: Role,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, TransportError> {
-        let addresses = Vec::from_iter(addresses.into_iter().map(|item| item.as_ref().to_owned()));
+        let addresses = Vec::from_iter(addresses.into_iter().map(ReplicaLocation::from_address));
         if addresses.is_empty() {
             return Err(TransportError::NoAddresses(peer_role));
         }
-        for address in &addresses {
-            check_address(address)?;
+        for location in &addresses {
+            check_address(&location.address)?;
         }
         let addresses = watch::channel(addresses).1;
         Ok(Self::follow(identity, peer_role, addresses))
@@ -103,7 +107,7 @@ impl ReplicaSet {
     pub fn follow(
         identity: &NodeIdentity,
         peer_role: Role,
-        mut addresses: watch::Receiver<Vec<String>>,
+        mut addresses: watch::Receiver<Vec<ReplicaLocation>>,
     ) -> Self {
         addresses.mark_changed();
         let replicas = Arc::default();
@@ -123,7 +127,7 @@ impl ReplicaSet {
     /// Returns the same replicas with connections and health of their own.
     pub fn clone_with_new_connections(&self) -> Self {
         let connect =
-            |replica: &Arc<Replica>| Replica::connect(&self.identity, self.role, &replica.address);
+            |replica: &Replica| self.connect_replica(&replica.location, replica.tie_breaker);
         let mut list = self.replica_list.lock();
         self.update_replicas(&mut list);
         Self {
@@ -146,32 +150,50 @@ impl ReplicaSet {
 
     /// Returns each replica's address and channel, for a caller that needs an order of its own.
     pub fn list_channels(&self) -> Vec<(String, Channel)> {
-        let describe = |replica: &Arc<Replica>| (replica.address.clone(), replica.channel.clone());
+        let describe =
+            |replica: &Replica| (replica.location.address.clone(), replica.channel.clone());
         self.list_replicas().iter().map(describe).collect()
     }
 
-    fn list_replicas(&self) -> Arc<[Arc<Replica>]> {
+    /// Returns the replicas in order of preference.
+    pub fn list_replicas(&self) -> Arc<[Replica]> {
         let mut list = self.replica_list.lock();
         self.update_replicas(&mut list);
         Arc::clone(&list.replicas)
     }
 
-    /// Keeps the connections and the order of the replicas that remain. A new one gets a random
-    /// index, so that it receives its share of the callers.
+    fn connect_replica(&self, location: &ReplicaLocation, tie_breaker: u32) -> Option<Replica> {
+        Some(Replica {
+            location: location.clone(),
+            rank: location.compute_rank(self.role, self.identity.get_zone()),
+            channel: connect_lazily(&self.identity, self.role, &location.address).ok()?,
+            failure_time: Arc::default(),
+            tie_breaker,
+        })
+    }
+
+    /// Keeps the connections and the health of the replicas that remain.
     fn update_replicas(&self, list: &mut ReplicaList) {
-        let addresses = list.addresses.borrow_and_update();
-        if !addresses.has_changed() {
+        let locations = list.addresses.borrow_and_update();
+        if !locations.has_changed() {
             return;
         }
-        let mut replicas = list.replicas.to_vec();
-        replicas.retain(|replica| addresses.contains(&replica.address));
-        for address in addresses.iter() {
-            if replicas.iter().all(|replica| replica.address != *address)
-                && let Some(replica) = Replica::connect(&self.identity, self.role, address)
-            {
-                replicas.insert(fastrand::usize(..=replicas.len()), replica);
+        let mut replicas = Vec::new();
+        for location in locations.iter() {
+            let has_address = |replica: &Replica| replica.location.address == location.address;
+            if replicas.iter().any(has_address) {
+                continue;
             }
+            replicas.extend(match list.replicas.iter().find(|item| has_address(item)) {
+                Some(replica) => Some(Replica {
+                    location: location.clone(),
+                    rank: location.compute_rank(self.role, self.identity.get_zone()),
+                    ..replica.clone()
+                }),
+                None => self.connect_replica(location, fastrand::u32(..)),
+            });
         }
+        replicas.sort_by_key(|replica| (replica.rank, replica.tie_breaker));
         list.replicas = replicas.into();
     }
 
@@ -184,15 +206,23 @@ impl ReplicaSet {
     /// Returns how long the next call waits for one replica.
     pub fn get_hedge_delay(&self) -> Duration {
         self.fixed_hedge_delay.unwrap_or_else(|| {
-            let delay = *self.mean_latency.lock() * HEDGE_LATENCY_FACTOR;
-            delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+            let latency = *self.mean_latency.lock();
+            let delay = (latency * HEDGE_LATENCY_FACTOR).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+            match self.identity.get_zone() {
+                "" => delay,
+                _ => delay.max(latency * 2),
+            }
         })
     }
 
     fn record_latency(&self, latency: Duration) {
         let mut mean_latency = self.mean_latency.lock();
         // The cap keeps one database failover from delaying hedges for long afterwards.
-        *mean_latency = (*mean_latency * 7 + latency.min(MAX_HEDGE_DELAY)) / 8;
+        let max_latency = match self.identity.get_zone() {
+            "" => MAX_HEDGE_DELAY,
+            _ => MAX_ZONE_LATENCY,
+        };
+        *mean_latency = (*mean_latency * 7 + latency.min(max_latency)) / 8;
     }
 
     /// Returns the first answer of any replica, or `DEADLINE_EXCEEDED` after `timeout`.
@@ -230,9 +260,19 @@ impl ReplicaSet {
             let message = format!("no {} node has announced itself yet", self.role);
             return Err(Status::unavailable(message));
         }
-        let first_index = replicas.iter().position(|replica| replica.claim_turn());
-        let get_replica =
-            |attempt_index| &replicas[(first_index.unwrap_or(0) + attempt_index) % replica_count];
+        let worst_rank = replicas[replica_count - 1].rank;
+        let first_index = replicas.iter().position(|replica| {
+            replica.claim_turn(match replica.rank < worst_rank {
+                true => PREFERRED_PROBE_INTERVAL,
+                false => PROBE_INTERVAL,
+            })
+        });
+        // A lost zone can hold several replicas, so hedges go to the healthy ones first.
+        let mut order = Vec::from_iter(0..replica_count);
+        order.sort_by_cached_key(|&index| {
+            (Some(index) != first_index, !replicas[index].is_healthy())
+        });
+        let get_replica = |attempt_index: usize| &replicas[order[attempt_index % replica_count]];
         let is_probe =
             first_index.is_some() && !get_replica(0).is_healthy() && get_replica(1).is_healthy();
         let mut attempts = FuturesUnordered::new();

@@ -252,6 +252,7 @@ async fn revoke_later_host(cluster: &Cluster) {
         let request = RegisterHostRequest {
             instance_id: "instance".to_owned(),
             previous_epoch: 0,
+            zone: String::new(),
             address: address.clone(),
         };
         client.clone().register_host(request).await.is_ok()

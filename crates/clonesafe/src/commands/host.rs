@@ -11,7 +11,7 @@ use clonesafe_membership::{HostMember, HostMemberConfig};
 use clonesafe_protocol::rpc::Service;
 use clonesafe_transport::check_address;
 
-use crate::node::{bind_listener, listen_for_shutdown};
+use crate::node::{ZoneOption, bind_listener, listen_for_shutdown};
 use crate::secrets::read_join_token;
 use crate::telemetry_options::MetricsOptions;
 use crate::user_directories::find_default_data_directory;
@@ -43,6 +43,8 @@ pub struct Arguments {
     /// The address at which other nodes reach this host [default: the listen address]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    #[command(flatten)]
+    zone: ZoneOption,
     /// Use only these lease nodes [default: all that announce themselves]
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     lease: Vec<String>,
@@ -131,6 +133,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         return Ok(());
     };
     let view = &member.view;
+    view.identity.set_zone(arguments.zone.get_name());
     let config = HostConfig {
         identity: view.identity.clone(),
         listener,

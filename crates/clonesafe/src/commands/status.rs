@@ -1,5 +1,6 @@
 //! `clonesafe status`
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -107,6 +108,20 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
             database.standby_count,
         ),
         None => print_line!("Database:  no answer"),
+    }
+    let mut zone_host_counts = BTreeMap::<_, u64>::new();
+    for host in (status.hosts.iter()).filter(|host| host.condition == HostCondition::Live) {
+        if let Some(zone) = &host.zone {
+            *zone_host_counts.entry(format!("in {zone}")).or_default() += 1;
+        }
+    }
+    if !zone_host_counts.is_empty() {
+        let primary_zone = (status.database.as_ref()).and_then(|item| item.primary_zone.as_ref());
+        let primary = primary_zone.map_or(String::new(), |zone| format!("; primary in {zone}"));
+        print_line!(
+            "Zones:     live hosts: {}{primary}",
+            format_counts(zone_host_counts)
+        );
     }
     let Traffic {
         outcome_counts,

@@ -77,15 +77,17 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
     }
     (inventory.versions).sort_by_cached_key(|item| (item.function.clone(), item.version));
 
-    let keys: HashMap<_, _> = (live_hosts
-        .iter()
-        .map(|host| (host.get_id(), host.get_key())))
-    .collect();
+    let hosts_by_name: HashMap<_, _> =
+        (live_hosts.iter().map(|host| (host.get_id(), host))).collect();
     for (name, (address, condition)) in hosts {
-        let image_count = keys.get(&*name).and_then(|key| image_counts.get(key));
+        let host = hosts_by_name.get(&*name);
+        let image_count = host.and_then(|host| image_counts.get(&host.get_key()));
         inventory.hosts.push(HostActivity {
             image_count: image_count.copied().unwrap_or(0),
             call_count: 0,
+            zone: host
+                .map(|host| host.get_zone().to_owned())
+                .filter(|zone| !zone.is_empty()),
             name,
             address,
             condition,

@@ -6,6 +6,7 @@ mod nodes;
 mod probe;
 mod problems;
 mod status;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -20,25 +20,32 @@ pub struct Node {
     pub role: Role,
     /// A host's name, or the address of any other node.
     pub name: String,
+    zone: Option<String>,
     channel: Channel,
 }
 
 /// Hosts are listed while they hold a lease, and other nodes until a minute after they stop.
 pub fn list_nodes(control: &ControlPlane, role: Role) -> Vec<Node> {
-    let channels = match role {
-        Role::Gateway => control.get_catalog_cell().peers.gateways.list_channels(),
-        Role::Lease => control.get_catalog_cell().peers.leases.list_channels(),
-        Role::Ledger => control.get_catalog_cell().ledger.list_channels(),
-        Role::Host => (control.get_catalog_cell().routing.list_live_hosts().iter())
-            .map(|host| (host.get_id().to_owned(), host.get_channel().clone()))
-            .collect(),
-    };
-    let create_node = |(name, channel)| Node {
+    let cell = control.get_catalog_cell();
+    let create_node = |name: &str, zone: &str, channel: &Channel| Node {
         role,
-        name,
-        channel,
+        name: name.to_owned(),
+        zone: (!zone.is_empty()).then(|| zone.to_owned()),
+        channel: channel.clone(),
     };
-    channels.into_iter().map(create_node).collect()
+    let replicas = match role {
+        Role::Gateway => &cell.peers.gateways,
+        Role::Lease => &cell.peers.leases,
+        Role::Ledger => &cell.ledger,
+        Role::Host => {
+            return (cell.routing.list_live_hosts().iter())
+                .map(|host| create_node(host.get_id(), host.get_zone(), host.get_channel()))
+                .collect();
+        }
+    };
+    (replicas.list_replicas().iter())
+        .map(|item| create_node(&item.location.address, &item.location.zone, &item.channel))
+        .collect()
 }
 
 /// Each call returns `None` if the node does not answer.
@@ -67,6 +74,7 @@ impl Node {
         NodeStatus {
             role: self.role.to_string(),
             name: self.name.clone(),
+            zone: self.zone.clone(),
             start_unix_ms: health.as_ref().map(|health| health.start_unix_ms),
             problem: health.map_or(Some("it does not answer".into()), |health| health.problem),
         }

@@ -8,6 +8,7 @@ use clonesafe_protocol::status::{ClusterStatus, HostCondition, Problem};
 use clonesafe_telemetry::Label;
 use clonesafe_transport::Role;
 
+use super::zones::list_zone_problems;
 use crate::image_store::INCOMPLETE_STORE_REMEDY;
 
 const MAX_LISTED_NAME_COUNT: usize = 5;
@@ -36,6 +37,7 @@ pub(super) fn list_problems(
     problems.check_database(status);
     problems.check_nodes(status);
     problems.check_hosts(status);
+    problems.0.extend(list_zone_problems(status));
     if let Some(names) = format_names(incomplete_functions) {
         let summary = format!("Functions whose images the store lacks: {names}");
         problems.add_problem(true, summary, INCOMPLETE_STORE_REMEDY);
@@ -224,7 +226,7 @@ impl Problems {
 }
 
 /// Returns `None` if there are no names.
-fn format_names(names: impl Iterator<Item = String>) -> Option<String> {
+pub(super) fn format_names(names: impl Iterator<Item = String>) -> Option<String> {
     let mut names = Vec::from_iter(names);
     names.sort_unstable();
     let omitted_count = names.len().saturating_sub(MAX_LISTED_NAME_COUNT);

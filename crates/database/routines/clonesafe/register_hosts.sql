@@ -3,7 +3,7 @@
 CREATE OR REPLACE PROCEDURE clonesafe.register_hosts(
     INOUT marker bigint[], host_ids text[], instance_ids text[], previous_epochs bigint[],
     addresses text[], ttl_ms bigint,
-    INOUT new_epochs bigint[] DEFAULT NULL, INOUT now_us bigint DEFAULT NULL
+    INOUT new_epochs bigint[] DEFAULT NULL, INOUT now_us bigint DEFAULT NULL, zones text[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 DECLARE
     item integer;
@@ -17,6 +17,10 @@ BEGIN
     LOOP
         new_epochs[item] := clonesafe.register_host(
             host_ids[item], instance_ids[item], previous_epochs[item], addresses[item], ttl_ms);
+        IF zones[item] <> '' AND new_epochs[item] IS NOT NULL THEN
+            INSERT INTO clonesafe.host_zones VALUES (host_ids[item], new_epochs[item], zones[item])
+            ON CONFLICT (host_id) DO UPDATE SET epoch = excluded.epoch, zone = excluded.zone;
+        END IF;
     END LOOP;
     now_us := clonesafe.get_unix_time_us();
     CALL clonesafe.commit_with_marker(marker);

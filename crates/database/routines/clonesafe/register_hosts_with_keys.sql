@@ -3,7 +3,7 @@
 CREATE OR REPLACE PROCEDURE clonesafe.register_hosts_with_keys(
     INOUT marker bigint[], host_ids text[], instance_ids text[], previous_epochs bigint[],
     addresses text[], ttl_ms bigint, public_keys bytea[],
-    INOUT new_epochs bigint[] DEFAULT NULL, INOUT now_us bigint DEFAULT NULL
+    INOUT new_epochs bigint[] DEFAULT NULL, INOUT now_us bigint DEFAULT NULL, zones text[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 BEGIN
     IF (SELECT restored_at_us > 0 FROM clonesafe.history) THEN
@@ -23,5 +23,5 @@ BEGIN
         COMMIT;
     END IF;
     CALL clonesafe.register_hosts(
-        marker, host_ids, instance_ids, previous_epochs, addresses, ttl_ms, new_epochs, now_us);
+        marker, host_ids, instance_ids, previous_epochs, addresses, ttl_ms, new_epochs, now_us, zones);
 END $$;

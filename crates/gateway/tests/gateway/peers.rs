@@ -254,6 +254,7 @@ impl host_server::Host for TestHost {
         Ok(Response::new(InvokeResponse {
             outcome: Some(outcome),
             idle_worker_count: 0,
+            queue_delay_us: 0,
             is_overloaded,
             log_tail: "output".to_owned(),
             is_ledger_unreachable: self.state.is_ledger_unreachable.load(SeqCst),

@@ -32,6 +32,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct LeaseKeeper {
     pub service: ReplicaSet,
     pub advertised_address: String,
+    pub zone: String,
     pub current_epoch: watch::Sender<Option<Arc<Epoch>>>,
     /// While it is set, the host reports no ready version, and so gets no traffic.
     pub is_draining: watch::Receiver<bool>,
@@ -46,6 +47,7 @@ impl LeaseKeeper {
             instance_id: format!("{:032x}", fastrand::u128(..)),
             previous_epoch: 0,
             address: self.advertised_address.clone(),
+            zone: self.zone.clone(),
         };
         let mut catalog = CatalogUpdate::default();
         loop {

@@ -10,6 +10,7 @@ mod sql_outcome;
 mod worker_task;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_sql_endpoint::SqlClient;
@@ -82,6 +83,16 @@ impl Pool {
 
     pub fn count_idle_workers(&self, version_id: u64) -> usize {
         self.scheduler.lock().count_idle_workers(version_id)
+    }
+
+    /// Returns how long the oldest queued request has waited.
+    pub fn get_queue_delay(&self) -> Duration {
+        let scheduler = self.scheduler.lock();
+        let oldest = scheduler.list_oldest_requests();
+        let receipt_time = oldest
+            .map(|invocation| invocation.request.received_at)
+            .min();
+        receipt_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     pub fn get_usage(&self) -> scheduler::Usage {

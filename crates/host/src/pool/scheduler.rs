@@ -163,6 +163,11 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         Admission::Queued(ticket)
     }
 
+    /// Returns the first request in each version's queue.
+    pub fn list_oldest_requests(&self) -> impl Iterator<Item = &Request> {
+        (self.versions.values()).filter_map(|version| Some(&version.queue.first_key_value()?.1.0))
+    }
+
     /// Returns why the request was not served, or `None` if it has already left the queue.
     pub fn withdraw_request(&mut self, version_id: u64, ticket: Ticket) -> Option<Refusal> {
         self.remove_request(version_id, ticket)?;

@@ -84,6 +84,8 @@ pub struct Download {
     first_answer_at: Option<Instant>,
     has_requested_lease: bool,
     seed_until: Instant,
+    /// Set in a zone once the store has failed: only other zones may have the missing objects.
+    needs_other_zones: bool,
     counters: TransferCounters,
 }
 
@@ -91,12 +93,17 @@ impl Download {
     pub(super) fn new(distributor: Distributor, tree: Arc<LocalTree>) -> Self {
         Self {
             peers: PeerSet::new(distributor.identity.clone(), tree.id),
-            tracker: Some(TrackerClient::new(distributor.gateways.clone(), tree.id)),
+            tracker: Some(TrackerClient::new(
+                distributor.gateways.clone(),
+                distributor.identity.get_zone(),
+                tree.id,
+            )),
             tracker_calls: FuturesUnordered::new(),
             next_tracker_call_at: Instant::now(),
             first_answer_at: None,
             has_requested_lease: false,
             seed_until: Instant::now(),
+            needs_other_zones: false,
             counters: TransferCounters::default(),
             distributor,
             tree,
@@ -249,6 +256,7 @@ impl Download {
         match (result, request.source_index) {
             (Ok(length), STORE_INDEX) => {
                 self.counters.store_bytes += length;
+                self.needs_other_zones = false;
                 phase.progressed_at = now;
             }
             (Ok(length), peer_index) => {
@@ -259,6 +267,7 @@ impl Download {
                 }
             }
             (Err(TreeError::Store(error)), STORE_INDEX) => {
+                self.needs_other_zones = !self.distributor.identity.get_zone().is_empty();
                 let is_lost = !matches!(error, StoreError::Unavailable(_));
                 if is_lost && now - phase.progressed_at > LOST_OBJECT_TIMEOUT {
                     return Err(error.into());
@@ -311,8 +320,9 @@ impl Download {
             self.has_requested_lease |= requests_lease;
             self.next_tracker_call_at =
                 now + TRACKER_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0);
+            let needs_other_zones = self.needs_other_zones;
             self.tracker_calls.push(Box::pin(async move {
-                let response = tracker.find_peers(requests_lease).await;
+                let response = tracker.find_peers(requests_lease, needs_other_zones).await;
                 (tracker, response)
             }));
         }
@@ -326,13 +336,19 @@ impl Download {
         let is_idle = |&peer_index: &usize| {
             let peer = self.peers.peers[peer_index].as_ref();
             phase.schedule.count_requests(peer_index) == 0
-                && peer.is_some_and(|peer| now - peer.active_at > IDLE_PEER_TIMEOUT)
+                && peer.is_some_and(|peer| {
+                    self.needs_other_zones || now - peer.active_at > IDLE_PEER_TIMEOUT
+                })
         };
-        if self.peers.has_candidates()
-            && self.peers.count_peers() == PEER_COUNT
-            && let Some(peer_index) = (0..PEER_COUNT).find(is_idle)
-        {
-            self.remove_peer(phase, peer_index, false);
+        if self.peers.has_candidates() && self.peers.count_peers() == PEER_COUNT {
+            let replaced_count = if self.needs_other_zones {
+                PEER_COUNT
+            } else {
+                1
+            };
+            for peer_index in Vec::from_iter((0..PEER_COUNT).filter(is_idle).take(replaced_count)) {
+                self.remove_peer(phase, peer_index, false);
+            }
         }
     }
 }

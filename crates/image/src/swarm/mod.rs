@@ -1,8 +1,8 @@
 //! The distribution of trees between hosts (`journal/decisions/image-distribution.md`).
 //!
-//! A downloading host watches a few random peers, and pulls from them the objects that the fewest
+//! A downloading host watches a few random peers in its zone, and pulls from them the objects that the fewest
 //! of them offer. It reads the store only for objects that no peer offers, and only while it holds
-//! one of the tree's few *seed leases*. Every object is verified against its ID on arrival.
+//! one of the zone's few *seed leases* for the tree. Every object is verified against its ID on arrival.
 
 mod download;
 mod peer_service;

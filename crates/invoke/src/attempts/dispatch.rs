@@ -82,6 +82,7 @@ pub async fn finish_dispatch(dispatch: Dispatch) -> DispatchResult {
     } else {
         host.record_response();
     }
+    host.record_queue_delay(response.queue_delay_us);
     route.record_idle_workers(host, response.idle_worker_count);
     let result = convert_outcome(
         response.outcome,

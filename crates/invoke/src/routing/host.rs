@@ -1,9 +1,10 @@
 //! The connection to one host process, its load and its health.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use clonesafe_database::HostRoute;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::SPECULATION_METADATA_KEY;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
@@ -26,6 +27,10 @@ const SILENCE_INTERVAL: Duration = Duration::from_millis(50);
 /// A host that then stays silent for this many more intervals is unresponsive. Counting intervals
 /// instead of time keeps a stall of the gateway itself from being blamed on a host.
 const PING_INTERVAL_COUNT: usize = 2;
+/// A remote host gets twice its round-trip time in addition. A longer sample is a stall.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
+/// Pings that only measure a remote host's round-trip time. The first one includes the handshake.
+const CALIBRATION_PING_COUNT: usize = 3;
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(250);
 /// After a shorter silence, a host still has its workers and needs no warm-up.
@@ -40,6 +45,7 @@ pub type HostKey = u64;
 pub struct Host {
     key: HostKey,
     address: String,
+    zone: String,
     channel: Channel,
     health: Arc<Health>,
     pub stream: Arc<InvokeStream>,
@@ -49,6 +55,12 @@ pub struct Host {
 #[derive(Default)]
 struct Health {
     host_id: String,
+    /// Whether the gateway has a zone, and the host is outside it.
+    is_remote: bool,
+    /// Of the fastest ping of a remote host.
+    round_trip_time: Mutex<Option<Duration>>,
+    /// As of the last response or ping.
+    queue_delay_us: AtomicU32,
     call_count: AtomicUsize,
     has_responded: AtomicBool,
     /// As of the last answered ping.
@@ -63,10 +75,11 @@ pub struct HostCall(Arc<Host>);
 
 impl Host {
     /// Connects in the background, so that the first dispatch finds an open connection.
-    pub fn spawn_connection(host_id: String, address: String, channel: Channel) -> Arc<Self> {
+    pub fn spawn_connection(record: &HostRoute, gateway_zone: &str, channel: Channel) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
         let health = Arc::new(Health {
-            host_id,
+            host_id: record.host_id.clone(),
+            is_remote: !gateway_zone.is_empty() && record.zone != gateway_zone,
             ..Health::default()
         });
         let monitor = tokio::spawn(monitor_host(Arc::clone(&health), channel.clone()));
@@ -74,7 +87,8 @@ impl Host {
         let stream_task = tokio::spawn(keep_stream_open(Arc::clone(&stream), channel.clone()));
         Arc::new(Self {
             key: NEXT_KEY.fetch_add(1, Relaxed),
-            address,
+            address: record.address.clone(),
+            zone: record.zone.clone(),
             channel,
             health,
             stream,
@@ -94,6 +108,31 @@ impl Host {
         &self.address
     }
 
+    /// Returns an empty string for a host without a zone.
+    pub fn get_zone(&self) -> &str {
+        &self.zone
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.health.is_remote
+    }
+
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.health.get_round_trip_time()
+    }
+
+    /// A report is stale once the host has none of this gateway's calls, because no ping renews it.
+    pub fn get_queue_delay(&self) -> Duration {
+        match self.get_call_count() {
+            0 => Duration::ZERO,
+            _ => Duration::from_micros(self.health.queue_delay_us.load(Relaxed).into()),
+        }
+    }
+
+    pub fn record_queue_delay(&self, delay_us: u32) {
+        self.health.queue_delay_us.store(delay_us, Relaxed);
+    }
+
     pub fn get_channel(&self) -> &Channel {
         &self.channel
     }
@@ -104,6 +143,7 @@ impl Host {
 
     pub fn start_call(self: &Arc<Self>) -> HostCall {
         if self.health.call_count.fetch_add(1, Relaxed) == 0 {
+            self.record_queue_delay(0);
             self.health.monitor_wakeup.notify_one();
         }
         HostCall(Arc::clone(self))
@@ -151,6 +191,17 @@ impl Drop for HostCall {
 }
 
 impl Health {
+    fn get_round_trip_time(&self) -> Duration {
+        self.round_trip_time.lock().unwrap_or_default()
+    }
+
+    fn record_round_trip(&self, duration: Duration) {
+        if self.is_remote {
+            let mut minimum = self.round_trip_time.lock();
+            *minimum = Some(minimum.unwrap_or(MAX_ROUND_TRIP_TIME).min(duration));
+        }
+    }
+
     fn is_responsive(&self) -> bool {
         self.unresponsive_since.lock().is_none()
     }
@@ -237,6 +288,11 @@ async fn open_stream(
 /// Sends nothing to a host that is idle or that answers its calls.
 async fn monitor_host(health: Arc<Health>, channel: Channel) {
     let mut client = HostClient::new(channel);
+    for _ in 0..CALIBRATION_PING_COUNT {
+        if !health.is_remote || !ping_host(&health, &mut client).await {
+            break;
+        }
+    }
     loop {
         let mut backoff = Backoff::new(SILENCE_INTERVAL, MAX_PROBE_DELAY);
         while !ping_host(&health, &mut client).await {
@@ -255,12 +311,19 @@ async fn monitor_host(health: Arc<Health>, channel: Channel) {
 }
 
 async fn ping_host(health: &Health, client: &mut HostClient<Channel>) -> bool {
+    let start_time = Instant::now();
+    let distance_interval_count =
+        (health.get_round_trip_time() * 2).as_millis() / SILENCE_INTERVAL.as_millis();
+    let interval_count =
+        PING_INTERVAL_COUNT + usize::try_from(distance_interval_count).unwrap_or(0);
     let mut ping = std::pin::pin!(timeout(PING_TIMEOUT, client.ping(PingRequest::default())));
     loop {
         tokio::select! {
             biased;
             result = &mut ping => {
                 let Ok(Ok(response)) = result else { return false };
+                health.record_round_trip(start_time.elapsed());
+                health.queue_delay_us.store(response.get_ref().queue_delay_us, Relaxed);
                 let is_ledger_unreachable = response.get_ref().is_ledger_unreachable;
                 let was_unreachable = health.is_ledger_unreachable.swap(is_ledger_unreachable, Relaxed);
                 if is_ledger_unreachable && !was_unreachable {
@@ -268,7 +331,7 @@ async fn ping_host(health: &Health, client: &mut HostClient<Channel>) -> bool {
                 }
                 return !is_ledger_unreachable;
             }
-            is_silent = health.detect_silence(PING_INTERVAL_COUNT) => {
+            is_silent = health.detect_silence(interval_count) => {
                 if is_silent {
                     health.record_failure();
                 }

@@ -13,6 +13,7 @@ mod slowdown;
 mod snapshot;
 mod speculation;
 mod table;
+mod zones;
 
 pub use backlog::BacklogWindow;
 pub use budget::BudgetKind;

@@ -13,8 +13,8 @@ use super::backlog::BacklogWindow;
 use super::budget::{Budget, BudgetKind};
 use super::host::{Host, HostCall};
 use super::latency::LatencyEstimate;
-use super::selection::HostSelector;
 use super::speculation::SpeculationBudget;
+use super::zones::ZoneSelector;
 use crate::metrics::VersionMetrics;
 
 /// A host that refuses at once has few calls in flight, and would otherwise attract all traffic.
@@ -36,7 +36,7 @@ pub struct Route {
     attempt_timeout: Duration,
     allows_hedging: bool,
     max_concurrent_requests: usize,
-    selector: Mutex<HostSelector>,
+    selector: Mutex<ZoneSelector>,
     latency: Mutex<LatencyEstimate>,
     /// Indexed by [`BudgetKind`].
     budgets: Mutex<[Budget; 2]>,
@@ -82,11 +82,14 @@ impl Route {
     }
 
     pub fn add_host(&self, host: &Arc<Host>) {
-        self.selector.lock().add_host(host, Instant::now());
+        self.selector
+            .lock()
+            .get_selector(host)
+            .add_host(host, Instant::now());
     }
 
     pub fn remove_host(&self, host: &Host) {
-        self.selector.lock().remove_host(host);
+        self.selector.lock().get_selector(host).remove_host(host);
     }
 
     pub fn has_available_host(&self) -> bool {
@@ -109,28 +112,30 @@ impl Route {
         is_tried: impl Fn(&Host) -> bool,
     ) -> Option<HostCall> {
         let now = Instant::now();
-        let mut selector = self.selector.lock();
-        let warm_host = (!requires_new_worker).then(|| selector.select_warm_host(now, &is_tried));
-        let host = warm_host
-            .flatten()
-            .or_else(|| selector.select_any_host(now, &is_tried))?;
-        drop(selector);
+        let host = (self.selector.lock()).select_host(now, requires_new_worker, is_tried)?;
         Some(host.start_call())
     }
 
     pub fn record_idle_workers(&self, host: &Host, count: u32) {
-        self.selector.lock().set_idle_worker_count(host, count);
+        self.selector
+            .lock()
+            .get_selector(host)
+            .set_idle_worker_count(host, count);
     }
 
     pub fn record_refusal(&self, host: &Host) {
         let time = Instant::now() + REFUSAL_PENALTY;
-        self.selector.lock().avoid_host(host, time);
+        self.selector
+            .lock()
+            .get_selector(host)
+            .avoid_host(host, time);
     }
 
     /// Records that a dispatch to `host` lost to its hedge.
     pub fn record_stall(&self, host: &Host) {
         let now = Instant::now();
-        let mut selector = self.selector.lock();
+        let mut zones = self.selector.lock();
+        let selector = zones.get_selector(host);
         selector.avoid_host(host, now + STALL_PENALTY);
         selector.record_slowdown(host, now, f64::INFINITY);
     }
@@ -153,7 +158,8 @@ impl Route {
             .lock()
             .record_latency(now, total, sum_phases(&EXECUTION_PHASES));
         let host_latency = total.saturating_sub(sum_phases(&SHARED_PHASES));
-        let mut selector = self.selector.lock();
+        let mut zones = self.selector.lock();
+        let selector = zones.get_selector(host);
         let log_ratio = selector
             .baseline
             .record_latency(host_latency, is_cold_start);

@@ -33,12 +33,18 @@ impl Candidate {
 
 /// Lower is better.
 #[derive(PartialEq, PartialOrd)]
-struct Rank {
+pub struct Rank {
     is_tried: bool,
     is_avoided: bool,
     /// The calls in flight with the new one, scaled by slowdown and warm-up.
     load: f64,
     is_slow: bool,
+}
+
+impl Rank {
+    pub fn is_eligible(&self) -> bool {
+        !self.is_tried && !self.is_avoided
+    }
 }
 
 /// The hosts that have one version ready.
@@ -126,17 +132,16 @@ impl HostSelector {
     }
 
     /// Returns the less loaded of two random hosts, or a better one if both are unsuitable.
-    pub fn select_any_host(
+    pub fn select_ranked_host(
         &self,
         now: Instant,
         is_tried: impl Fn(&Host) -> bool,
-    ) -> Option<Arc<Host>> {
+    ) -> Option<(Rank, Arc<Host>)> {
         let choices =
             sample_two_indexes(self.candidates.len())?.map(|index| &self.candidates[index]);
         choose_best(choices, now, &is_tried)
-            .filter(|(rank, _)| !rank.is_tried && !rank.is_avoided && !rank.is_slow)
+            .filter(|(rank, _)| rank.is_eligible() && !rank.is_slow)
             .or_else(|| choose_best(self.scan_candidates(), now, &is_tried))
-            .map(|(_, host)| host)
     }
 
     fn scan_candidates(&self) -> impl Iterator<Item = &Candidate> {

@@ -2,22 +2,41 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clonesafe_database::HostRoute;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tonic::transport::Endpoint;
 
 use super::host::Host;
 use super::selection::HostSelector;
+use super::zones::ZoneSelector;
 
-/// The tests never yield afterwards, so no monitor runs and health changes only as they record it.
-async fn create_selector(host_count: usize) -> (HostSelector, Vec<Arc<Host>>) {
+impl HostSelector {
+    fn select_any_host(&self, now: Instant, is_tried: impl Fn(&Host) -> bool) -> Option<Arc<Host>> {
+        Some(self.select_ranked_host(now, is_tried)?.1)
+    }
+}
+
+/// Returns a host in each of `zones`, as a gateway in zone `a` sees it. The tests never yield
+/// afterwards, so no monitor runs and health changes only as they record it.
+async fn create_hosts(zones: &[&str]) -> Vec<Arc<Host>> {
     fastrand::seed(1);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let channel = Endpoint::from_shared(url).unwrap().connect_lazy();
-    let hosts: Vec<_> = (0..host_count)
-        .map(|index| Host::spawn_connection(index.to_string(), String::new(), channel.clone()))
-        .collect();
+    let create_host = |(index, zone): (usize, &&str)| {
+        let record = HostRoute {
+            host_id: index.to_string(),
+            zone: (*zone).to_owned(),
+            ..HostRoute::default()
+        };
+        Host::spawn_connection(&record, "a", channel.clone())
+    };
+    zones.iter().enumerate().map(create_host).collect()
+}
+
+async fn create_selector(host_count: usize) -> (HostSelector, Vec<Arc<Host>>) {
+    let hosts = create_hosts(&vec!["a"; host_count]).await;
     let mut selector = HostSelector::default();
     let now = Instant::now();
     hosts.iter().for_each(|host| selector.add_host(host, now));
@@ -161,4 +180,43 @@ async fn returned_host_gets_its_share_gradually() {
         counts[0] < 25 && (50..70).contains(&counts[1]) && counts[2] > 95,
         "{counts:?}"
     );
+}
+
+#[tokio::test]
+async fn another_zone_is_selected_only_while_the_local_one_lacks_capacity() {
+    let hosts = create_hosts(&["a", "b", "c"]).await;
+    let (mut selector, now) = (ZoneSelector::default(), Instant::now());
+    for host in &hosts {
+        selector.get_selector(host).add_host(host, now);
+    }
+    let count_remote_calls = |selector: &mut ZoneSelector, time, is_local_tried: bool| {
+        let is_tried = |host: &Host| is_local_tried && !host.is_remote();
+        let select_host = |_| selector.select_host(time, false, is_tried).unwrap();
+        let calls = Vec::from_iter((0..90).map(select_host).map(|host| host.start_call()));
+        calls
+            .iter()
+            .filter(|call| call.get_host().is_remote())
+            .count()
+    };
+    (selector.get_selector(&hosts[1])).set_idle_worker_count(&hosts[1], 5);
+    assert_eq!(count_remote_calls(&mut selector, now, false), 0);
+    assert_eq!(count_remote_calls(&mut selector, now, true), 90);
+
+    let queued_call = hosts[0].start_call();
+    hosts[0].record_queue_delay(1000);
+    assert_eq!(count_remote_calls(&mut selector, now, false), 60);
+    drop(queued_call);
+    assert_eq!(count_remote_calls(&mut selector, now, false), 0);
+
+    let later = now + Duration::from_secs(1);
+    selector
+        .get_selector(&hosts[0])
+        .avoid_host(&hosts[0], later);
+    assert!(selector.has_accepting_host(now));
+    assert_eq!(count_remote_calls(&mut selector, now, false), 90);
+    assert_eq!(count_remote_calls(&mut selector, later, false), 0);
+
+    hosts[0].record_disconnection();
+    assert!(selector.has_available_host());
+    assert_eq!(count_remote_calls(&mut selector, later, false), 90);
 }

@@ -167,6 +167,6 @@ fn connect_host(identity: &NodeIdentity, record: &HostRoute) -> Option<Arc<Host>
     let host_id = &record.host_id;
     connect_lazily(identity, Role::Host, &record.address)
         .inspect_err(|error| tracing::warn!(host_id, %error, "cannot use the host's address"))
-        .map(|channel| Host::spawn_connection(host_id.clone(), record.address.clone(), channel))
+        .map(|channel| Host::spawn_connection(record, identity.get_zone(), channel))
         .ok()
 }

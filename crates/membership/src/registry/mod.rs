@@ -41,7 +41,12 @@ fn format_state_query(is_inherited: &str) -> String {
                 WHERE state IN ('active', 'drained') AND certificate_expires_at > now()
             ORDER BY 1),
         EXISTS (SELECT FROM clonesafe.service_addresses WHERE {is_inherited}),
-        (SELECT server_number FROM clonesafe.current_server)"
+        (SELECT server_number FROM clonesafe.current_server),
+        ARRAY(SELECT zone FROM clonesafe.service_addresses WHERE NOT {is_inherited}
+            ORDER BY service, address) AS zones,
+        ARRAY(SELECT address FROM clonesafe.service_addresses WHERE is_on_primary_machine)
+            AS primary_machine_addresses,
+        nullif(current_setting('clonesafe.zone', true), '') AS primary_zone"
     )
 }
 
@@ -76,7 +81,16 @@ impl Registry {
         let used_versions = Vec::from_iter(used_versions.map(i32::cast_unsigned));
         let authority = Authority::derive(&self.keys.get_ring(), &used_versions)?;
         let addresses = std::iter::zip(row.get::<_, Vec<i32>>(0), row.get::<_, Vec<String>>(1));
-        let addresses = addresses.map(|(service, address)| ServiceAddress { service, address });
+        let primary_machine_addresses: Vec<String> = row.get("primary_machine_addresses");
+        let primary_zone: Option<String> = row.get("primary_zone");
+        let addresses = addresses.zip(row.get::<_, Vec<String>>("zones"));
+        let addresses = addresses.map(|((service, address), zone)| ServiceAddress {
+            is_on_primary_machine: primary_machine_addresses.contains(&address),
+            is_in_primary_zone: primary_zone.as_ref() == Some(&zone),
+            service,
+            address,
+            zone,
+        });
         let authority_keys = authority.trusted_keys.iter();
         let revoked_keys = row.get::<_, Vec<Vec<u8>>>(2).into_iter();
         let mut state = ClusterState {
@@ -119,6 +133,7 @@ impl Registry {
         &self,
         service: Service,
         address: &str,
+        zone: &str,
         authority_version: u32,
     ) -> Result<(), MembershipError> {
         let parameters = parameters![
@@ -127,6 +142,7 @@ impl Registry {
             authority_version.cast_signed(),
             ADDRESS_EXPIRY_MS,
             self.keys.list_root_key_ids(),
+            zone.to_owned(),
         ];
         let database = self.database.without_marker_sync();
         let call = database.call_procedure(

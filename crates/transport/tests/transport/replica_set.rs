@@ -2,7 +2,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use clonesafe_transport::{CertificateAuthority, ReplicaSet, Role};
+use clonesafe_transport::{
+    CertificateAuthority, PrimaryDistance, ReplicaLocation, ReplicaSet, Role,
+};
 use tokio::net::TcpSocket;
 use tonic::Code;
 
@@ -165,4 +167,61 @@ async fn hedge_delay_follows_the_latency_within_its_bounds() {
         let delay_ms = replicas.get_hedge_delay().as_millis();
         assert!(delay_ms.abs_diff(expected_delay_ms) <= 5, "{delay_ms} ms");
     }
+}
+
+#[tokio::test]
+async fn calls_prefer_the_own_zone_and_then_the_primarys_machine_and_zone() {
+    use PrimaryDistance::{Remote, SameMachine, SameZone};
+    let authority = CertificateAuthority::generate().unwrap();
+    let ledger_identity = authority.issue_identity(Role::Ledger, "ledger").unwrap();
+    let (mut servers, mut locations) = (Vec::new(), Vec::new());
+    for (zone, primary_distance) in [
+        ("a", Remote),
+        ("b", SameMachine),
+        ("b", SameZone),
+        ("c", Remote),
+    ] {
+        let server = TestServer::start(&ledger_identity).await;
+        locations.push(ReplicaLocation {
+            address: server.address.clone(),
+            zone: zone.to_owned(),
+            primary_distance,
+        });
+        servers.push(server);
+    }
+    let identity = authority.issue_identity(Role::Host, "host-0").unwrap();
+    identity.set_zone("a");
+    let (sender, receiver) = tokio::sync::watch::channel(locations);
+    let replicas =
+        ReplicaSet::follow(&identity, Role::Ledger, receiver).with_hedge_delay(TIMEOUT * 50);
+    let count_calls = async || {
+        replicas
+            .call_any_replica(TIMEOUT, get_node_names)
+            .await
+            .unwrap();
+        Vec::from_iter(
+            servers
+                .iter()
+                .map(|server| server.call_count.swap(0, Ordering::SeqCst)),
+        )
+    };
+    for (index, server) in servers.iter().enumerate() {
+        let counts = count_calls().await;
+        assert_eq!(counts.iter().rposition(|count| *count > 0), Some(index));
+        *server.behavior.lock() = Behavior::Fail(Code::Unavailable);
+    }
+
+    for server in &servers {
+        *server.behavior.lock() = Behavior::Answer;
+    }
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(1)).await;
+    tokio::time::resume();
+    assert_eq!(count_calls().await, [1, 0, 0, 0]);
+
+    sender.send_modify(|locations| {
+        locations[3].zone = "a".to_owned();
+        locations[3].primary_distance = SameMachine;
+    });
+    assert_eq!(count_calls().await, [0, 0, 0, 1]);
 }

@@ -200,6 +200,7 @@ impl Host {
             instance_id: self.instance_id.clone(),
             previous_epoch,
             address: "127.0.0.1:1".into(),
+            zone: String::new(),
         };
         Ok(self
             .lease_client
