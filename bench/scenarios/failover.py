@@ -64,6 +64,18 @@ def count_slow_seconds(report: Document) -> int:
     return sum(value > 2 * usual_ms for value in values[FAULT_SECOND - 1 :])
 
 
+def summarize_fault(reports: list[Document]) -> Metrics:
+    # The load generator's start shifts the fault into the previous window.
+    windows = [report["windows"][FAULT_SECOND - 1 :] for report in reports]
+    return {
+        "p99_ms": max(window["latency"]["p99_ms"] for rows in windows for window in rows),
+        "gap_ms": min(max(window["commit_gap_ms"] for window in rows) for rows in windows),
+        "slow_s": max(map(count_slow_seconds, reports)),
+        "refusals": sum(report["refusal_count"] for report in reports),
+        "retries": sum(report["retry_count"] for report in reports),
+    }
+
+
 def measure_fault(cluster: Cluster, role: str, fault: str) -> Metrics:
     primary_index = wait_for_primary_index(cluster)
     if (role, fault) == ("primary", "pause"):
@@ -79,15 +91,7 @@ def measure_fault(cluster: Cluster, role: str, fault: str) -> Metrics:
         cluster.settings.details.append({"fault": f"{fault} {role}", "unix_s": time.time()})
         inject_fault(pid, fault)
         reports = load.result()
-    # The load generator's start shifts the fault into the previous window.
-    windows = [report["windows"][FAULT_SECOND - 1 :] for report in reports]
-    metrics = {
-        "p99_ms": max(window["latency"]["p99_ms"] for rows in windows for window in rows),
-        "gap_ms": min(max(window["commit_gap_ms"] for window in rows) for rows in windows),
-        "slow_s": max(map(count_slow_seconds, reports)),
-        "refusals": sum(report["refusal_count"] for report in reports),
-        "retries": sum(report["retry_count"] for report in reports),
-    }
+    metrics = summarize_fault(reports)
     return {f"{fault}_{role}_{name}": value for name, value in metrics.items()}
 
 

@@ -122,6 +122,16 @@ fn promises_hold_with_short_key_epochs_under_load() {
     assert_run_passed(has_passed, &output);
 }
 
+#[test]
+fn promises_hold_through_zone_losses_under_load() {
+    let (has_passed, output) = run_with_options(
+        &[SQL_LOAD],
+        "",
+        &["isolate-zone:primary:4s:1", "lose-zone:gateway-1:3s:2"],
+    );
+    assert_run_passed(has_passed, &output);
+}
+
 /// Each fault hits the new primary while the former one is still rewinding or catching up.
 #[test]
 fn promises_hold_through_faults_during_recoveries_at_full_size() {

@@ -10,6 +10,7 @@ use tokio::process::Command;
 
 use super::machine::{Machine, RUN_DIRECTORY, prepare_environment};
 use super::process::run_command;
+use super::zones::get_zone;
 
 pub const MACHINE_NAMES: [&str; 12] = [
     "database-0",
@@ -103,6 +104,7 @@ impl Cluster {
         program: &Path,
         defects: &str,
         host_options: &str,
+        has_zones: bool,
         log_directory: &Path,
     ) -> Result<Self> {
         prepare_environment().await?;
@@ -129,7 +131,10 @@ impl Cluster {
                 let token = wait_until(async || run(&arguments).await).await?;
                 std::fs::write(format!("{RUN_DIRECTORY}/join-token"), token)?;
             }
-            let arguments = format_node_arguments(name, &address, host_options);
+            let mut arguments = format_node_arguments(name, &address, host_options);
+            if has_zones && split_name(name).0 != "database" {
+                arguments += &format!(" --zone {}", get_zone(name));
+            }
             let machine = Machine::create_machine(
                 name,
                 &address,

@@ -14,6 +14,7 @@ use super::machine::{CLIENT_ADDRESS, DropRule, Machine, add_drop_rules, remove_d
 use super::operator::Operator;
 use super::plan::{Fault, FaultKind};
 use super::process::{list_process_tree, send_signal, stop_process_tree};
+use super::zones::get_zone;
 use crate::check::{Outages, connect_to_database};
 use crate::record::Recorder;
 
@@ -102,6 +103,9 @@ impl Injector<'_> {
             | FaultKind::LedgerPartition
             | FaultKind::DatabasePartition => {
                 is_silent_to_clients = self.drop_packets(machine, fault, &mut generator).await?;
+            }
+            FaultKind::IsolateZone | FaultKind::LoseZone => {
+                self.fail_zone(get_zone(&machine.name), fault).await?;
             }
             FaultKind::FullDisk => {
                 machine.fill_disk().await?;
@@ -209,6 +213,27 @@ impl Injector<'_> {
         machines.iter().try_for_each(|machine| machine.start_node())
     }
 
+    async fn fail_zone(&self, zone: &str, fault: &Fault) -> Result<()> {
+        let (members, peers): (Vec<_>, Vec<_>) =
+            (self.cluster.machines.iter()).partition(|machine| get_zone(&machine.name) == zone);
+        let [member_addresses, mut peer_addresses] = [&members, &peers]
+            .map(|machines| Vec::from_iter(machines.iter().map(|machine| &*machine.address)));
+        peer_addresses.push(CLIENT_ADDRESS);
+        let started_at_us = self.recorder.get_time_us();
+        let table_name = format!("zone-{zone}");
+        let rules = build_drop_rules(&member_addresses, &peer_addresses, 100);
+        add_drop_rules(&table_name, &rules).await?;
+        match fault.kind {
+            FaultKind::LoseZone => self.restart_machines(&members, fault).await?,
+            _ => sleep(fault.duration).await,
+        }
+        remove_drop_rules(&table_name).await?;
+        for machine in members {
+            self.record_silence(machine, started_at_us);
+        }
+        Ok(())
+    }
+
     /// Returns whether the clients were among the affected peers.
     async fn drop_packets(
         &self,
@@ -245,13 +270,7 @@ impl Injector<'_> {
             _ => 100,
         };
         let target = [machine.address.as_str()];
-        let mut rules = Vec::from([(&target[..], &peers[..]), (&peers, &target)].map(
-            |(sources, destinations)| DropRule {
-                sources,
-                destinations,
-                loss_percent,
-            },
-        ));
+        let mut rules = build_drop_rules(&target, &peers, loss_percent);
         if fault.kind == FaultKind::OneWayPartition {
             rules.remove(generator.usize(..2));
         }
@@ -263,6 +282,20 @@ impl Injector<'_> {
         remove_drop_rules(&machine.name).await?;
         Ok(peers.contains(&CLIENT_ADDRESS))
     }
+}
+
+/// Returns a rule for each direction.
+fn build_drop_rules<'a>(
+    targets: &'a [&str],
+    peers: &'a [&str],
+    loss_percent: u8,
+) -> Vec<DropRule<'a>> {
+    let build_rule = |(sources, destinations)| DropRule {
+        sources,
+        destinations,
+        loss_percent,
+    };
+    [(targets, peers), (peers, targets)].map(build_rule).into()
 }
 
 /// Fails if a clock jump would not reach PostgreSQL, whose clock decides leases and deadlines.

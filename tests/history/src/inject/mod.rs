@@ -7,6 +7,7 @@ mod namespaces;
 mod operator;
 mod plan;
 mod process;
+mod zones;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use self::cluster::{Cluster, MACHINE_NAMES, wait_until};
 use self::injector::{Injector, verify_database_clock};
 use self::operator::Operator;
-use self::plan::{FaultKind, Round, add_commands, generate_plan, plan_upgrade};
+use self::plan::{FaultKind, Round, add_commands, add_zone_faults, generate_plan, plan_upgrade};
 use self::process::run_command;
 use crate::check::{check_history, connect_to_database};
 use crate::history::History;
@@ -45,6 +46,12 @@ pub struct RunOptions {
     /// The number of key rotations, drains, deploys, canaries, rollbacks and revocations to draw.
     #[arg(long, default_value_t = 0)]
     command_count: usize,
+    /// The number of zone failures to draw. With any, also in --round, the nodes get three zones.
+    #[arg(long, default_value_t = 0)]
+    zone_fault_count: usize,
+    /// The round-trip time between zones. It needs access to /dev/net/tun.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    zone_round_trip: Option<Duration>,
     /// A round as a run prints it, such as `pause:primary:30s,kill:host-1:2s`. Repeatable.
     #[arg(long = "round")]
     rounds: Vec<Round>,
@@ -118,17 +125,23 @@ pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
     let (seed, functions) = (options.load.seed, options.load.list_functions());
     ensure!(!functions.is_empty(), "every rate is 0");
     let mut plan = generate_plan(seed, options.fault_count);
+    add_zone_faults(&mut plan, seed, options.zone_fault_count);
     add_commands(&mut plan, seed, options.command_count, &functions);
     options.rounds.extend(plan);
     std::fs::create_dir_all(&options.output_directory)?;
 
+    let mut faults = options.rounds.iter().flat_map(|round| &round.0);
     let cluster = Cluster::start_machines(
         &program,
         &options.defects,
         &options.host_options,
+        faults.any(|fault| fault.kind.affects_zone()),
         &options.output_directory,
     )
     .await?;
+    if let Some(round_trip_time) = options.zone_round_trip {
+        zones::delay_zone_links(&cluster.machines, round_trip_time).await?;
+    }
     tokio::select! {
         result = test_cluster(&cluster, &options, &next_program) => result?,
         Err(error) = supervise_nodes(&cluster) => return Err(error),

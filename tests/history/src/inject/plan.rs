@@ -61,6 +61,10 @@ pub enum FaultKind {
     PauseWorkers,
     /// Like `Pause`, for a ledger node, at a moment when it has an open SQL transaction.
     PauseInTransaction,
+    /// Drops the packets between the target's zone and everything else, the clients included.
+    IsolateZone,
+    /// `LoseMachine` for every machine in the target's zone.
+    LoseZone,
     /// SIGTERM, and a start of `--next-program` once the node has exited.
     Upgrade,
     /// This kind and the later ones are an operator's commands. The target is a key's purpose.
@@ -85,6 +89,10 @@ impl FaultKind {
 
     pub fn is_command(self) -> bool {
         self >= Self::RotateKey
+    }
+
+    pub fn affects_zone(self) -> bool {
+        matches!(self, Self::IsolateZone | Self::LoseZone)
     }
 
     fn affects_several_machines(self) -> bool {
@@ -226,6 +234,20 @@ pub fn generate_plan(seed: u64, fault_count: usize) -> Vec<Round> {
         rounds.push(Round(faults));
     }
     rounds
+}
+
+/// Inserts `count` rounds, in each of which one zone fails, without changing the other rounds.
+pub fn add_zone_faults(rounds: &mut Vec<Round>, seed: u64, count: usize) {
+    let mut generator = fastrand::Rng::with_seed(seed.reverse_bits());
+    for _ in 0..count {
+        let fault = Fault {
+            kind: [FaultKind::IsolateZone, FaultKind::LoseZone][generator.usize(..2)],
+            target: DATABASE_TARGETS[generator.usize(..DATABASE_TARGETS.len())].to_owned(),
+            duration: Duration::from_millis(generator.u64(300..16_000)),
+            seed: generator.u64(..1_000_000),
+        };
+        rounds.insert(generator.usize(..=rounds.len()), Round(vec![fault]));
+    }
 }
 
 fn generate_command(generator: &mut fastrand::Rng, functions: &[Function]) -> Fault {
