@@ -69,6 +69,13 @@ pub enum PackageError {
         "node_modules is missing, and package.json has local dependencies or another lock file than package-lock.json; install them first, as with `build = [\"npm\", \"install\"]`"
     )]
     DependenciesNotInstalled,
+    #[error(
+        "cannot reseed the copy of {name} in /{}, so its values would repeat in every worker. \
+         Install a version that docs/functions/node-sdk.md lists, if necessary with `overrides` in \
+         package.json. If a bundler has transformed it, mark {name} as external",
+        path.display()
+    )]
+    UnknownIdLibrary { name: &'static str, path: PathBuf },
     #[error("`root_filesystem` {} is not a usable tar or tar.gz file: {error}", path.display())]
     InvalidArchive { path: PathBuf, error: io::Error },
     #[error("`root_filesystem` has no {0}, which the function needs in order to start")]

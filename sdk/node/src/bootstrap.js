@@ -15,7 +15,7 @@ const { CREDENTIAL_PATH, runtimeState } = require("./host_calls.js");
 const identity = require("./identity.js");
 const { encodeResponse } = require("./json.js");
 const { forbidIdempotency } = require("./powertools.js");
-const { selectPools } = require("./random_pools.js");
+const { refuseUnknownPools } = require("./random_pools.js");
 const { reseedIfRestored, runReseeders } = require("./reseeding.js");
 const { collectGarbage, deferOptimization, resumeOptimization } = require("./v8_state.js");
 
@@ -91,7 +91,7 @@ async function restoreWorker(connection) {
     await waitForImmediate();
   } while (hooks.hasBeforeCheckpointHooks());
   collectGarbage();
-  selectPools();
+  refuseUnknownPools();
   deferOptimization();
   const header = `Clonesafe-Reseed-Thread: ${process.pid}\r\n`;
   const { headers } = connection.callHostSync(`${RUNTIME_PATH}/restore/next`, undefined, header);

@@ -49,9 +49,9 @@ Object.assign(os, { networkInterfaces: listLoopbackInterface });
 registerReseeder(updateProcessId);
 replaceMathRandom();
 interceptCryptoCaches();
-trackRandomPools();
+if (workerThreads.isMainThread) trackRandomPools();
 preloadInNewThreads();
 if (!workerThreads.isMainThread && isInitializing()) reseedOnWakeup();
 // `deploy` inserts calls of this into ID libraries.
-Reflect.set(globalThis, Symbol.for("clonesafe.registerReseeder"), registerReseeder);
+Object.defineProperty(globalThis, "__clonesafeRegisterReseeder", { value: registerReseeder });
 syncBuiltinESMExports();

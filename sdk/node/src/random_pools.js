@@ -1,27 +1,22 @@
 "use strict";
-// Libraries fetch random bytes in bulk and hand them out later. This records such arrays during
-// initialization, and fills them again in each worker. It needs no name, so it covers bundled code.
+// A long array of random bytes in the image is either a pool, whose values would repeat in every
+// worker, or a key, which must not change. The runtime cannot tell which, so it fails the deploy.
 
 const crypto = require("node:crypto");
-const { interceptCalls, isInitializing, registerReseeder } = require("./reseeding.js");
+const { interceptCalls, isInitializing } = require("./reseeding.js");
 
-const { randomFillSync } = crypto;
-
-// Keys, salts and IVs are shorter than this, and keep their values.
+// Shorter arrays are ordinary keys, salts and IVs, and longer ones are data.
 const MIN_POOL_LENGTH = 128;
 const MAX_POOL_LENGTH = 1 << 20;
-// The part of an ObjectId that identifies the process.
-const OBJECT_ID_FIELD_LENGTH = 5;
 
 /** @type {WeakRef<NodeJS.ArrayBufferView>[]} */
-let references = [];
+const references = [];
 /**
- * The digest of each pool's random content. An array with other content has been put to another use.
- * @type {WeakMap<ArrayBufferView, string>}
+ * The digest of each array's random content, and an error with the stack of the call that filled it.
+ * @type {WeakMap<ArrayBufferView, { digest: string, error: Error }>}
  */
-const digests = new WeakMap();
+const records = new WeakMap();
 const exemptArrays = new WeakSet();
-let hasSelectedPools = false;
 
 /** @param {NodeJS.ArrayBufferView} array */
 function computeDigest(array) {
@@ -32,33 +27,24 @@ function computeDigest(array) {
 function recordArray(value) {
   if (!isInitializing() || !ArrayBuffer.isView(value)) return value;
   const array = /** @type {NodeJS.ArrayBufferView} */ (value);
-  const length = array.byteLength;
-  if (
-    length === OBJECT_ID_FIELD_LENGTH ||
-    (length >= MIN_POOL_LENGTH && length <= MAX_POOL_LENGTH)
-  ) {
-    if (!digests.has(array)) references.push(new WeakRef(array));
-    digests.set(array, computeDigest(array));
-  }
+  if (array.byteLength < MIN_POOL_LENGTH || array.byteLength > MAX_POOL_LENGTH) return value;
+  if (!records.has(array)) references.push(new WeakRef(array));
+  const error = new Error(
+    `initialization keeps ${array.byteLength} random bytes, which would be the same in every ` +
+      "worker. If they are a pool for IDs or nonces, make the call below in an after-restore " +
+      "hook. If all workers must share them, pass the array to exemptFromReseeding",
+  );
+  records.set(array, { digest: computeDigest(array), error });
   return value;
 }
 
-/** Forgets the arrays that are collected, exempt or overwritten. */
-function selectPools() {
-  hasSelectedPools = true;
-  references = references.filter((reference) => {
+/** Must follow the reseeders, which discard the pools of known libraries, and a collection. */
+function refuseUnknownPools() {
+  for (const reference of references.splice(0)) {
     const array = reference.deref();
-    return array && !exemptArrays.has(array) && digests.get(array) === computeDigest(array);
-  });
-}
-
-function refillPools() {
-  if (isInitializing()) return;
-  // Only the main thread can do this before the checkpoint.
-  if (!hasSelectedPools) selectPools();
-  for (const reference of references) {
-    const array = reference.deref();
-    if (array) randomFillSync(array);
+    if (!array || exemptArrays.has(array)) continue;
+    const record = records.get(array);
+    if (record?.digest === computeDigest(array)) throw record.error;
   }
 }
 
@@ -72,7 +58,6 @@ function exemptFromReseeding(bytes) {
 }
 
 function trackRandomPools() {
-  registerReseeder(refillPools);
   /** @type {Parameters<typeof interceptCalls>[2]} */
   const recordResult = (original, receiver, args) => {
     const callback = args.at(-1);
@@ -88,4 +73,4 @@ function trackRandomPools() {
   interceptCalls(Object.getPrototypeOf(crypto.webcrypto), "getRandomValues", recordResult);
 }
 
-module.exports = { exemptFromReseeding, selectPools, trackRandomPools };
+module.exports = { exemptFromReseeding, refuseUnknownPools, trackRandomPools };

@@ -1,10 +1,14 @@
 "use strict";
 // Each thread has its own generators, and reseeds them once after the restore.
 
+const { randomFillSync } = require("node:crypto");
 const { restoreFlag } = require("./identity.js");
 
-/** @type {Set<() => void>} */
+/** @typedef {(generateSeed: () => number[]) => void} Reseeder */
+
+/** @type {Set<Reseeder>} */
 const reseeders = new Set();
+const owners = new WeakSet();
 // A thread that starts in a worker has no state from the image.
 let hasReseeded = restoreFlag[0] === 1;
 
@@ -13,13 +17,23 @@ function isInitializing() {
   return !hasReseeded;
 }
 
-/** @param {() => void} reseeder */
-function registerReseeder(reseeder) {
-  if (!hasReseeded) reseeders.add(reseeder);
+/**
+ * @param {Reseeder} reseeder
+ * @param {object} [owner] Only the first reseeder of each owner is registered.
+ */
+function registerReseeder(reseeder, owner = reseeder) {
+  if (hasReseeded || owners.has(owner)) return;
+  owners.add(owner);
+  reseeders.add(reseeder);
+}
+
+/** Returns four random 32-bit words. */
+function generateSeed() {
+  return Array.from(randomFillSync(new Uint32Array(4)));
 }
 
 function runReseeders() {
-  for (const reseeder of reseeders) reseeder();
+  for (const reseeder of reseeders) reseeder(generateSeed);
 }
 
 function reseedIfRestored() {

@@ -90,5 +90,5 @@ export function getSecret(name: string): Promise<Secret>;
  */
 export function stageEntries(context: Context, entries: readonly unknown[]): void;
 
-/** Keeps the random content of `bytes` the same in all workers, and returns `bytes`. */
+/** Declares that all workers may share the random content of `bytes`, and returns `bytes`. */
 export function exemptFromReseeding<T extends ArrayBufferView>(bytes: T): T;

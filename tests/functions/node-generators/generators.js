@@ -1,5 +1,6 @@
 // Every generator has been used when this module has loaded.
 
+import { throws } from "node:assert";
 import {
   createECDH,
   getRandomValues,
@@ -11,25 +12,26 @@ import {
 import { createRequire } from "node:module";
 import { promisify } from "node:util";
 import vm from "node:vm";
+import { isMainThread } from "node:worker_threads";
 import { exemptFromReseeding, generateId, generateNonce } from "clonesafe";
 
 // Node 18 lacks this global, which the newest libraries expect.
 globalThis.crypto ??= webcrypto;
 const require = createRequire(import.meta.url);
-const [uuid, nanoid, nanoid5, cuid2] = await Promise.all(
-  ["uuid", "nanoid", "nanoid5", "@paralleldrive/cuid2"].map((name) => import(name)),
-);
+const [uuid, cuid2, { default: installedGenerators }, { default: bundledGenerators }] =
+  await Promise.all(
+    ["uuid", "@paralleldrive/cuid2", "./libraries.js", "./bundle.js"].map((name) => import(name)),
+  );
 
 const { reseeders } = require("clonesafe/src/reseeding.js");
 const key = randomBytes(32);
+const shortKey = randomBytes(5);
+const pooledKey = require("nanoid3").random(32);
 const exemptBytes = exemptFromReseeding(randomBytes(256));
 const overwrittenBytes = randomBytes(256);
 overwrittenBytes[0] ^= 1;
-const asyncPool = await promisify(randomBytes)(256);
 
-// These remove the time, which would hide a repeat.
-const getNodeField = (id) => id.slice(-12);
-const getProcessField = (id) => id.toHexString().slice(8, 18);
+// This removes the time, which would hide a repeat.
 function callAtFixedTime(generate) {
   const { now } = Date;
   Date.now = () => 0;
@@ -61,31 +63,18 @@ const generators = {
     ]);
     return (await webcrypto.subtle.exportKey("jwk", webKey)).k;
   },
-  openssl_uuid_v7: () => getNodeField(uuid.v7()),
+  openssl_uuid_v7: () => uuid.v7().slice(-12),
   openssl_ulid: () => require("ulid").ulid(1),
   openssl_cuid2: () => callAtFixedTime(cuid2.createId),
-  pool_async: () => asyncPool.toString("hex", 0, 16),
-  pool_uuid8_v4: require("uuid8").v4,
-  pool_uuid11_v7: () => getNodeField(require("uuid11").v7()),
-  pool_nanoid3: require("nanoid3").nanoid,
-  pool_nanoid5: nanoid5.nanoid,
-  pool_uid: require("uid/secure").uid,
-  pool_bson: () => getProcessField(new (require("bson").ObjectId)()),
-  pool_bson6: () => getProcessField(new (require("bson6").ObjectId)()),
-  edited_uuid_v1: () => getNodeField(uuid.v1()),
-  edited_uuid3_v1: () => getNodeField(require("uuid3").v1()),
-  edited_pool_uuid8_v1: () => getNodeField(require("uuid8").v1()),
-  edited_uuidv7: require("uuidv7").uuidv4,
-  edited_nanoid: nanoid.nanoid,
-  edited_nanoid_alphabet: nanoid.customAlphabet("0123456789"),
-  edited_cache_hyperid: require("hyperid")(),
-  edited_math_uid: () => require("uid").uid(16),
-  edited_math_lukeed_uuid: require("@lukeed/uuid").v4,
-  edited_math_hexoid: require("hexoid").hexoid(),
-  edited_math_hexoid1: require("hexoid1")(),
+  ...installedGenerators,
+  ...Object.fromEntries(
+    Object.entries(bundledGenerators).map(([name, generate]) => [`${name}_bundled`, generate]),
+  ),
   sdk_id: () => generateId().slice(0, 32),
   sdk_nonce: () => generateNonce().toString("hex"),
   kept_key: () => key.toString("hex"),
+  kept_short_key: () => shortKey.toString("hex"),
+  kept_pooled_key: () => pooledKey.toString("hex"),
   kept_exempt: () => exemptBytes.toString("hex", 0, 16),
   kept_overwritten: () => overwrittenBytes.toString("hex", 0, 16),
 };
@@ -102,4 +91,8 @@ for (let index = 0; index < 3; index++) await generateValues();
 // Those that `deploy` inserts have no name.
 for (const reseeder of reseeders) {
   if ((reseeder.name || "inserted") === process.env.DISABLED_RESEEDER) reseeders.delete(reseeder);
+}
+// Without those, the pools fail the deploy. The runtime reports them only once.
+if (process.env.DISABLED_RESEEDER === "inserted" && isMainThread) {
+  throws(require("clonesafe/src/random_pools.js").refuseUnknownPools);
 }

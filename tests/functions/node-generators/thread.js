@@ -6,7 +6,7 @@ import { generateValues } from "./generators.js";
 
 async function sendValues() {
   // No call of an intercepted function precedes this one.
-  parentPort.postMessage({ pool_first: nanoid(), ...(await generateValues()) });
+  parentPort.postMessage({ edited_first: nanoid(), ...(await generateValues()) });
 }
 
 parentPort.on("message", sendValues).postMessage("ready");

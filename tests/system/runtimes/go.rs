@@ -89,3 +89,18 @@ async fn seeded_global_source_is_reseeded_and_one_in_a_structure_is_refused() {
     (try_deploy_program(&cluster, &["--env=SOURCE=global"]).await).assert_success();
     assert_eq!(find_repeating_rows(&cluster, CLONE_COUNT).await, [""; 0]);
 }
+
+#[tokio::test]
+async fn pcg_outside_an_interface_and_buffer_of_an_unknown_rand_are_refused() {
+    let cluster = Cluster::start_default().await;
+    for (source, expected_message) in [
+        ("pcg-pointer", "that no `rand.Rand` holds"),
+        ("pcg-value", "that no `rand.Rand` holds"),
+        ("pcg-callee", "that no `rand.Rand` holds"),
+        ("custom-read", "`Rand.Read` has buffered"),
+        ("nested-read", "`Rand.Read` has buffered"),
+    ] {
+        let option = format!("--env=SOURCE={source}");
+        (try_deploy_program(&cluster, &[&option]).await).assert_failure(expected_message);
+    }
+}

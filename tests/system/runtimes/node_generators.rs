@@ -1,10 +1,29 @@
 //! Each generator of docs/functions/node-sdk.md on three threads, with its negative control. A row's name has
 //! a word for each mechanism that it needs.
 
-use super::{CLONE_COUNT, assert_slots_were_reused};
-use crate::harness::Cluster;
+use std::path::PathBuf;
+
+use tokio::process::Command;
+
+use super::{CLONE_COUNT, assert_slots_were_reused, try_deploy_files};
+use crate::harness::{Cluster, find_repository_path};
 
 const CONTROL_CLONE_COUNT: usize = 4;
+
+/// Returns the cluster's copy of the function, with its dependencies and a minified bundle of them.
+async fn build_function(cluster: &Cluster) -> PathBuf {
+    let directory = cluster.create_directory("node-generators");
+    let script = r#"test -e bundle.js ||
+        { cp "$0"/* . && npm install && npm run build && npm prune --omit=dev; }"#;
+    let mut command = Command::new("sh");
+    (command.args(["-c", script]).current_dir(&directory))
+        .arg(find_repository_path("tests/functions/node-generators"))
+        .env("npm_config_audit", "false")
+        .env("npm_config_prefer_offline", "true");
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    directory
+}
 
 /// Returns each row of a new image, and whether its value repeats.
 async fn compare_clones(
@@ -15,11 +34,12 @@ async fn compare_clones(
     let name = format!("generators{disabled_reseeder}");
     let variable = format!("DISABLED_RESEEDER={disabled_reseeder}");
     let options = ["--name", &name, "--env", &variable];
-    (cluster.deploy_directory("tests/functions/node-generators", &options)).await;
+    let directory = build_function(cluster).await;
+    (cluster.try_deploy(directory, &options).await).assert_success();
     let rows = cluster.collect_clone_values(&name, r#"{"generate": true}"#, clone_count);
     let (kept_rows, rows): (Vec<_>, Vec<_>) =
         (rows.await.into_iter()).partition(|(row, _)| row.starts_with("kept_"));
-    assert_eq!((kept_rows.len(), rows.len()), (9, 119));
+    assert_eq!((kept_rows.len(), rows.len()), (15, 212));
     for (row, values) in kept_rows {
         assert_eq!(values.len(), 1, "{row}");
     }
@@ -44,7 +64,6 @@ async fn each_reseeder_is_needed_by_exactly_its_rows() {
     for (reseeder, word) in [
         ("discardMathRandomState", "math_"),
         ("discardCryptoCaches", "cache_"),
-        ("refillPools", "pool_"),
         ("inserted", "edited_"),
     ] {
         for (row, repeats) in compare_clones(&cluster, reseeder, CONTROL_CLONE_COUNT).await {
@@ -58,5 +77,23 @@ async fn every_generator_repeats_with_the_pid_and_the_generation_of_the_image() 
     let cluster = Cluster::start_with_faults(&["keep_pid", "skip_reseed"]).await;
     for (row, repeats) in compare_clones(&cluster, "", CONTROL_CLONE_COUNT).await {
         assert!(repeats, "{row}");
+    }
+}
+
+#[tokio::test]
+async fn long_random_array_of_unknown_use_is_refused() {
+    let cluster = Cluster::start_default().await;
+    for expression in [
+        "crypto.randomBytes(128)",
+        "await util.promisify(crypto.randomBytes)(4096)",
+    ] {
+        let source = format!(
+            "import crypto from 'node:crypto'; import util from 'node:util';
+            const bytes = {expression};
+            export const handler = async () => bytes.length;"
+        );
+        let settings = "runtime = 'node'\nhandler = 'index.handler'";
+        (try_deploy_files(&cluster, settings, &[("index.mjs", &source)]).await)
+            .assert_failure("pass the array to exemptFromReseeding");
     }
 }

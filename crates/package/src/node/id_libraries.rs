@@ -1,166 +1,244 @@
-//! Adds a reseeder to the ID libraries that keep random state in a private variable.
-//!
-//! The runtime refills byte arrays itself, but cannot reach a string or a number in a closure.
+//! The random state that ID libraries keep in private variables, as [patterns](super::code_pattern).
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+/// The packages that must contain one of their [`STATES`], each from a major version on.
+pub(super) const PACKAGES: [(&str, u32); 13] = [
+    ("@faker-js/faker", 6),
+    ("@lukeed/uuid", 0),
+    ("bson", 1),
+    ("chance", 1),
+    ("faker", 5),
+    ("hexoid", 0),
+    ("hyperid", 0),
+    ("nanoid", 4),
+    ("uid", 2),
+    ("uniqid", 0),
+    ("uuid", 3),
+    ("uuidv7", 0),
+    ("xid-js", 0),
+];
 
-use clonesafe_image::SourceFile;
-
-use super::MODULE_DIRECTORY_NAME;
-use crate::PackageError;
-use crate::bundle::Bundle;
-
-struct Library {
-    name: &'static str,
-    /// Earlier major versions need no reseeder.
-    first_major_version: u32,
-    /// For each release's form: the start of a statement in the state's scope, and the code that
-    /// discards the state.
-    reseeders: &'static [(&'static str, &'static str)],
+pub(super) struct State {
+    pub package_name: &'static str,
+    /// Matches once in each copy of the library, also in one that has none of `forms`. The runtime
+    /// detects a pool of bytes without it.
+    pub fingerprint: Option<&'static str>,
+    /// For each release: a pattern whose `@` starts an expression that runs when the state is
+    /// created, and the arguments of `registerReseeder`.
+    pub forms: &'static [(&'static str, &'static str)],
 }
 
-const LIBRARIES: [Library; 9] = [
-    Library {
-        name: "@lukeed/uuid",
-        first_major_version: 0,
-        reseeders: &[("var IDX=256, HEX=[], BUFFER;", "BUFFER = undefined")],
-    },
-    Library {
-        name: "hexoid",
-        first_major_version: 0,
-        reseeders: &[
-            ("var str='', num=0;", "str = ''"),
-            (r#"var t="",o=0;"#, "t = ''"),
-        ],
-    },
-    Library {
-        name: "hyperid",
-        first_major_version: 0,
-        reseeders: &[(
-            "let id = baseId(generate.uuid, urlSafe)",
-            "generate.uuid = uuidv4(); id = baseId(generate.uuid, urlSafe)",
+pub(super) const STATES: &[State] = &[
+    State {
+        package_name: "@faker-js/faker",
+        fingerprint: Some("@initByArray($seed, $seed.length)"),
+        forms: &[(
+            "$twister.initGenrand(@ Math|new .. random|getTime",
+            "(generateSeed) => $twister.initByArray(generateSeed(), 4)",
         )],
     },
-    Library {
-        name: "nanoid",
-        first_major_version: 6,
-        reseeders: &[("let pool = ''", "pool = ''; poolOffset = poolNext = 0")],
-    },
-    Library {
-        name: "uid",
-        first_major_version: 2,
-        reseeders: &[(
-            "var IDX=256, HEX=[], SIZE=256, BUFFER;",
-            "BUFFER = undefined",
+    State {
+        package_name: "@faker-js/faker",
+        fingerprint: Some("@this.nextU32() >>> 5"),
+        forms: &[(
+            "this.states = @$states; this.index = $index; } nextU32()",
+            "(generateSeed) => this.seed(generateSeed())",
         )],
     },
-    Library {
-        name: "uuid",
-        first_major_version: 0,
-        reseeders: &[
-            ("var _nodeId;", "_nodeId = _clockseq = undefined"),
-            ("let _nodeId;", "_nodeId = _clockseq = undefined"),
+    State {
+        package_name: "@lukeed/uuid",
+        fingerprint: Some("$i & 1 && $i > 1 && $i < @11"),
+        forms: &[(
+            "(!$pool || $index + 16 > .. $pool = @ ... $pool[ ... 64 ... 128",
+            "() => $pool = undefined",
+        )],
+    },
+    State {
+        package_name: "bson",
+        fingerprint: Some("$id[7] = $field[3]; $id[8] = $field[4]; @$id[11] ="),
+        forms: &[
             (
-                "const _state = {};",
-                "_state.node = _state.msecs = undefined",
+                "null .. $field = @ .. (5); $id[4] = $field[0]; ... $id[8] = $field[4]; $id[11] =",
+                "() => $field = null",
+            ),
+            (
+                "$class.PROCESS_UNIQUE ??= @$bytes.randomBytes(5)",
+                "() => $class.PROCESS_UNIQUE = null",
             ),
         ],
     },
-    Library {
-        name: "uuidv7",
-        first_major_version: 0,
-        reseeders: &[("this.cursor = 0xffff;", "this.cursor = 0xffff")],
+    State {
+        package_name: "bson",
+        fingerprint: Some("$id[4] = ($machine >> 16) & 0xff; @$id[8] = ... $id[11] ="),
+        forms: &[(
+            "MACHINE_ID = @parseInt(Math.random() * 0xffffff, 10)",
+            "(generateSeed) => MACHINE_ID = generateSeed()[0] >>> 8",
+        )],
     },
-    // These compute their prefix when they are loaded, and are only named.
-    Library {
-        name: "uniqid",
-        first_major_version: 0,
-        reseeders: &[],
+    State {
+        package_name: "bson",
+        fingerprint: None,
+        forms: &[(
+            "getInc|get_inc ... $class.index = (@$class.index + 1) % 0xffffff|0x1000000",
+            "(generateSeed) => $class.index = generateSeed()[0] >>> 8, $class",
+        )],
     },
-    Library {
-        name: "xid-js",
-        first_major_version: 0,
-        reseeders: &[],
+    State {
+        package_name: "chance",
+        fingerprint: None,
+        forms: &[(
+            "$seed = @Math.floor( .. Math.random() .. this.N = 624; ... this.init_genrand($seed)",
+            "(generateSeed) => this.init_by_array(generateSeed(), 4)",
+        )],
+    },
+    State {
+        package_name: "dd-trace",
+        fingerprint: None,
+        forms: &[(
+            "~randomFillSync (@$pool); $batch = ($batch + 1) % 8192",
+            "() => { $pool.fill(0); $batch = 0 }",
+        )],
+    },
+    State {
+        package_name: "faker",
+        fingerprint: None,
+        forms: &[(
+            "$twister.init_genrand(@new Date().getTime() % 1000000000)",
+            "(generateSeed) => $twister.init_by_array(generateSeed(), 4)",
+        )],
+    },
+    State {
+        package_name: "hexoid",
+        fingerprint: Some("@substring($count = 0, $length - 2)"),
+        forms: &[(
+            "(!$prefix || .. 256 .. $prefix = @''; ... Math.random() ... \
+             $prefix = $prefix.substring($count = 0,",
+            "() => $prefix = undefined",
+        )],
+    },
+    State {
+        package_name: "hyperid",
+        fingerprint: Some("@$generate.uuid = $uuid(); $generate.decode ="),
+        forms: &[(
+            "$generate.uuid = $uuid(); $generate.decode = ... \
+             $id = @$encode($generate.uuid, $isUrlSafe); $count = Math.floor(",
+            "() => $id = $encode($generate.uuid = $uuid(), $isUrlSafe)",
+        )],
+    },
+    State {
+        package_name: "nanoid",
+        fingerprint: None,
+        forms: &[(
+            "(!$pool || $pool.length < $size) { $pool = @Buffer.allocUnsafe( .. \
+             ($pool); $offset = 0; .. ($offset + $size > $pool.length) ~andom",
+            "() => $pool = undefined",
+        )],
+    },
+    State {
+        package_name: "nanoid",
+        fingerprint: Some("Wrong ID size ... @latin1"),
+        forms: &[(
+            "Wrong ID size ... ($offset + $size > $pool.length) { $length = Math.max($next, $size) \
+             ... $pool = @$bytes.toString('latin1'); $offset = 0",
+            "() => { $pool = String(); $offset = $next = 0 }",
+        )],
+    },
+    State {
+        package_name: "uid",
+        fingerprint: Some("@substring($index, $index++ +"),
+        forms: &[(
+            "(!$pool || $index + .. $pool = @'' ... Math.random() ... \
+             $pool.substring($index, $index++ +",
+            "() => $pool = undefined",
+        )],
+    },
+    State {
+        package_name: "uid",
+        fingerprint: None,
+        forms: &[(
+            "(!$pool || $index + $count > .. $pool = @ .. $index = 0; .. \
+             $id += $digits[$pool[$index++]]; return $id.substring(0,",
+            "() => $pool = undefined",
+        )],
+    },
+    State {
+        package_name: "undici",
+        fingerprint: None,
+        forms: &[(
+            "~randomFillSync $offset = @0; .. ($pool ??= Buffer. allocUnsafe|allocUnsafeSlow .. \
+             [$pool[$offset++], $pool[$offset++],",
+            "() => $offset = $pool.fill(0).length",
+        )],
+    },
+    // All workers have one MAC address, and those of two hosts can have one PID.
+    State {
+        package_name: "uniqid",
+        fingerprint: Some("process.pid ? @process.pid.toString(36) ... networkInterfaces"),
+        forms: &[(
+            "$pid = @ .. process.pid ? process.pid.toString(36) ... parseInt( .. replace(",
+            "(generateSeed) => $pid = generateSeed().slice(2).map((word) => word.toString(36)).join(String())",
+        )],
+    },
+    State {
+        package_name: "uuid",
+        fingerprint: None,
+        forms: &[(
+            "~randomFillSync ($offset > $pool.length - 16) .. ($pool); $offset = @0; .. \
+             $pool.slice($offset, $offset += 16)",
+            "() => $offset = $pool.fill(0).length, $pool",
+        )],
+    },
+    State {
+        package_name: "uuid",
+        fingerprint: Some("+= @12219292800000"),
+        forms: &[
+            (
+                "$options.clockseq : $sequence; ... $copy = $node = @[ .. $bytes[5]]",
+                "() => $node = $sequence = undefined",
+            ),
+            (
+                "$copy = [ .. $bytes[5]]; .. $options._v6 .. $copy[0] |= 1; .. $node = @$copy",
+                "() => $node = undefined",
+            ),
+            (
+                "$node = @[ .. $bytes[4], $bytes[5]]; $sequence = .. $bytes[6] << 8 ... clockseq",
+                "(generateSeed) => $node = $node.map((_, index) => generateSeed()[0] & 255 | !index)",
+            ),
+            (
+                "$state.msecs ??= @- Infinity|1 ... $state.nsecs ??= 0",
+                "() => $state.node = $state.msecs = undefined",
+            ),
+        ],
+    },
+    State {
+        package_name: "uuid",
+        fingerprint: None,
+        forms: &[(
+            "$state.msecs ??= @- Infinity|1 ... $state.seq ??= 0",
+            "() => $state.node = $state.msecs = undefined",
+        )],
+    },
+    State {
+        package_name: "uuidv7",
+        fingerprint: Some("@getRandomValues(this.buffer); this.cursor = 0"),
+        forms: &[(
+            "(this.cursor >= this.buffer.length) .. getRandomValues(this.buffer); this.cursor = @0",
+            "() => this.cursor = this.buffer.length, this",
+        )],
+    },
+    State {
+        package_name: "ws",
+        fingerprint: None,
+        forms: &[(
+            "~randomFillSync generateMask ... $offset = @0; $mask[0] = $pool[$offset++]",
+            "() => $offset = $pool.fill(0).length",
+        )],
+    },
+    State {
+        package_name: "xid-js",
+        fingerprint: Some("@writeUIntBE($counter, 9, 3) .. encodeString"),
+        forms: &[(
+            "$id.writeUIntBE( .. @4, 3); $id.writeUInt16BE( .. 7); ... $counter += 1; $id.writeUIntBE(",
+            "(generateSeed) => { $id.writeUInt32BE(generateSeed()[0], 4); [$id[8], $counter] = generateSeed() }",
+        )],
     },
 ];
-
-/// Edits the bundled copies, and names each package whose source has none of the known forms.
-pub(super) fn insert_reseeders(bundle: &mut Bundle) -> Result<(), PackageError> {
-    let mut packages: BTreeMap<&Path, Vec<(&Path, &SourceFile)>> = BTreeMap::new();
-    for (path, file) in bundle.tree.list_files() {
-        if let Some(directory) = path.ancestors().find(|path| is_package_directory(path)) {
-            packages.entry(directory).or_default().push((path, file));
-        }
-    }
-    let mut edited_files = Vec::new();
-    for (directory, files) in packages {
-        let package_path = directory.join("package.json");
-        let package_file = files.iter().find(|(path, _)| *path == package_path);
-        let Some(library) = package_file.and_then(|(_, file)| identify_library(file)) else {
-            continue;
-        };
-        let new_files = library.edit_files(&files)?;
-        if new_files.is_empty() {
-            bundle.report_notice(format!(
-                "this version of {} in /{} is not reseeded, so its IDs may repeat in every worker; \
-                 load it in an after-restore hook or the handler",
-                library.name,
-                directory.display()
-            ));
-        }
-        edited_files.extend(new_files);
-    }
-    (edited_files.into_iter()).try_for_each(|(path, text)| bundle.add_text_file(path, text))
-}
-
-fn is_package_directory(path: &Path) -> bool {
-    let mut names = path.iter().rev().skip(1);
-    let parent_name = names.find(|name| !name.as_encoded_bytes().starts_with(b"@"));
-    parent_name.is_some_and(|name| name == MODULE_DIRECTORY_NAME)
-}
-
-/// Goes by the name in `package_file`, because the directory may have an alias.
-fn identify_library(package_file: &SourceFile) -> Option<&'static Library> {
-    let package: serde_json::Value =
-        serde_json::from_slice(&package_file.read_content().ok()?).ok()?;
-    let major_version: u32 = package["version"]
-        .as_str()?
-        .split('.')
-        .next()?
-        .parse()
-        .ok()?;
-    let mut libraries = LIBRARIES.iter();
-    libraries.find(|library| {
-        package["name"] == library.name && major_version >= library.first_major_version
-    })
-}
-
-impl Library {
-    fn edit_files(
-        &self,
-        files: &[(&Path, &SourceFile)],
-    ) -> Result<Vec<(PathBuf, String)>, PackageError> {
-        let mut edited_files = Vec::new();
-        for (path, file) in files {
-            let extension = path.extension().and_then(|extension| extension.to_str());
-            if !matches!(extension, Some("cjs" | "js" | "mjs")) {
-                continue;
-            }
-            let text = String::from_utf8(file.read_content()?).unwrap_or_default();
-            let mut reseeders = self.reseeders.iter();
-            if let Some((statement, code)) =
-                reseeders.find(|(statement, _)| text.contains(statement))
-            {
-                let replacement = format!(
-                    ";globalThis[Symbol.for('clonesafe.registerReseeder')]?.(() => {{ {code} }}); {statement}"
-                );
-                edited_files.push((
-                    path.to_path_buf(),
-                    text.replacen(statement, &replacement, 1),
-                ));
-            }
-        }
-        Ok(edited_files)
-    }
-}

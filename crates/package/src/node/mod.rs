@@ -1,7 +1,9 @@
 //! Bundles Node, the function's dependencies and the SDK.
 
+mod code_pattern;
 mod dependencies;
 mod id_libraries;
+mod reseeders;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -44,7 +46,7 @@ pub(crate) fn add_function(
         .then(|| Installation::add_to_bundle(bundle))
         .transpose()?;
     dependencies::add_dependencies(bundle, installation.as_ref())?;
-    id_libraries::insert_reseeders(bundle)?;
+    reseeders::insert_reseeders(bundle)?;
     for (path, text) in embedded::NODE_SDK {
         bundle.add_text_file(Path::new(SDK_DIRECTORY).join(path), *text)?;
     }

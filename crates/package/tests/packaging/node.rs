@@ -32,15 +32,23 @@ fn dependencies_are_installed_once() {
 }
 
 #[test]
-fn installed_modules_keep_their_symlinks_and_an_unknown_id_library_is_named() {
+fn installed_modules_keep_their_symlinks_and_an_unknown_id_library_is_refused() {
     let fixture = Fixture::new(
         r#"mkdir -p node_modules/.store/node_modules && cd node_modules
         ln -s .store/node_modules/outer outer
         cd .store/node_modules && mkdir outer nanoid
         echo 'module.exports = require("nanoid")' > outer/index.js
         echo 'module.exports = "inner"' > nanoid/index.js
-        echo '{"name": "nanoid", "version": "99.0.0"}' > nanoid/package.json"#,
+        echo '{"name": "nanoid", "version": "2.0.0"}' > nanoid/package.json"#,
     );
     assert_eq!(evaluate_expression(&fixture, "require('outer')"), "inner");
-    assert_eq!(fixture.count_messages("this version of nanoid"), 1);
+    fixture
+        .run_shell("sed -i s/2.0.0/99.0.0/ node_modules/.store/node_modules/nanoid/package.json");
+    fixture.assert_refused(FIELDS, "cannot reseed the copy of nanoid");
+}
+
+#[test]
+fn bundled_id_library_in_an_unknown_form_is_refused() {
+    let fixture = Fixture::new("echo 'function a(b){return b+=122192928e5}' > index.js");
+    fixture.assert_refused(FIELDS, "mark uuid as external");
 }

@@ -22,12 +22,13 @@ pub(super) enum SourceType {
     Runtime,
 }
 
+pub(super) const PCG_METHOD: &[u8] = b"math/rand/v2.(*PCG).Uint64\0";
 /// The first method in each type's table for `rand.Source`.
 #[rustfmt::skip]
 const FIRST_METHODS: [(SourceType, &[u8]); 4] = [
     (SourceType::Fibonacci, b"math/rand.(*rngSource).Int63\0"),
     (SourceType::LockedFibonacci, b"math/rand.(*lockedSource).Int63\0"),
-    (SourceType::Pcg, b"math/rand/v2.(*PCG).Uint64\0"),
+    (SourceType::Pcg, PCG_METHOD),
     (SourceType::Runtime, b"math/rand.(*runtimeSource).Int63\0"),
 ];
 const TYPE_HASH_OFFSET: u64 = 16;

@@ -2,13 +2,17 @@
 
 mod chacha8;
 mod method_tables;
+mod pcg_variables;
 mod program;
+mod read_buffers;
 mod sources;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use self::method_tables::{PCG_METHOD, SourceType, find_source_tables};
 use self::program::Program;
 pub(in crate::dump) use self::program::is_supported_program;
 use super::Generator;
@@ -43,11 +47,37 @@ pub(super) fn find_generators(
     if generators.len() < MIN_RUNTIME_GENERATOR_COUNT * programs.len() {
         generators.push(Generator::create_refusal(LAYOUT_REFUSAL));
     }
+    let mut refusals = BTreeMap::new();
     for program in &programs {
+        let tables = find_source_tables(memory, modules, mappings, program)?;
         generators.extend(sources::find_generators(
-            memory, modules, mappings, program,
+            memory, modules, mappings, program, &tables,
         )?);
+        let pcg_addresses: Vec<_> = (tables.into_iter())
+            .filter_map(|(address, source_type)| {
+                (source_type == SourceType::Pcg).then_some(address)
+            })
+            .chain(
+                program
+                    .find_function(memory, PCG_METHOD)
+                    .map(|code| code.start),
+            )
+            .collect();
+        refusals.extend(pcg_variables::find_refusals(
+            memory,
+            modules,
+            program,
+            &pcg_addresses,
+        ));
+        refusals.extend(read_buffers::find_refusals(memory, mappings, program)?);
     }
+    for range in generators
+        .iter()
+        .flat_map(|generator| &generator.state_ranges)
+    {
+        refusals.remove(&range.start);
+    }
+    generators.extend(refusals.into_values());
     Ok(generators)
 }
 

@@ -34,7 +34,7 @@ pub(super) struct Program {
     /// Starts with a pair of 32-bit offsets for each function: of its code, and of its record.
     function_table: Range<u64>,
     function_count: u64,
-    text_address: u64,
+    pub code: Range<u64>,
     /// The code and the constants, among them the method tables.
     pub constants: Range<u64>,
     /// The package-level variables that have pointers, with and without an initial value.
@@ -55,7 +55,7 @@ impl Program {
                     function_names: words[1]..words[1].saturating_add(words[2]),
                     function_table: words[13]..words[13].saturating_add(words[14]),
                     function_count: words[17],
-                    text_address: words[22],
+                    code: words[22]..words[23],
                     constants: modules.get_first_area(module).start..words[24],
                     pointer_variables: [26, 28]
                         .map(|index| align_range(words[index], words[index + 1])),
@@ -83,7 +83,7 @@ impl Program {
         let table = read_bytes(memory, &self.function_table)?;
         let read_field =
             |offset: usize| Some(u32::from_le_bytes(*table.get(offset..)?.first_chunk()?) as usize);
-        let read_address = |offset| self.text_address.checked_add(read_field(offset)? as u64);
+        let read_address = |offset| self.code.start.checked_add(read_field(offset)? as u64);
         for index in 0..usize::try_from(self.function_count).ok()? {
             let name_offset = read_field(read_field(8 * index + 4)? + 4)?;
             if names.get(name_offset..)?.starts_with(name) {

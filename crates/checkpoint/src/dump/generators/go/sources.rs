@@ -9,8 +9,9 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 
-use super::method_tables::{SourceType, find_source_tables};
+use super::method_tables::SourceType;
 use super::program::{Program, read_bytes};
+use super::read_buffers::BUFFER_OFFSET;
 use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, read_word};
 use crate::dump::memory_scan::{scan_ranges, scan_words};
 use crate::dump::modules::Modules;
@@ -20,8 +21,6 @@ const REFUSAL: &str = "initialization has seeded a Go `rand.Rand` that is not in
     variable. Store it in one, or use the top-level functions of math/rand";
 /// `rngSource` has two indexes and then this many words.
 const FIBONACCI_WORD_COUNT: u64 = 607;
-/// Of `readVal` in math/rand's `Rand`, after two interface values for its source.
-const READ_BUFFER_OFFSET: u64 = 32;
 
 struct Source {
     pointer: u64,
@@ -33,8 +32,9 @@ pub(super) fn find_generators(
     modules: &Modules,
     mappings: &[Mapping],
     program: &Program,
+    tables: &BTreeMap<u64, SourceType>,
 ) -> io::Result<Vec<Generator>> {
-    let sources = find_interface_values(memory, modules, mappings, program)?;
+    let sources = find_interface_values(memory, modules, mappings, program, tables)?;
     let mut live_addresses = HashSet::new();
     // A variable is an interface value, or points to a `Rand`, which starts with one.
     scan_ranges(
@@ -83,7 +83,7 @@ fn is_legacy_rand(memory: &File, address: u64, pointer: u64) -> bool {
 
 /// Returns `readVal` of the `Rand` at `address`, unless the count that follows says that it is empty.
 fn find_read_buffer(memory: &File, address: u64) -> Option<Range<u64>> {
-    let start = address + READ_BUFFER_OFFSET;
+    let start = address + BUFFER_OFFSET;
     matches!(read_word(memory, start + 8), Some(1..8)).then_some(start..start + 8)
 }
 
@@ -93,8 +93,8 @@ fn find_interface_values(
     modules: &Modules,
     mappings: &[Mapping],
     program: &Program,
+    tables: &BTreeMap<u64, SourceType>,
 ) -> io::Result<BTreeMap<u64, Source>> {
-    let tables = find_source_tables(memory, modules, mappings, program)?;
     let mut sources = BTreeMap::new();
     scan_words(memory, mappings, |address, [table, pointer]| {
         if let Some(source_type) = tables.get(&table)
