@@ -119,7 +119,7 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
     );
     if input.len().is_multiple_of(2) {
         let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
-        endpoint.begin_invocation("request", deadline, deadline);
+        endpoint.begin_invocation("request", false, deadline, deadline);
     }
     let ((mut reader, mut writer), mut sink) = (stream.split(), io::sink());
     let send = async { writer.write_all(input).await.and(writer.shutdown().await) };

@@ -28,6 +28,7 @@ mod greenlets;
 pub mod harness;
 mod hidden_generators;
 mod host_compatibility;
+mod http_routes;
 mod http_statuses;
 mod images;
 mod interrupted_discards;

@@ -60,7 +60,6 @@ impl Function {
     async fn invoke_action(&self, action: &str) -> Outcome {
         let index = self.request_count.fetch_add(1, Ordering::Relaxed);
         let request = InvokeRequest {
-            requests_log_tail: false,
             key: Some(RequestKey {
                 function_name: self.name.clone(),
                 request_id: format!("request-{index}"),
@@ -71,8 +70,7 @@ impl Function {
             version_id: self.version_id,
             payload: action.to_owned().into(),
             timeout_ms: 30_000,
-            requires_new_worker: false,
-            deadline_unix_ms: None,
+            ..InvokeRequest::default()
         };
         let response = self.host.clone().invoke(request).await.unwrap();
         response.into_inner().outcome.unwrap()

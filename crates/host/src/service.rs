@@ -24,6 +24,7 @@ use crate::drain::Drain;
 use crate::guest::RECENT_LOGS;
 use crate::images::{ImageCache, get_available_memory};
 use crate::pool::{self, Pool};
+use crate::worker::DeliveryOptions;
 
 const MAX_CONCURRENT_BUILDS: usize = 8;
 const DRAINING_MESSAGE: &str = "the host is draining";
@@ -67,7 +68,9 @@ impl HostService {
         lookup_miss: Confirmation,
     ) -> Result<InvokeResponse, Status> {
         let received_at = Instant::now();
-        let version_id = message.version_id;
+        let version_id = message
+            .route_call
+            .map_or(message.version_id, |call| call.version_id);
         // The request ID becomes a header value.
         let key = message
             .key
@@ -82,6 +85,11 @@ impl HostService {
                     version,
                     key,
                     payload: message.payload,
+                    options: DeliveryOptions {
+                        is_probe: false,
+                        traceparent: message.traceparent,
+                        route_mode: message.route_call.map(|call| call.mode()),
+                    },
                     requires_new_worker: message.requires_new_worker,
                     log_tail: log_tail.clone(),
                     received_at,

@@ -9,6 +9,8 @@ use clonesafe_protocol::api::ErrorBody;
 
 use crate::versions::VersionError;
 
+pub(crate) const COMMITTED: &str = "clonesafe-committed";
+
 /// No message holds any part of a payload or a credential.
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
@@ -143,9 +145,7 @@ impl IntoResponse for ApiError {
             Self::Unauthenticated {
                 is_signed: false, ..
             } => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
-            Self::CallerConflict => {
-                headers.insert("clonesafe-committed", HeaderValue::from_static("true"))
-            }
+            Self::CallerConflict => headers.insert(COMMITTED, HeaderValue::from_static("true")),
             _ => None,
         };
         response

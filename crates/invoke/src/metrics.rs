@@ -23,6 +23,7 @@ define_label! {
         Unavailable = "unavailable",
         TimedOut = "timed_out",
         Cancelled = "cancelled",
+        Read = "read",
     }
 }
 
@@ -124,12 +125,19 @@ impl RequestMetrics {
         }
         Observation {
             metrics: self,
-            trace: PendingTrace::start_trace(headers),
+            trace: PendingTrace::start_trace(headers, start_time.into_std()),
             start_time,
             outcome: RequestOutcome::Cancelled,
             version: None,
             timings: Vec::new(),
         }
+    }
+}
+
+impl Observation<'_> {
+    /// Returns the trace context for the handler of the request with `headers`, or an empty string.
+    pub fn format_traceparent(&self, headers: &HeaderMap) -> String {
+        PendingTrace::format_traceparent(self.trace.as_ref(), headers)
     }
 }
 
@@ -149,7 +157,6 @@ impl Drop for Observation<'_> {
         }
         if let Some(trace) = self.trace.take() {
             trace.export_spans(&FinishedRequest {
-                duration,
                 outcome: outcome.as_str(),
                 is_error: RequestOutcome::FAILURES.contains(&outcome),
                 version: version.map(|version| (&*version.function_name, version.number)),

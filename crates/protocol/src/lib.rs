@@ -6,6 +6,8 @@ pub mod canonical_json;
 pub mod credential;
 pub mod deadline;
 pub mod diagnostics;
+pub mod http_event;
+pub mod http_response;
 pub mod identifiers;
 pub mod images;
 pub mod keys;

@@ -161,9 +161,16 @@ impl SqlEndpoint {
 
     /// Statements that the guest sends from now on join one transaction, which ends no later than
     /// `deadline`. It begins once no other transaction of `request_id` is open.
-    pub fn begin_invocation(&self, request_id: &str, deadline: Instant, handler_deadline: Instant) {
+    pub fn begin_invocation(
+        &self,
+        request_id: &str,
+        is_read_only: bool,
+        deadline: Instant,
+        handler_deadline: Instant,
+    ) {
         let begin = Begin {
             request_id: Some(request_id.to_owned()),
+            is_read_only,
             deadline,
             handler_deadline,
         };

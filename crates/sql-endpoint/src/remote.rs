@@ -14,6 +14,7 @@ use crate::endpoint::WorkerState;
 pub(crate) struct Begin {
     /// `None` outside an invocation.
     pub(crate) request_id: Option<String>,
+    pub(crate) is_read_only: bool,
     pub(crate) deadline: Instant,
     pub(crate) handler_deadline: Instant,
 }

@@ -1,9 +1,9 @@
-//! OpenTelemetry traces. A gateway builds all spans of a request after its response, from the phase
-//! timings in the host's acknowledgement, so hosts carry no trace context and reach no collector.
+//! OpenTelemetry traces. A gateway builds the spans of a request's phases after its response, from the
+//! timings in the host's acknowledgement, so hosts reach no collector.
 
 use std::collections::HashMap;
 use std::sync::OnceLock;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::PhaseTiming;
@@ -52,12 +52,12 @@ impl Drop for TraceExporter {
 
 pub struct PendingTrace {
     tracer: &'static SdkTracer,
-    traceparent: Option<HeaderValue>,
+    /// Has the span `invoke`.
+    context: Context,
 }
 
 /// It has no request ID, because a client can put anything into one.
 pub struct FinishedRequest<'a> {
-    pub duration: Duration,
     pub outcome: &'static str,
     pub is_error: bool,
     /// The function's name and the version's number, once the request has a route.
@@ -67,19 +67,30 @@ pub struct FinishedRequest<'a> {
 
 impl PendingTrace {
     /// Returns `None` unless an exporter runs.
-    pub fn start_trace(headers: &HeaderMap) -> Option<Self> {
-        Some(Self {
-            tracer: TRACER.get()?,
-            traceparent: headers.get(TRACEPARENT).cloned(),
-        })
+    pub fn start_trace(headers: &HeaderMap, start_time: Instant) -> Option<Self> {
+        let tracer = TRACER.get()?;
+        let root = (tracer.span_builder("invoke"))
+            .with_kind(SpanKind::Server)
+            .with_start_time(SystemTime::now() - start_time.elapsed())
+            .start_with_context(tracer, &extract_parent(headers));
+        let context = Context::new().with_span(root);
+        Some(Self { tracer, context })
+    }
+
+    /// Names the span of `trace`, or else the client's. The result is empty if neither exists.
+    pub fn format_traceparent(trace: Option<&Self>, headers: &HeaderMap) -> String {
+        let context = match trace {
+            Some(trace) => &trace.context,
+            None if headers.contains_key(TRACEPARENT) => &extract_parent(headers),
+            None => return String::new(),
+        };
+        let mut carrier = HashMap::new();
+        TraceContextPropagator::new().inject_context(context, &mut carrier);
+        carrier.remove(TRACEPARENT).unwrap_or_default()
     }
 
     pub fn export_spans(self, request: &FinishedRequest) {
-        let end_time = SystemTime::now();
-        let mut root = (self.tracer.span_builder("invoke"))
-            .with_kind(SpanKind::Server)
-            .with_start_time(end_time - request.duration)
-            .start_with_context(self.tracer, &self.extract_parent());
+        let (root, end_time) = (self.context.span(), SystemTime::now());
         if !root.is_recording() {
             return;
         }
@@ -91,19 +102,8 @@ impl PendingTrace {
         if request.is_error {
             root.set_status(Status::error(request.outcome));
         }
-        let context = Context::new().with_span(root);
-        self.export_phases(&context, request.timings, end_time);
-        context.span().end_with_timestamp(end_time);
-    }
-
-    fn extract_parent(&self) -> Context {
-        match self.traceparent.as_ref().map(HeaderValue::to_str) {
-            Some(Ok(text)) => {
-                let carrier = HashMap::from([(TRACEPARENT.to_owned(), text.to_owned())]);
-                TraceContextPropagator::new().extract_with_context(&Context::new(), &carrier)
-            }
-            _ => Context::new(),
-        }
+        self.export_phases(&self.context, request.timings, end_time);
+        root.end_with_timestamp(end_time);
     }
 
     /// Hosts report only durations. The phases are laid out backward from `end_time`, so the time
@@ -139,5 +139,15 @@ impl PendingTrace {
         export_span(&parent, Phase::Restore, resume_start + queue);
         export_span(&parent, Phase::Lease, resume_start + queue);
         export_span(&parent, Phase::Hooks, handler_start - hooks);
+    }
+}
+
+fn extract_parent(headers: &HeaderMap) -> Context {
+    match headers.get(TRACEPARENT).map(HeaderValue::to_str) {
+        Some(Ok(text)) => {
+            let carrier = HashMap::from([(TRACEPARENT.to_owned(), text.to_owned())]);
+            TraceContextPropagator::new().extract_with_context(&Context::new(), &carrier)
+        }
+        _ => Context::new(),
     }
 }

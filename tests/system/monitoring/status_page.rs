@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use super::{ToolProcess, fetch_path};
 use crate::harness::{Client, Cluster, Response, wait_until};
+use crate::http_routes::{deploy_mirror, format_mirror_path};
 
 const MARKUP: &str = "<img src=x><b>bold</b>";
 /// Replaces the hosts in each later status with 1,000, of which one is offline and named by markup.
@@ -169,5 +170,64 @@ pub async fn check_page(cluster: &Cluster) {
     assert_eq!(
         browser.run_script("return sessionStorage.length", "").await,
         0
+    );
+}
+
+/// Returns what a handler's page finds in the storage of a tab that is signed in to the status page.
+async fn read_storage_from_a_route(cluster: &Cluster, browser: &Browser) -> String {
+    let Client {
+        gateway_url,
+        api_token,
+        ..
+    } = cluster.get_client();
+    let open_page = async |path: &str| {
+        browser
+            .send_command("/url", json!({"url": format!("{gateway_url}{path}")}))
+            .await
+    };
+    open_page("/status").await;
+    browser.run_script("sessionStorage.clear()", "").await;
+    open_page("/status").await;
+    browser.type_text("#token", &format!("{api_token}\n")).await;
+    let path = format_mirror_path(&json!({
+        "statusCode": 200,
+        "headers": {"Content-Type": "text/html", "Content-Security-Policy": "sandbox allow-scripts allow-same-origin"},
+        "body": "<script>try { document.title = JSON.stringify(sessionStorage) } catch (error) { document.title = error.name }</script>",
+    }));
+    crate::harness::wait_for_value("the handler's script has run", async || {
+        open_page(&path).await;
+        let title = browser.run_script("return document.title", "").await;
+        Some(title.as_str()?.to_owned()).filter(|title| !title.is_empty())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn handlers_page_cannot_read_the_status_pages_token_unless_its_sandbox_is_skipped() {
+    let mut cluster = Cluster::start_default().await;
+    deploy_mirror(&cluster, "[http]").await;
+    let browser = Browser::start_session(&cluster).await;
+    // As behind a proxy that adds a credential.
+    let token = cluster.get_client().api_token.clone();
+    let parameters = json!({"headers": {"Authorization": format!("Bearer {token}")}});
+    for name in ["Network.enable", "Network.setExtraHTTPHeaders"] {
+        browser
+            .send_command(
+                "/goog/cdp/execute",
+                json!({"cmd": name, "params": parameters}),
+            )
+            .await;
+    }
+    assert_eq!(
+        read_storage_from_a_route(&cluster, &browser).await,
+        "SecurityError"
+    );
+
+    cluster.set_faults(&["skip_page_sandbox"]);
+    cluster.restart_nodes().await;
+    assert!(
+        read_storage_from_a_route(&cluster, &browser)
+            .await
+            .contains(&token)
     );
 }

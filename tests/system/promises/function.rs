@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clonesafe_protocol::rpc::host_client::HostClient;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
-use clonesafe_protocol::rpc::{InvokeRequest, RequestKey};
+use clonesafe_protocol::rpc::{InvokeRequest, RequestKey, RouteCall, RouteMode};
 use clonesafe_transport::Role;
 use tokio::task::JoinHandle;
 use tonic::Status;
@@ -75,6 +75,7 @@ pub struct Dispatcher {
     pub host: HostClient<Channel>,
     function_name: String,
     version_id: u64,
+    pub route_mode: Option<RouteMode>,
 }
 
 impl Dispatcher {
@@ -87,18 +88,21 @@ impl Dispatcher {
             host: HostClient::new(channel),
             function_name: function_name.to_owned(),
             version_id: cluster.find_latest_version_id().await,
+            route_mode: None,
         }
     }
 
     pub fn build_request(&self, request_id: &str, action: &str) -> InvokeRequest {
         InvokeRequest {
-            requests_log_tail: false,
             key: Some(build_request_key(&self.function_name, request_id)),
             version_id: self.version_id,
+            route_call: self.route_mode.map(|mode| RouteCall {
+                version_id: self.version_id,
+                mode: mode.into(),
+            }),
             payload: action.to_owned().into(),
             timeout_ms: TIMEOUT.as_millis().try_into().unwrap(),
-            requires_new_worker: false,
-            deadline_unix_ms: None,
+            ..InvokeRequest::default()
         }
     }
 

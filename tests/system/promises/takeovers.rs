@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clonesafe_protocol::rpc::RouteMode;
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use tokio::net::TcpListener;
 
@@ -35,7 +36,8 @@ struct Observation {
 }
 
 async fn block_takeover(settings: &str, action: &str, faults: &[&str]) -> Observation {
-    let (cluster, dispatcher) = start_cluster(&[SINGLE_USE, settings], faults).await;
+    let (cluster, mut dispatcher) = start_cluster(&[SINGLE_USE, settings], faults).await;
+    dispatcher.route_mode = (action == "read").then_some(RouteMode::Read);
     let blocker = cluster.connect_database().await;
     let script = "BEGIN; LOCK clonesafe.slots IN SHARE MODE";
     blocker.batch_execute(script).await.unwrap();
@@ -71,6 +73,22 @@ async fn function_error_waits_for_the_takeover_unless_that_is_skipped() {
         let observation = block_takeover("", "wait-and-fail", faults).await;
         assert_eq!(observation.has_host_answered, !faults.is_empty());
         assert!(matches!(observation.outcome, Outcome::FunctionError(_)));
+    }
+}
+
+#[tokio::test]
+async fn response_to_a_read_waits_for_the_takeover_unless_that_is_skipped() {
+    for faults in [&[][..], &["skip_separate_takeover"]] {
+        let Observation {
+            has_host_answered,
+            outcome,
+            ..
+        } = block_takeover("", "read", faults).await;
+        assert_eq!(has_host_answered, !faults.is_empty());
+        assert!(
+            matches!(outcome, Outcome::Acknowledgement(_)),
+            "{outcome:?}"
+        );
     }
 }
 

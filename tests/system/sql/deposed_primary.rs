@@ -5,6 +5,23 @@ use super::*;
 /// Takes the standbys away while the handler waits in a query, after which it raises.
 async fn fail_handler_without_standbys(cluster: &Cluster) -> Response {
     run_steps(cluster, json!(["SELECT 1"])).await;
+    let payload =
+        json!({"steps": ["SELECT pg_advisory_xact_lock(1)", "TABLE items"], "raises": true});
+    let request_id = create_request_id();
+    let client = cluster.get_client();
+    let invoke = async || {
+        client
+            .invoke_function(FUNCTION_NAME, &request_id, &payload)
+            .await
+    };
+    send_without_standbys(cluster, invoke).await
+}
+
+/// The handler of `send_request` must wait for the advisory lock 1.
+pub async fn send_without_standbys(
+    cluster: &Cluster,
+    send_request: impl AsyncFn() -> Response,
+) -> Response {
     let database = cluster.connect_database().await;
     let execute = async |statement: &str| database.batch_execute(statement).await.unwrap();
     let set_standbys = async |names: &str| {
@@ -15,14 +32,10 @@ async fn fail_handler_without_standbys(cluster: &Cluster) -> Response {
         execute("SELECT pg_reload_conf()").await;
     };
     execute("SELECT pg_advisory_lock(1)").await;
-    let payload =
-        json!({"steps": ["SELECT pg_advisory_xact_lock(1)", "TABLE items"], "raises": true});
-    let request_id = create_request_id();
     let invoke = async {
         // A request that is refused before its query has run is sent again.
         crate::harness::wait_for_value("a request has lost the standbys", async || {
-            let client = cluster.get_client();
-            let response = client.invoke_function(FUNCTION_NAME, &request_id, payload.clone()).await;
+            let response = send_request().await;
             let query = "SELECT count(*) FROM pg_settings WHERE name = 'synchronous_standby_names' AND setting <> ''";
             (cluster.query_count(query).await == 1).then_some(response)
         })

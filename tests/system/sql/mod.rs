@@ -6,7 +6,7 @@ mod cached_plans;
 mod comparison;
 mod credentials;
 mod default_pools;
-mod deposed_primary;
+pub mod deposed_primary;
 mod drivers;
 mod failures;
 mod hidden_effects;

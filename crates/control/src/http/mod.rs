@@ -27,8 +27,11 @@ use axum::extract::{FromRequestParts, Path, State};
 use axum::handler::Handler;
 use axum::http::request::Parts;
 use axum::middleware::{from_fn, from_fn_with_state};
+use axum::routing::get;
 use axum::{Extension, Json, Router};
-use clonesafe_invoke::http::{Access, authorize_request, identify_request, reauthorize_request};
+use clonesafe_invoke::http::{
+    Access, authorize_request, identify_request, invoke_route, reauthorize_request,
+};
 use clonesafe_invoke::{ApiError, create_function_name_error};
 use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::identifiers::is_valid_function_name;
@@ -71,6 +74,19 @@ pub fn build_router(control: Arc<ControlPlane>) -> Router {
                 .route_layer(Extension(Arc::clone(invoke_path)));
         }
         router = router.route(route.path, handler);
+    }
+    // The functions define these operations, so the table and the OpenAPI document have none of them.
+    let application_handler = get(invoke_route)
+        .options(invoke_route)
+        .post(invoke_route)
+        .put(invoke_route)
+        .patch(invoke_route)
+        .delete(invoke_route)
+        .route_layer(authorize(Access::Function(Scope::Invoke)))
+        .route_layer(from_fn(identify_request))
+        .route_layer(Extension(Arc::clone(invoke_path)));
+    for path in ["/http/{name}", "/http/{name}/", "/http/{name}/{*path}"] {
+        router = router.route(path, application_handler.clone());
     }
     let refuse_operation =
         (async || ApiError::UnknownOperation).layer(authorize(Access::Authenticated));

@@ -16,7 +16,7 @@ use super::{Build, BuildError, compute_grant_deadline};
 use crate::guest::{HandlerResult, describe_error_document, encode_error_document};
 use crate::lease::GrantKind;
 use crate::version::Version;
-use crate::worker::{HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
+use crate::worker::{DeliveryOptions, HandlerOutput, SQL_ERROR_TYPE, Worker, WorkerError};
 
 /// A probe has no caller.
 const PROBE_CALLER: &str = "";
@@ -219,7 +219,11 @@ pub(super) async fn run_probe(
     let payload = Bytes::copy_from_slice(payload.as_bytes());
     // A probe has no deadline apart from the handler's timeout.
     let deadline = Instant::now() + 2 * image.limits.handler_timeout;
-    worker.deliver_request(&request_id, PROBE_CALLER, payload, deadline)?;
+    let options = DeliveryOptions {
+        is_probe: true,
+        ..DeliveryOptions::default()
+    };
+    worker.deliver_request(&request_id, PROBE_CALLER, payload, &options, deadline)?;
     let mut output = worker.wait_for_output().await?;
     // The next probe must not wait for this one's row locks.
     if let Some(transaction) = output.transaction.take()

@@ -13,11 +13,13 @@ use tokio::time::Instant;
 
 use crate::convert_to_unix_ms;
 use crate::version::{DISABLED_TIMEOUT, Version};
+use crate::worker::DeliveryOptions;
 
 pub struct Request {
     pub version: Arc<Version>,
     pub key: RequestKey,
     pub payload: Bytes,
+    pub options: DeliveryOptions,
     pub requires_new_worker: bool,
     /// Receives the handler's output, if the caller has asked for it.
     pub log_tail: Option<Arc<OnceLock<String>>>,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::phase::{Phase, find_duration};
@@ -209,7 +208,8 @@ impl WorkerTask {
             } else if let Some(outcome) =
                 self.serve_request(&invocation.request, is_cold_start).await
             {
-                if let Outcome::FunctionError(_) = outcome
+                if (matches!(outcome, Outcome::FunctionError(_))
+                    || invocation.request.options.is_read_only())
                     && let Err(error) = self
                         .commit_takeover(invocation.request.get_deadline())
                         .await
@@ -253,6 +253,7 @@ impl WorkerTask {
             &request.key.request_id,
             &request.key.caller,
             request.payload.clone(),
+            &request.options,
             deadline,
         );
         delivery.ok()?;
@@ -284,13 +285,16 @@ impl WorkerTask {
             body: match output.result {
                 HandlerResult::Response(body) => body,
                 HandlerResult::Error(document) => {
-                    return Some(
-                        self.conclude_error(request, document, output.transaction)
-                            .await,
-                    );
+                    let outcome = self.roll_back_execution(request, output.transaction).await;
+                    return Some(outcome.unwrap_or(Outcome::FunctionError(document)));
                 }
             },
         };
+        if request.options.is_read_only() {
+            self.record_phase(Phase::Handler, delivered_at.elapsed());
+            let outcome = self.roll_back_execution(request, output.transaction).await;
+            return Some(outcome.unwrap_or_else(|| self.conclude_read(response)));
+        }
         let item = CommitItem {
             key: Some(request.key.clone()),
             response: Some(response.clone()),
@@ -329,19 +333,25 @@ impl WorkerTask {
         Some(self.conclude_request(request, response, outcome))
     }
 
-    async fn conclude_error(
+    /// Returns the outcome that replaces the handler's, as when its reads came from a deposed primary.
+    async fn roll_back_execution(
         &mut self,
         request: &Request,
-        document: Bytes,
         transaction: Option<UsedTransaction>,
-    ) -> Outcome {
-        if let Some(transaction) = transaction
-            && let rollback = Box::pin(roll_back_transaction(transaction, request.key.clone()))
-            && let Some(outcome) = self.serve_during(rollback).await
-        {
-            return self.conclude_request(request, StoredResponse::default(), outcome);
-        }
-        Outcome::FunctionError(document)
+    ) -> Option<Outcome> {
+        let rollback = Box::pin(roll_back_transaction(transaction?, request.key.clone()));
+        let outcome = self.serve_during(rollback).await?;
+        Some(self.conclude_request(request, StoredResponse::default(), outcome))
+    }
+
+    /// A read that has succeeded leaves its worker as reusable as a commit does.
+    fn conclude_read(&mut self, response: StoredResponse) -> Outcome {
+        self.worker.iter_mut().for_each(Worker::record_commit);
+        Outcome::Acknowledgement(Acknowledgement {
+            response: Some(response),
+            is_replayed: false,
+            timings: std::mem::take(&mut self.timings),
+        })
     }
 
     /// Serves the guest meanwhile. A worker that terminates is killed at once; its commit goes on.

@@ -6,6 +6,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use clonesafe_protocol::http_response::parse_status;
 use clonesafe_protocol::rpc::HttpConfig;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -69,12 +70,6 @@ pub fn encode_status_error(status: u32, response: &[u8]) -> Bytes {
 
 fn find_status(response: &[u8]) -> Option<u32> {
     (STATUS_MEMBERS.iter()).find_map(|path| parse_status(find_value(response, path)?))
-}
-
-/// Adapters write `500`, `500.0`, `"500"` or `"500 Internal Server Error"`.
-fn parse_status(json: &[u8]) -> Option<u32> {
-    let text = str::from_utf8(json).ok()?.trim_matches('"');
-    text.split([' ', '.']).next()?.parse().ok()
 }
 
 /// Returns text that starts with the value at `path`, where `0` selects an array's first element.

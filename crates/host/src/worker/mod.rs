@@ -4,6 +4,7 @@
 //! it sent can be credited to another generation.
 
 mod execution;
+mod http_route;
 mod http_status;
 mod lifecycle;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::{EngineError, ExitReason, GuestEndpoints};
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::rpc::RouteMode;
 use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
 pub use lifecycle::LifecycleLimits;
@@ -69,6 +71,20 @@ pub struct StartTimings {
     pub started_at: Instant,
 }
 
+/// What distinguishes a request from a plain invocation.
+#[derive(Default)]
+pub struct DeliveryOptions {
+    pub is_probe: bool,
+    pub traceparent: String,
+    pub route_mode: Option<RouteMode>,
+}
+
+impl DeliveryOptions {
+    pub fn is_read_only(&self) -> bool {
+        self.route_mode == Some(RouteMode::Read)
+    }
+}
+
 pub struct HandlerOutput {
     pub result: HandlerResult,
     pub entries: Vec<String>,
@@ -89,6 +105,7 @@ pub struct Worker {
     execution: Option<Execution>,
     /// The payload of `execution`.
     event: Bytes,
+    route_mode: Option<RouteMode>,
     has_uncommitted_execution: bool,
     has_background_work: bool,
     are_threads_held: bool,
@@ -148,6 +165,7 @@ impl Worker {
             pending_poll: None,
             execution: None,
             event: Bytes::new(),
+            route_mode: None,
             has_uncommitted_execution: false,
             has_background_work: false,
             are_threads_held: version.image.holds_threads(),
@@ -183,6 +201,7 @@ impl Worker {
         request_id: &str,
         caller: &str,
         payload: Bytes,
+        options: &DeliveryOptions,
         deadline: Instant,
     ) -> Result<(), WorkerError> {
         self.check_lease()?;
@@ -210,9 +229,21 @@ impl Worker {
         if !caller.is_empty() {
             response = response.add_header("Clonesafe-Caller", caller);
         }
+        if options.is_probe {
+            response = response.add_header("Clonesafe-Probe", true);
+        }
+        if !options.traceparent.is_empty() {
+            response = response.add_header("traceparent", &options.traceparent);
+        }
+        self.route_mode = options.route_mode;
         self.has_uncommitted_execution = true;
         if let Some(sql) = &self.sql {
-            sql.begin_invocation(request_id, deadline, self.lifecycle.get_deadline());
+            sql.begin_invocation(
+                request_id,
+                options.is_read_only(),
+                deadline,
+                self.lifecycle.get_deadline(),
+            );
         }
         self.send_with_credential(connection, response);
         self.session.server.reset_event_budget();
@@ -260,7 +291,7 @@ impl Worker {
         &self.session.credentials.grant
     }
 
-    /// Call it only if this worker's own execution has committed.
+    /// Call it only if this worker's own execution has committed, or is a read that has succeeded.
     pub fn record_commit(&mut self) {
         self.has_uncommitted_execution = false;
     }
@@ -398,7 +429,15 @@ impl Worker {
     }
 
     fn apply_http_status(&mut self, output: &mut HandlerOutput) {
-        let (config, event) = (self.version.http.as_ref(), std::mem::take(&mut self.event));
+        if let Some(mode) = self.route_mode
+            && let Some(document) = http_route::find_route_error(mode, output)
+        {
+            output.result = HandlerResult::Error(document);
+        }
+        // A read has nothing to discard, so its 4xx need not cost a worker.
+        let config =
+            (self.version.http.as_ref()).filter(|_| self.route_mode != Some(RouteMode::Read));
+        let event = std::mem::take(&mut self.event);
         if let HandlerResult::Response(body) = &output.result
             && let Some(status) = http_status::find_error_status(config, &event, body)
             && !is_injected("ignore_http_status")

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_protocol::deadline::{Stage, TimeBudget};
-use clonesafe_protocol::rpc::InvokeRequest;
+use clonesafe_protocol::rpc::{InvokeRequest, RouteCall};
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -85,9 +85,16 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
     let start_dispatch = |view: &AttemptView, requires_new_worker, is_speculative| {
         let call = (view.route).start_call(requires_new_worker, |host| view.is_tried(host))?;
         let timeout = dispatch_deadline - Instant::now();
+        let mut version_id = view.route.get_version_id();
+        let route_call = invocation.route_mode.map(|mode| RouteCall {
+            version_id: std::mem::take(&mut version_id),
+            mode: mode.into(),
+        });
         let request = InvokeRequest {
             key: Some(key.clone()),
-            version_id: view.route.get_version_id(),
+            version_id,
+            route_call,
+            traceparent: invocation.traceparent.clone(),
             payload: invocation.payload.clone(),
             timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
             deadline_unix_ms: database_clock.convert_to_unix_ms(dispatch_deadline),

@@ -16,7 +16,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clonesafe_protocol::rpc::RequestKey;
+use clonesafe_protocol::rpc::{RequestKey, RouteMode};
 use clonesafe_transport::ReplicaSet;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -41,6 +41,9 @@ pub struct Invocation {
     pub qualifier: Option<u32>,
     pub payload: Bytes,
     pub requests_log_tail: bool,
+    pub traceparent: String,
+    /// Set for the request of an HTTP route.
+    pub route_mode: Option<RouteMode>,
     /// Held while the attempt runs, also after its client has disconnected.
     pub _admission_permit: AdmissionPermit,
     pub route: Arc<Route>,

@@ -10,6 +10,6 @@ mod user_agent;
 
 pub use self::authorization::{Access, Caller, authorize_request, reauthorize_request};
 pub use self::extensions::{CommandStart, PeerAddress, ReceiptTime};
-pub use self::invoke::{InvokeQuery, OPTION_HEADERS, invoke_function};
+pub use self::invoke::{InvokeQuery, OPTION_HEADERS, invoke_function, invoke_route};
 pub use self::request_id::identify_request;
 pub use self::stream::{JSON_LINES, is_stream, stream_events};

@@ -11,7 +11,7 @@ use uuid::Uuid;
 
 use super::user_agent::has_unique_invocation_ids;
 use crate::access::{Credential, SIGNATURE_SCHEME};
-use crate::error::ApiError;
+use crate::error::{ApiError, COMMITTED};
 
 pub(super) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(super) const EXECUTION_NAME: &str = "X-Amz-Durable-Execution-Name";
@@ -46,13 +46,20 @@ pub type ParsedRequestId = Result<RequestId, String>;
 
 /// Precedes the authorization, so that its errors have the request ID too.
 pub async fn identify_request(mut request: Request, next: Next) -> Response {
-    let parsed_id: ParsedRequestId = RequestId::parse_headers(request.headers());
+    // A read stores nothing, so its key must not select a stored response.
+    let parsed_id = match request.method().is_safe() {
+        true => RequestId::parse_headers(&HeaderMap::new()),
+        false => RequestId::parse_headers(request.headers()),
+    };
     request.extensions_mut().insert(parsed_id.clone());
     let mut response = next.run(request).await;
     let Ok(request_id) = parsed_id else {
         return response;
     };
-    if response.status() == StatusCode::TOO_MANY_REQUESTS && request_id.is_sdk_retry() {
+    if response.status() == StatusCode::TOO_MANY_REQUESTS
+        && request_id.is_sdk_retry()
+        && !response.headers().contains_key(COMMITTED)
+    {
         let refusal = ApiError::Refused("the gateway refused this retry".to_owned());
         response = request_id.convert_refusal(refusal).into_response();
     }

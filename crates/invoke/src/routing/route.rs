@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clonesafe_protocol::phase::{Phase, find_duration};
-use clonesafe_protocol::rpc::{FunctionVersion, PhaseTiming};
+use clonesafe_protocol::rpc::{FunctionVersion, HttpConfig, PhaseTiming};
 use clonesafe_protocol::versions::compute_attempt_timeout;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -30,6 +30,7 @@ pub struct Route {
     pub speculation: SpeculationBudget,
     pub metrics: Arc<VersionMetrics>,
     pub image_id: String,
+    pub http: Option<HttpConfig>,
     /// Whether hosts refuse the image's checkpoint format. It is read only for a version without a host.
     pub has_obsolete_format: OnceLock<bool>,
     version_id: u64,
@@ -50,6 +51,7 @@ impl Route {
             speculation: SpeculationBudget::default(),
             metrics: Arc::new(VersionMetrics::new(version)),
             image_id: version.image_id.clone(),
+            http: (version.config.as_ref()).and_then(|config| config.http.clone()),
             has_obsolete_format: OnceLock::new(),
             version_id: version.version_id,
             attempt_timeout: compute_attempt_timeout(version),

@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use clonesafe_protocol::http_event::encode_probe_event;
 use clonesafe_protocol::outbound::{OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig, HttpConfig, OutboundDestination};
 use serde::Deserialize;
@@ -43,6 +44,10 @@ pub enum ManifestError {
          or turn the check off with `enabled = false` under [clone_check]"
     )]
     NoProbes,
+    #[error(
+        "function.toml: `probes[{0}].route` must be a method and a path, as in \"POST /payments\""
+    )]
+    InvalidProbeRoute(usize),
     #[error("function.toml: {0}")]
     Outbound(#[from] OutboundError),
 }
@@ -94,6 +99,18 @@ pub struct Manifest {
 #[serde(deny_unknown_fields, expecting = "a [[probes]] table with a `payload`")]
 struct Probe {
     payload: String,
+    /// A method and a path. With it, `payload` is the body of an HTTP route's request.
+    route: Option<String>,
+}
+
+impl Probe {
+    /// Returns `None` if `route` is invalid.
+    fn encode_event(&self) -> Option<String> {
+        match &self.route {
+            Some(route) => encode_probe_event(route, &self.payload),
+            None => Some(self.payload.clone()),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -106,13 +123,17 @@ pub(crate) struct Sql {
 #[serde(default, deny_unknown_fields, expecting = "an [http] table")]
 struct Http {
     commit_statuses: Vec<ErrorStatus>,
+    require_key: bool,
 }
 
 impl Default for Http {
     /// A decline commits, so that its retry cannot become a charge.
     fn default() -> Self {
         let commit_statuses = vec![ErrorStatus(402)];
-        Self { commit_statuses }
+        Self {
+            commit_statuses,
+            require_key: true,
+        }
     }
 }
 
@@ -192,6 +213,13 @@ impl Manifest {
         if manifest.clone_check.enabled && manifest.probes.is_empty() {
             return Err(ManifestError::NoProbes);
         }
+        if let Some(index) = manifest
+            .probes
+            .iter()
+            .position(|probe| probe.encode_event().is_none())
+        {
+            return Err(ManifestError::InvalidProbeRoute(index));
+        }
         parse_destinations(&manifest.create_function_config())?;
         Ok(manifest)
     }
@@ -261,6 +289,7 @@ impl Manifest {
             has_sql_endpoint: self.sql.is_some(),
             http: self.http.as_ref().map(|http| HttpConfig {
                 commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),
+                requires_key: http.require_key,
             }),
         }
     }
@@ -285,11 +314,7 @@ impl Manifest {
                 .init_timeout
                 .map_or(120_000, |timeout| timeout.milliseconds),
             init_memory_mib: self.init_memory_mib.map_or(16_384, u32::from),
-            probes: self
-                .probes
-                .iter()
-                .map(|probe| probe.payload.clone())
-                .collect(),
+            probes: self.probes.iter().filter_map(Probe::encode_event).collect(),
             init_secret_names: self
                 .init_secrets
                 .iter()

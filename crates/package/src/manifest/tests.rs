@@ -130,6 +130,11 @@ fn errors_name_the_line_the_field_and_the_remedy() {
             "[[probes]]\ntmp_mib = 1",
             "must come before the first table",
         ),
+        (
+            "[[probes]]",
+            "[[probes]]\nroute = '/payments'",
+            "`probes[0].route` must be",
+        ),
         ("[[probes]]\npayload =", "#", "[[probes]]\npayload = '{"),
         ("}'", "}", "line 12"),
         (

@@ -29,8 +29,8 @@ impl Session {
         let worker = self.worker.clone();
         let _statement = worker.boundary.begin_statement(self.id);
         let mut transaction = self.acquire_session().await?;
-        if kind == StatementKind::Notification && transaction.is_standalone() {
-            let message = "cannot execute NOTIFY outside an invocation, where SQL is read-only";
+        if kind == StatementKind::Notification && transaction.is_read_only() {
+            let message = "cannot execute NOTIFY outside an invocation or in a GET, HEAD or OPTIONS request, where SQL is read-only";
             return Err(GuestError::new("25006", message));
         }
         let result = (transaction.run_in_block(&self.create_caller(), kind, statements)).await;

@@ -87,9 +87,11 @@ impl Drop for BackendPortal {
 
 impl Transaction {
     pub(crate) fn new(worker: &WorkerState, begin: Begin) -> Self {
+        let mode_command = (begin.is_read_only && !is_injected("skip_sql_read_only"))
+            .then(|| create_command("SET TRANSACTION READ ONLY"));
         Self {
             remote: RemoteTransaction::new(worker, begin),
-            pending_commands: Vec::new(),
+            pending_commands: Vec::from_iter(mode_command),
             closed_portal_names: Arc::default(),
             block: None,
             last_owner_id: None,
@@ -110,18 +112,15 @@ impl Transaction {
         let deadline = Instant::now() + STANDALONE_TIMEOUT;
         let begin = Begin {
             request_id: None,
+            is_read_only: true,
             deadline,
             handler_deadline: deadline,
         };
-        let mut transaction = Self::new(worker, begin);
-        if !is_injected("skip_sql_read_only") {
-            transaction.queue_command("SET TRANSACTION READ ONLY");
-        }
-        transaction
+        Self::new(worker, begin)
     }
 
-    pub(crate) fn is_standalone(&self) -> bool {
-        self.remote.begin.request_id.is_none()
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.remote.begin.is_read_only
     }
 
     pub(crate) fn track_portal(&self, name: Bytes) -> BackendPortal {

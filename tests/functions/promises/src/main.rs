@@ -56,8 +56,10 @@ fn run_handler(connection: &mut Connection, invocation: &Response, image: &mut I
     let response_path = format!("{RUNTIME}/invocation/{execution_id}/response");
     let nonce = generate_nonce();
     let entries = format!(r#"["{nonce}", "{nonce}"]"#);
-    let staged = connection.post(&entries_path, credential, &entries);
-    assert_eq!(staged.get_status(), "202");
+    if invocation.body != "read" {
+        let staged = connection.post(&entries_path, credential, &entries);
+        assert_eq!(staged.get_status(), "202");
+    }
 
     let mut result = String::new();
     match invocation.body.trim_matches('"') {

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use clonesafe_protocol::deadline::{Stage, TimeBudget};
+use clonesafe_protocol::http_event::MAX_ROUTE_BODY_BYTES;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::RequestKey;
 use tokio::time::{Instant, timeout};
@@ -15,13 +16,13 @@ use tokio::time::{Instant, timeout};
 use super::options::Options;
 use super::request_key::{complete_request_key, create_request_key};
 use super::response::encode_outcome;
+use super::route_request::RouteRequest;
 use crate::admission::limit_admission;
 use crate::attempts::{Invocation, Outcome};
 use crate::cell::Cell;
 use crate::error::ApiError;
 use crate::http::authorization::Caller;
 use crate::http::qualifier::{Destination, find_destination};
-use crate::http::request_id::RequestId;
 use crate::metrics::Observation;
 use crate::payload_hasher::MAX_INLINE_HASH_BYTES;
 use crate::routing::Target;
@@ -31,18 +32,35 @@ const REPLAY_TIMEOUT: Duration = TimeBudget::DEFAULT.get_timeout(Stage::Replay);
 /// How long a refusal waits for the lookup that can replace it with a stored response.
 const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// [`complete_request_key`], also for the request of an HTTP route.
+async fn complete_key(
+    invoke_path: &InvokePath,
+    options: &Options,
+    key: &mut RequestKey,
+    payload: &Bytes,
+    receipt_time: Instant,
+) -> Result<(), ApiError> {
+    complete_request_key(invoke_path, key, payload, receipt_time).await?;
+    if payload.len() > MAX_INLINE_HASH_BYTES
+        && let Some(request) = &options.route_request
+    {
+        request.extend_digest(&mut key.canonical_digest);
+    }
+    Ok(())
+}
+
 /// Returns what `outcome`, the result of a lookup with the incomplete `key`, means for the request.
 async fn resolve_replay(
     invoke_path: &InvokePath,
     cell: &Cell,
-    request_id: &RequestId,
+    options: &Options,
     mut outcome: Outcome,
     mut key: RequestKey,
     payload: &Bytes,
     receipt_time: Instant,
 ) -> Outcome {
     if outcome == Outcome::Conflict && payload.len() > MAX_INLINE_HASH_BYTES {
-        let replay = match complete_request_key(invoke_path, &mut key, payload, receipt_time).await
+        let replay = match complete_key(invoke_path, options, &mut key, payload, receipt_time).await
         {
             Ok(()) => {
                 (cell.invoker)
@@ -57,7 +75,9 @@ async fn resolve_replay(
         });
     }
     match outcome {
-        Outcome::Acknowledged(_) if request_id.requires_own_response() => Outcome::ForeignCommit,
+        Outcome::Acknowledged(_) if options.request_id.requires_own_response() => {
+            Outcome::ForeignCommit
+        }
         outcome => outcome,
     }
 }
@@ -73,10 +93,15 @@ pub(super) async fn run_invocation(
 ) -> Result<Response, ApiError> {
     let is_request_id_new = options.request_id.is_generated();
     let requires_own_response = options.request_id.requires_own_response();
-    let payload =
-        (invoke_path.admission).read_payload(target.function_name, body, MAX_PAYLOAD_BYTES);
+    let route_request = options.route_request.as_deref();
+    let max_bytes = route_request.map_or(MAX_PAYLOAD_BYTES, |_| MAX_ROUTE_BODY_BYTES);
+    let payload = (invoke_path.admission).read_payload(target.function_name, body, max_bytes);
     let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
     let mut key = create_request_key(target, caller.credential.status.caller.clone(), &payload);
+    if let Some(request) = route_request {
+        request.extend_digest(&mut key.payload_digest);
+        request.extend_digest(&mut key.canonical_digest);
+    }
     let cell = invoke_path.find_cell(target.function_name, target.request_id);
     let cell = limit_admission(receipt_time, cell).await??;
     let destination = limit_admission(receipt_time, find_destination(cell, target)).await?;
@@ -96,14 +121,18 @@ pub(super) async fn run_invocation(
         resolve_replay(
             invoke_path,
             cell,
-            &options.request_id,
+            options,
             outcome,
             key,
             &payload,
             receipt_time,
         )
     };
-    let destination = match destination? {
+    let mut destination = destination?;
+    if let Some(request) = route_request {
+        destination = request.restrict_destination(destination, &options.request_id);
+    }
+    let destination = match destination {
         Destination::Route(_)
             if !options.is_dry_run
                 && cell.invoker.is_starved()
@@ -126,7 +155,7 @@ pub(super) async fn run_invocation(
             observation.version = Some(Arc::clone(&route.metrics));
             let admission = async {
                 admission_permit.start_invocation(route.get_max_concurrent_requests())?;
-                complete_request_key(invoke_path, &mut key, &payload, receipt_time).await
+                complete_key(invoke_path, options, &mut key, &payload, receipt_time).await
             };
             match admission.await {
                 Ok(()) => {
@@ -136,7 +165,14 @@ pub(super) async fn run_invocation(
                         is_request_id_new,
                         requires_own_response,
                         qualifier: target.qualifier,
-                        payload,
+                        payload: match route_request {
+                            Some(request) => {
+                                request.encode_event(caller, target.request_id, payload)
+                            }
+                            None => payload,
+                        },
+                        route_mode: route_request.map(RouteRequest::get_mode),
+                        traceparent: options.traceparent.clone(),
                         requests_log_tail: options.requests_log_tail,
                         _admission_permit: admission_permit,
                         deadline,

@@ -1,9 +1,12 @@
-//! The AWS Lambda Invoke API.
+//! The AWS Lambda Invoke API, and the HTTP routes that are built on it.
 
 mod execution;
 mod options;
 mod request_key;
 mod response;
+mod route;
+mod route_request;
+mod route_response;
 
 use std::sync::Arc;
 
@@ -16,6 +19,7 @@ use self::execution::run_invocation;
 use self::options::parse_options;
 pub use self::options::{InvokeQuery, OPTION_HEADERS};
 use self::response::{classify_response, describe_unusual_response};
+pub use self::route::invoke_route;
 use super::authorization::Caller;
 use super::extensions::ReceiptTime;
 use super::qualifier::{parse_qualifier, split_function_reference};
@@ -42,15 +46,16 @@ pub async fn invoke_function(
         ApiError::InvalidRequest("the only supported query parameter is Qualifier".to_owned())
     })?;
     let qualifier = parse_qualifier(qualifier, query.qualifier.as_deref())?;
-    let options = parse_options(request.headers(), request_id)?;
+    let mut options = parse_options(request.headers(), request_id)?;
+    let mut observation =
+        (invoke_path.metrics).observe_request(request.headers(), caller.arrival_time);
+    options.traceparent = observation.format_traceparent(request.headers());
     let request_id = &options.request_id.text;
     let target = Target {
         function_name,
         request_id,
         qualifier,
     };
-    let mut observation =
-        (invoke_path.metrics).observe_request(request.headers(), caller.arrival_time);
     let response = run_invocation(
         &invoke_path,
         &caller,

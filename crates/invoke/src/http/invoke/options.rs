@@ -4,6 +4,7 @@ use axum::http::{HeaderMap, HeaderValue};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
+use super::route_request::RouteRequest;
 use crate::error::ApiError;
 use crate::http::request_id::{
     EXECUTION_NAME, IDEMPOTENCY_KEY, ParsedRequestId, RequestId, SDK_INVOCATION_ID,
@@ -34,6 +35,8 @@ pub(super) struct Options {
     pub request_id: RequestId,
     pub is_dry_run: bool,
     pub requests_log_tail: bool,
+    pub traceparent: String,
+    pub route_request: Option<Box<RouteRequest>>,
 }
 
 /// Refuses the options of Lambda's API that are not supported, since ignoring one could do harm.
@@ -70,6 +73,8 @@ pub(super) fn parse_options(
     }
     Ok(Options {
         requests_log_tail,
+        traceparent: String::new(),
+        route_request: None,
         request_id,
         is_dry_run,
     })
