@@ -370,6 +370,8 @@ impl PrimaryTracker {
             return;
         }
         let member = &self.members[member_index].address;
+        let has_successor = (reports.iter().enumerate())
+            .any(|(index, other)| index != member_index && matches!(other, Ok(Some(_))));
         match &report {
             Ok(None) if self.members.len() == 1 => {
                 tracing::warn!(member, "the database address leads to a standby");
@@ -377,6 +379,9 @@ impl PrimaryTracker {
             Ok(_) => {}
             Err(error @ DatabaseError::NoReplicationWait) => {
                 tracing::warn!(member, %error, "probing the database primary again");
+            }
+            Err(DatabaseError::LostHistory) if has_successor => {
+                tracing::warn!(member, "ignoring a deposed primary");
             }
             Err(error) if is_unreachable(error) => {
                 tracing::warn!(member, %error, "database member is unreachable");
