@@ -3,6 +3,7 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let files = [
+        "cells.proto",
         "function.proto",
         "gateway.proto",
         "host.proto",

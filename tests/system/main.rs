@@ -8,6 +8,7 @@ mod audit;
 mod aws_runtimes;
 mod backups;
 mod busy_threads;
+mod cells;
 mod checkpoint;
 mod client_commands;
 mod client_failures;

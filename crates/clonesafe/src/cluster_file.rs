@@ -18,6 +18,9 @@ pub struct ClusterFile {
     pub api_token: String,
     #[serde(default)]
     pub database_url: String,
+    /// Only with several cells.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cell_database_urls: Vec<String>,
     #[serde(default)]
     pub nodes: Vec<NodeRecord>,
 }

@@ -19,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::root_key::load_root_keys;
-use crate::secrets::{API_TOKEN_FILE, read_api_token, read_database_url};
+use crate::secrets::{API_TOKEN_FILE, read_api_token, read_database_url, read_database_urls};
 use crate::state_directory::prepare_state_directory;
 use crate::telemetry_options::MetricsOptions;
 
@@ -104,10 +104,27 @@ impl ServiceOptions {
         listeners: &[(Service, &TcpListener)],
     ) -> Result<ServiceNode> {
         let database_url = read_database_url(self.database_url_file.as_deref())?;
+        self.prepare_member(role, 0, database_url, listeners)
+    }
+
+    pub fn read_database_urls(&self) -> Result<Vec<String>> {
+        read_database_urls(self.database_url_file.as_deref())
+    }
+
+    /// [`Self::prepare_node`] for the URL at `url_index`. A gateway calls it for each cell.
+    pub fn prepare_member(
+        &self,
+        role: Role,
+        url_index: usize,
+        database_url: String,
+        listeners: &[(Service, &TcpListener)],
+    ) -> Result<ServiceNode> {
         let root_keys = load_root_keys(&self.secrets_dir)?;
-        let state_directory = prepare_state_directory(role, &root_keys, &database_url)?;
+        let state_directory = prepare_state_directory(role, &root_keys, url_index, &database_url)?;
         open_state_directory(state_directory, &database_url)?;
-        self.metrics.start_listener()?;
+        if url_index == 0 {
+            self.metrics.start_listener()?;
+        }
         let mut addresses = Vec::new();
         for (service, listener) in listeners {
             addresses.push((*service, self.format_address(listener.local_addr()?)?));

@@ -56,13 +56,32 @@ pub fn print_table<const COLUMN_COUNT: usize>(
     headers: [&str; COLUMN_COUNT],
     rows: impl IntoIterator<Item = [String; COLUMN_COUNT]>,
 ) {
-    let rows = Vec::from_iter(std::iter::once(headers.map(str::to_owned)).chain(rows));
-    let widths: [usize; COLUMN_COUNT] = std::array::from_fn(|index| {
-        let lengths = rows.iter().map(|row| row[index].len());
+    print_cell_table(headers, rows.into_iter().map(|row| (None, row)));
+}
+
+/// [`print_table`] with a first column for each row's cell, if the cluster has several.
+pub fn print_cell_table<const COLUMN_COUNT: usize>(
+    headers: [&str; COLUMN_COUNT],
+    rows: impl IntoIterator<Item = (Option<usize>, [String; COLUMN_COUNT])>,
+) {
+    let prepend = |first: Option<String>, row| Vec::from_iter(first.into_iter().chain(row));
+    let rows = rows.into_iter();
+    let mut rows =
+        Vec::from_iter(rows.map(|(cell, row)| prepend(cell.map(|index| index.to_string()), row)));
+    let has_cells = rows.iter().any(|row| row.len() > COLUMN_COUNT);
+    rows.insert(
+        0,
+        prepend(
+            has_cells.then(|| "CELL".to_owned()),
+            headers.map(str::to_owned),
+        ),
+    );
+    let widths = Vec::from_iter((0..rows[0].len()).map(|index| {
+        let lengths = rows.iter().filter_map(|row| Some(row.get(index)?.len()));
         lengths.max().unwrap_or(0)
-    });
+    }));
     for row in &rows {
-        let cells = row.iter().zip(widths);
+        let cells = row.iter().zip(&widths);
         let line: String = cells
             .map(|(cell, width)| format!("{cell:width$}  "))
             .collect();

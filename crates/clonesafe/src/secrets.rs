@@ -1,10 +1,12 @@
 //! Creates and reads secrets. None is ever an argument, because any user can read a command line.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clonesafe_membership::JoinToken;
+use clonesafe_protocol::cells::MAX_CELL_COUNT;
 use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_transport::write_private_file;
 
@@ -49,6 +51,22 @@ pub fn read_database_url(path: Option<&Path>) -> Result<String> {
     read_secret(path, "--database-url-file", DATABASE_URL_VARIABLE)
 }
 
+/// [`read_database_url`] with one line for each cell.
+pub fn read_database_urls(path: Option<&Path>) -> Result<Vec<String>> {
+    let text = read_text(path, "--database-url-file", DATABASE_URL_VARIABLE)?;
+    let lines = text
+        .lines()
+        .map(trim_secret)
+        .filter(|line| !line.is_empty());
+    let urls = Vec::from_iter(lines.map(str::to_owned));
+    ensure!(
+        (1..=MAX_CELL_COUNT.into()).contains(&urls.len())
+            && BTreeSet::from_iter(&urls).len() == urls.len(),
+        "--database-url-file or {DATABASE_URL_VARIABLE} must contain exactly one line for each cell, with at most {MAX_CELL_COUNT} different URLs"
+    );
+    Ok(urls)
+}
+
 /// Returns the API token from `path`, or else from `CLONESAFE_API_TOKEN`.
 pub fn read_api_token(path: Option<&Path>) -> Result<String> {
     read_secret(path, "--api-token-file", "CLONESAFE_API_TOKEN")
@@ -64,12 +82,16 @@ pub fn write_token(path: &Path, token: &str) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn read_secret(path: Option<&Path>, option_name: &str, variable_name: &str) -> Result<String> {
-    let text = match path {
-        Some(path) => read_file(path)?,
+fn read_text(path: Option<&Path>, option_name: &str, variable_name: &str) -> Result<String> {
+    match path {
+        Some(path) => read_file(path),
         None => env::var(variable_name)
-            .map_err(|_| anyhow!("pass {option_name} or set {variable_name}"))?,
-    };
+            .map_err(|_| anyhow!("pass {option_name} or set {variable_name}")),
+    }
+}
+
+fn read_secret(path: Option<&Path>, option_name: &str, variable_name: &str) -> Result<String> {
+    let text = read_text(path, option_name, variable_name)?;
     let secret = trim_secret(&text);
     ensure!(
         !secret.is_empty() && !secret.contains('\n'),

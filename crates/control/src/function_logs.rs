@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_invoke::routing::{Host, RoutingTable};
+use clonesafe_invoke::Cell;
+use clonesafe_invoke::routing::Host;
 use clonesafe_protocol::diagnostics::LogLine;
 use clonesafe_protocol::identifiers::format_worker_id;
 use clonesafe_protocol::rpc::{LogRecord, ReadLogsRequest};
@@ -18,16 +19,16 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
 pub struct LogReader {
-    routing: Arc<RoutingTable>,
+    cells: Vec<Arc<Cell>>,
     function_name: String,
     /// The time of the last record from each host, by that host's clock.
     cursors: HashMap<String, u64>,
 }
 
 impl LogReader {
-    pub fn new(routing: Arc<RoutingTable>, function_name: String) -> Self {
+    pub fn new(cells: Vec<Arc<Cell>>, function_name: String) -> Self {
         Self {
-            routing,
+            cells,
             function_name,
             cursors: HashMap::new(),
         }
@@ -58,7 +59,7 @@ impl LogReader {
     /// Returns the latest new lines in the order of their time. A host that does not answer keeps
     /// its cursor.
     async fn collect_lines(&mut self, max_count: u32) -> Vec<LogLine> {
-        let hosts = self.routing.list_live_hosts().into_iter();
+        let hosts = (self.cells.iter()).flat_map(|cell| cell.routing.list_live_hosts());
         let calls = hosts.filter(|host| host.is_responsive()).map(|host| {
             let request = ReadLogsRequest {
                 function_name: self.function_name.clone(),

@@ -2,7 +2,7 @@
 //! cluster's status.
 
 mod audit;
-mod cell;
+mod cells;
 mod deploy;
 mod function_logs;
 mod guarded_query;
@@ -21,14 +21,15 @@ use clonesafe_image::StoreService;
 use clonesafe_invoke::InvokePath;
 use clonesafe_protocol::rpc::activity_server::ActivityServer;
 use clonesafe_protocol::rpc::gateway_server::GatewayServer;
+use clonesafe_protocol::rpc::reservations_server::ReservationsServer;
 use clonesafe_telemetry::publish_probe;
 use clonesafe_transport::{NodeIdentity, accept_connections, build_server};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-pub use crate::cell::CellPeers;
-use crate::cell::ControlCell;
+pub use crate::cells::CellPeers;
+use crate::cells::{ControlCell, ReservationRelay};
 pub use crate::http::build_router;
 pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
 use crate::image_store::{ImageStore, LiveHosts};
@@ -57,7 +58,6 @@ pub struct ControlPlane {
     /// Audits run one at a time, since each needs memory in proportion to the ledger.
     audit_lock: Arc<Mutex<()>>,
     monitoring: Monitoring,
-    request_search_lock: Arc<Mutex<()>>,
     log_permits: Arc<Semaphore>,
     shutdown: CancellationToken,
     find_certificate_expiry: FindCertificateExpiry,
@@ -67,13 +67,16 @@ impl ControlPlane {
     pub fn new(config: ControlConfig, invoke_path: Arc<InvokePath>) -> Result<Self, BucketError> {
         let cells = std::iter::zip(invoke_path.cells.clone(), config.cell_peers);
         Ok(Self {
-            cells: Vec::from_iter(cells.map(|(shared, peers)| ControlCell { shared, peers })),
+            cells: Vec::from_iter(cells.map(|(shared, peers)| ControlCell {
+                shared,
+                peers,
+                request_search_lock: Arc::default(),
+            })),
             invoke_path,
             store: ImageStore::open_location(config.store_location)?,
             deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
             audit_lock: Arc::default(),
             monitoring: Monitoring::new(),
-            request_search_lock: Arc::default(),
             log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
             shutdown: config.shutdown,
             find_certificate_expiry: config.find_certificate_expiry,
@@ -89,11 +92,12 @@ impl ControlPlane {
         self.store.set_index(database.clone(), keys.clone());
     }
 
-    /// Checks the images' formats, and reloads the versions that the hosts of a cell have lost.
+    /// Keeps a cell's catalog current, checks the images' formats, and reloads the versions that its hosts have lost.
     pub async fn follow_database(&self, cell_index: usize, database: &Database) -> Infallible {
         let routing = &self.cells[cell_index].routing;
         tokio::select! {
             never = self.store.monitor_identity(), if cell_index == 0 => never,
+            never = cells::follow_catalog(self.get_catalog_cell(), &self.cells[cell_index]), if cell_index > 0 => never,
             never = image_manifests::check_formats(routing, &self.store) => never,
             never = deploy::reload_current_versions(routing, database) => never,
         }
@@ -110,6 +114,9 @@ impl ControlPlane {
         build_server()
             .add_service(StoreService::new(self.store.clone(), peers).into_server())
             .add_service(GatewayServer::new(self.invoke_path.request_events.clone()))
+            .add_service(ReservationsServer::new(ReservationRelay(Arc::clone(
+                &self.invoke_path,
+            ))))
             .add_service(publish_probe(GatewayProbe(Arc::clone(self))))
             .add_service(ActivityServer::new(GatewayProbe(Arc::clone(self))))
             .serve_with_incoming(accept_connections(identity, listener))

@@ -306,7 +306,8 @@ impl Database {
         Ok(catalog)
     }
 
-    /// [`Self::load_catalog`] without `revoked_version_ids`.
+    /// [`Self::load_catalog`] without `revoked_version_ids`. Both omit the versions of a function that
+    /// lives in another cell.
     pub async fn load_traffic(&self) -> Result<Catalog, DatabaseError> {
         // One statement, so that a function's traffic and its versions are of one snapshot.
         let sql = "SELECT function_name, is_paused, canary_percent,
@@ -316,15 +317,20 @@ impl Database {
                 WHERE version_id = canary_version_id) AS canary_number,
                 EXISTS (SELECT FROM clonesafe.revoked_versions
                 WHERE version_id = current_version_id) AS is_revoked,
-                coalesce(numbers, '{}') AS numbers, coalesce(encoded, '{}') AS encoded
+                coalesce(numbers, '{}') AS numbers, coalesce(encoded, '{}') AS encoded,
+                EXISTS (SELECT FROM clonesafe.cell) AS has_cells
             FROM clonesafe.functions LEFT JOIN (
                 SELECT function_name, array_agg(version_number ORDER BY version_number) AS numbers,
                     array_agg(encoded_version ORDER BY version_number) AS encoded
-                FROM clonesafe.active_versions GROUP BY function_name
+                FROM clonesafe.active_versions WHERE function_name NOT IN (
+                    SELECT function_name FROM clonesafe.placements, clonesafe.cell
+                    WHERE placements.cell_index <> cell.cell_index)
+                GROUP BY function_name
             ) AS active USING (function_name)
             WHERE NOT is_deleted ORDER BY function_name";
         let mut catalog = Catalog::default();
         for row in self.query_rows(sql, parameters![], READ_TIMEOUT).await? {
+            catalog.has_cells = row.get("has_cells");
             let numbers: Vec<i32> = row.get("numbers");
             for (number, encoded) in numbers.into_iter().zip(row.get::<_, Vec<_>>("encoded")) {
                 catalog.versions.push(decode_version(number, encoded)?);

@@ -65,9 +65,11 @@ impl Database {
         Ok(call.await?.get("is_applied"))
     }
 
-    /// Returns a value that changes with each change of a credential.
-    pub async fn get_credential_revision(&self) -> Result<String, DatabaseError> {
-        let sql = "SELECT revision FROM clonesafe.credential_revision";
+    /// Returns a value that changes with each change of a credential, or `None` in a cell that has not
+    /// imported the catalog since its start or restore.
+    pub async fn get_credential_revision(&self) -> Result<Option<String>, DatabaseError> {
+        let sql = "SELECT (SELECT revision FROM clonesafe.credential_revision
+            WHERE EXISTS (SELECT FROM clonesafe.cell) = EXISTS (SELECT FROM clonesafe.current_cell))";
         Ok(self.query_rows(sql, parameters![], READ_TIMEOUT).await?[0].get(0))
     }
 

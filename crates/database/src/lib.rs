@@ -6,6 +6,8 @@
 
 mod audit;
 mod catalog;
+mod catalog_copy;
+mod cells;
 mod connection;
 mod credentials;
 mod error;
@@ -42,6 +44,8 @@ mod tls;
 
 pub use audit::OrphanEntries;
 pub use catalog::{StoredVersion, TrafficOutcome};
+pub use catalog_copy::CatalogExport;
+pub use cells::{CellError, check_layout, form_cells};
 pub use credentials::MAX_CREDENTIAL_COUNT;
 pub use error::DatabaseError;
 pub use hosts::{HostChanges, HostRoute};

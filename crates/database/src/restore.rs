@@ -5,19 +5,23 @@
 
 use std::path::PathBuf;
 
+use clonesafe_protocol::cells::format_cell_directory;
+
 use crate::DatabaseError;
 use crate::connection::Connection;
 use crate::marker_log::{SavedMarker, read_stored_markers};
 use crate::members::parse_members;
 use crate::migrations::apply_migrations;
 
-/// This query and the next precede the migrations, so they must work on the schema of every release.
+/// These queries precede the migrations, so they must work on the schema of every release.
 const END_SQL: &str = r#"SELECT restored_at_us, to_char(greatest(
         (SELECT committed_at FROM clonesafe.requests ORDER BY retention_tick DESC, committed_at DESC LIMIT 1),
         (SELECT recorded_at FROM clonesafe.events WHERE event->>'action' <> 'restore'
             ORDER BY event_id DESC LIMIT 1),
         (SELECT min(applied_at) FROM clonesafe.migrations)
     ) AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"') AS end_time FROM clonesafe.history"#;
+const CELL_TABLE_SQL: &str = "SELECT WHERE to_regclass('clonesafe.cell') IS NOT NULL";
+const CELL_SQL: &str = "SELECT cluster_id FROM clonesafe.cluster_identity, clonesafe.cell";
 const MISSING_MARKERS_SQL: &str =
     "SELECT FROM unnest($1::bigint[], $2::bigint[]) AS known (id, last_sequence)
     WHERE NOT EXISTS (
@@ -29,11 +33,11 @@ pub enum ExpectedEnd {
     Unknown,
     /// The data has every commit that the nodes with these state directories have acknowledged.
     Markers(ExpectedMarkers),
-    /// The `end_time` of an earlier refusal.
-    Time(String),
+    /// The `end_time` of an earlier refusal, among those of other cells.
+    Times(Vec<String>),
 }
 
-/// The commit markers of one or more nodes, since the last restore that any of them has seen.
+/// The commit markers of one or more nodes.
 pub struct ExpectedMarkers(Vec<SavedMarker>);
 
 pub struct RestoreOptions {
@@ -70,7 +74,15 @@ impl ExpectedMarkers {
     pub fn read_directories(state_directories: &[PathBuf]) -> Result<Self, RestoreError> {
         let mut markers = Vec::new();
         for directory in state_directories {
-            match read_stored_markers(directory) {
+            // A gateway has a subdirectory for each further cell.
+            let paths = (0..).map(|index| directory.join(format_cell_directory(index)));
+            let lists = paths
+                .take_while(|path| path.exists())
+                .map(|path| read_stored_markers(&path));
+            match lists
+                .collect::<Result<Vec<_>, _>>()
+                .map(|lists| lists.concat())
+            {
                 Err(cause) => {
                     return Err(RestoreError::UnreadableMarkers(directory.clone(), cause));
                 }
@@ -80,9 +92,6 @@ impl ExpectedMarkers {
                 Ok(stored) => markers.extend(stored),
             }
         }
-        // That restore has accepted the loss of earlier markers.
-        let last_restore_us = markers.iter().map(|marker| marker.restored_at_us).max();
-        markers.retain(|marker| Some(marker.restored_at_us) == last_restore_us);
         Ok(Self(markers))
     }
 
@@ -91,11 +100,18 @@ impl ExpectedMarkers {
         connection: &mut Connection,
         restored_at_us: i64,
     ) -> Result<Option<&'static str>, DatabaseError> {
-        let markers = self.0.iter();
-        if markers
-            .clone()
-            .all(|marker| marker.restored_at_us < restored_at_us)
+        let mut markers = self.0.clone();
+        if !connection.query_rows(CELL_TABLE_SQL, &[]).await?.is_empty()
+            && let [cell] = &connection.query_rows(CELL_SQL, &[]).await?[..]
         {
+            markers.retain(|marker| marker.cluster_id == cell.get::<_, i64>(0));
+        }
+        let Some(last_restore_us) = markers.iter().map(|marker| marker.restored_at_us).max() else {
+            return Ok(Some("no node in --expect-markers belongs to its cell"));
+        };
+        // That restore has accepted the loss of earlier markers.
+        let markers = (markers.iter()).filter(|marker| marker.restored_at_us == last_restore_us);
+        if last_restore_us < restored_at_us {
             return Ok(Some(
                 "the markers in --expect-markers precede its last restore, so they prove nothing about its end",
             ));
@@ -128,7 +144,9 @@ pub async fn accept_restore(url: &str, options: &RestoreOptions) -> Result<Strin
             let check = markers.describe_mismatch(&mut connection, row.get("restored_at_us"));
             check.await?
         }
-        ExpectedEnd::Time(time) => (*time != end_time).then_some("--accept-end has another value"),
+        ExpectedEnd::Times(times) => {
+            (!times.contains(&end_time)).then_some("--accept-end has another value")
+        }
     };
     if let Some(cause) = mismatch {
         return Err(RestoreError::UnexpectedEnd { end_time, cause });

@@ -11,7 +11,7 @@ pub use clonesafe_control::{
     BucketError, CellPeers, S3Location, StoreLocation, WRONG_STORE_MESSAGE,
 };
 use clonesafe_control::{ControlConfig, ControlPlane, build_router};
-use clonesafe_database::{Database, DatabaseError, Keys};
+use clonesafe_database::{CellError, Database, DatabaseError, Keys};
 pub use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
 use clonesafe_invoke::{Cell, InvokeConfig, InvokePath};
 use clonesafe_protocol::keys::RootKeys;
@@ -63,6 +63,12 @@ pub enum GatewayError {
     InvalidApiToken,
     #[error(transparent)]
     Database(#[from] DatabaseError),
+    #[error(transparent)]
+    Cell(#[from] CellError),
+    #[error(
+        "the cluster now has several cells; restart this gateway with the database URL of each"
+    )]
+    NewCells,
     #[error(transparent)]
     Store(#[from] BucketError),
     #[error("cannot serve the image store")]
@@ -137,12 +143,15 @@ async fn serve_cell(
             Database::connect(&config.database_url),
             Database::connect_pool(&config.database_url, POLLING_CONNECTION_COUNT),
         )?;
+        (invoke_path.cell_directory)
+            .verify_database(cell.index, &database)
+            .await?;
         let keys = Keys::follow(database.clone(), root_keys).await?;
         if cell.index == 0 {
             control.set_catalog_database(&database, &keys);
         }
         tokio::select! {
-            () = invoke_path.follow_database(cell, &database, &polling_database, &keys, identity) => Ok(()),
+            () = invoke_path.follow_database(cell, &database, &polling_database, &keys, identity) => Err(GatewayError::NewCells),
             error = keys.wait_for_failure() => Err(error.into()),
             never = control.follow_database(cell.index, &database) => match never {},
         }

@@ -6,6 +6,7 @@ pub mod access;
 pub mod admission;
 mod attempts;
 mod cell;
+mod cell_directory;
 mod error;
 mod health;
 pub mod http;

@@ -1,6 +1,7 @@
 //! The state that invocations share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use clonesafe_database::{Database, Keys};
 use clonesafe_transport::{NodeIdentity, ReplicaSet};
@@ -8,12 +9,15 @@ use clonesafe_transport::{NodeIdentity, ReplicaSet};
 use crate::access::{CredentialDirectory, FailedLogins};
 use crate::admission::{Admission, MAX_REQUEST_COUNT};
 use crate::cell::Cell;
+use crate::cell_directory::CellDirectory;
 use crate::error::ApiError;
 use crate::metrics::RequestMetrics;
 use crate::payload_hasher::PayloadHasher;
 use crate::request_events::RequestEvents;
 
-const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
+/// Outlasts a failover.
+const CELL_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const MAX_BUFFERED_BYTES: usize = 1024 * 1024 * 1024;
 /// For the signed invocations whose payloads are still arriving. An access key ID suffices to send one,
 /// so an authenticated request can evict those beyond this.
 const GUARANTEED_UNVERIFIED_PAYLOAD_BYTES: usize = MAX_BUFFERED_BYTES * 2 / 5;
@@ -36,6 +40,7 @@ pub struct InvokePath {
     pub(crate) payload_hasher: PayloadHasher,
     /// By index. The first one's database holds the catalog.
     pub cells: Vec<Arc<Cell>>,
+    pub cell_directory: CellDirectory,
     pub(crate) max_starved_attempt_count: usize,
     pub metrics: RequestMetrics,
     pub request_events: RequestEvents,
@@ -44,10 +49,12 @@ pub struct InvokePath {
 impl InvokePath {
     pub fn new(config: InvokeConfig<'_>) -> Self {
         let request_events = RequestEvents::default();
-        let cells = (config.ledgers.into_iter().enumerate())
-            .map(|(index, ledger)| Arc::new(Cell::new(index, ledger, request_events.clone())));
+        let cell_count = config.ledgers.len();
+        let cells = (config.ledgers.into_iter().enumerate()).map(|(index, ledger)| {
+            Arc::new(Cell::new(index, cell_count, ledger, request_events.clone()))
+        });
         Self {
-            credentials: CredentialDirectory::new(config.api_token),
+            credentials: CredentialDirectory::new(config.api_token, cell_count),
             failed_logins: FailedLogins::default(),
             admission: Admission::new(
                 MAX_REQUEST_COUNT,
@@ -61,6 +68,7 @@ impl InvokePath {
             ),
             payload_hasher: PayloadHasher::default(),
             cells: cells.collect(),
+            cell_directory: CellDirectory::new(cell_count),
             max_starved_attempt_count: config.max_starved_attempt_count,
             metrics: RequestMetrics::default(),
             request_events,
@@ -72,12 +80,23 @@ impl InvokePath {
     }
 
     /// Returns the only cell that can commit the request.
-    pub fn find_cell(
+    pub async fn find_cell(
         &self,
-        _function_name: &str,
-        _request_id: &str,
-    ) -> impl Future<Output = Result<&Arc<Cell>, ApiError>> {
-        std::future::ready(Ok(self.get_catalog_cell()))
+        function_name: &str,
+        request_id: &str,
+    ) -> Result<&Arc<Cell>, ApiError> {
+        if let [cell] = &self.cells[..] {
+            return Ok(cell);
+        }
+        let search = self
+            .cell_directory
+            .find_cell_index(function_name, request_id);
+        match tokio::time::timeout(CELL_SEARCH_TIMEOUT, search).await {
+            Ok(index) => Ok(&self.cells[index]),
+            Err(_) => Err(ApiError::OutcomeUnknown(
+                "the database is unavailable".to_owned(),
+            )),
+        }
     }
 
     /// Returns the number of live hosts, or a dependency that this gateway does not reach. One
@@ -103,7 +122,8 @@ impl InvokePath {
     ) {
         tokio::select! {
             () = cell.follow_database(database, polling_database, keys, identity) => {}
-            never = self.credentials.follow_database(polling_database, keys) => match never {},
+            never = self.credentials.follow_database(cell.index, polling_database, keys) => match never {},
+            never = self.cell_directory.follow_database(cell.index, polling_database), if self.cells.len() > 1 => match never {},
             never = self.failed_logins.write_continuously(database), if cell.index == 0 => match never {},
         }
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tonic::Status;
 
 use crate::catalog::CatalogCache;
-use crate::hosts::{build_epoch_error, check_counter};
+use crate::hosts::build_epoch_error;
 use crate::ranges::Ranges;
 use crate::takeovers::{Decision, Takeovers};
 
@@ -96,8 +96,6 @@ impl Grants {
             let message = format!("slots has more than {MAX_CALL_ITEM_COUNT} items");
             return Err(Status::invalid_argument(message));
         }
-        check_counter("epoch", request.epoch)?;
-        check_counter("highest_seen_generation", request.highest_seen_generation)?;
         let floor = request.epoch.max(request.highest_seen_generation);
         let mut slots = request.slots.clone();
         let count = slots

@@ -8,7 +8,6 @@ use clonesafe_protocol::credential::{MAX_CREDENTIAL_LIFETIME_MS, mint_credential
 use clonesafe_protocol::rpc::{
     HostLease, RegisterHostRequest, RenewHostRequest, RevokeSlotRequest,
 };
-use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_transport::PublicKey;
 use tokio::sync::Semaphore;
 use tonic::Status;
@@ -20,8 +19,6 @@ use crate::{CALL_TIMEOUT, acquire_permit};
 
 /// Releases and revocations that run at the same time.
 pub(crate) const MAX_UNBATCHED_CALLS: usize = 2;
-
-const MAX_CLOCK_LEAD_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
 
 pub(crate) struct Hosts {
     database: Database,
@@ -140,14 +137,4 @@ impl Hosts {
 
 pub(crate) fn build_epoch_error(epoch: u64) -> Status {
     Status::failed_precondition(format!("epoch {epoch} is over; register again"))
-}
-
-/// Checks a generation or an epoch that new ones must exceed. Without a bound, one faulty host
-/// could exhaust them for the whole cluster.
-pub(crate) fn check_counter(field_name: &str, value: u64) -> Result<i64, Status> {
-    if value / 1000 > get_unix_time_ms() + MAX_CLOCK_LEAD_MS {
-        let message = format!("{field_name} {value} is more than 100 years ahead of the clock");
-        return Err(Status::invalid_argument(message));
-    }
-    Ok(value.cast_signed())
 }

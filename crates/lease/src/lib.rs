@@ -66,7 +66,9 @@ pub async fn run_service(
         let database = Database::connect_pool(&config.database_url, CONNECTION_COUNT).await?;
         let keys = Keys::follow(database.clone(), config.root_keys).await?;
         let catalog = Arc::<catalog::CatalogCache>::default();
+        let layout = database.wait_for_layout().await?;
         let service = service::LeaseService {
+            cell_index: layout.map_or(0, |layout| layout.cell_index),
             secrets: secrets::Secrets::new(database.clone(), keys.clone()),
             grants: grants::Grants::start_batcher(database.clone(), keys.clone(), catalog.clone())
                 .await?,

@@ -6,7 +6,6 @@ use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher, PublicKey, pa
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
-use crate::hosts::check_counter;
 
 /// Each item holds one of PostgreSQL's shared locks until the commit.
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
@@ -52,7 +51,7 @@ impl Registrations {
             host_id: host_id.to_owned(),
             public_key,
             instance_id: check_text("instance_id", request.instance_id)?,
-            previous_epoch: check_counter("previous_epoch", request.previous_epoch)?,
+            previous_epoch: request.previous_epoch.cast_signed(),
             address: check_text("address", request.address)?,
             zone: match request.zone.as_str() {
                 "" => String::new(),

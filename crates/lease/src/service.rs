@@ -2,12 +2,14 @@
 
 use std::time::Instant;
 
+use clonesafe_protocol::cells::split_generation;
 use clonesafe_protocol::rpc::lease_server::Lease;
 use clonesafe_protocol::rpc::{
     GetSecretsRequest, GetSecretsResponse, GrantSlotsRequest, GrantSlotsResponse, HostLease,
     RegisterHostRequest, ReleaseHostRequest, ReleaseHostResponse, RenewHostRequest,
     RevokeSlotRequest, RevokeSlotResponse,
 };
+use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_transport::{Role, authorize_peer, identify_peer};
 use tonic::{Request, Response, Status};
 
@@ -16,10 +18,27 @@ use crate::hosts::Hosts;
 use crate::metrics::record_grants;
 use crate::secrets::Secrets;
 
+const MAX_CLOCK_LEAD_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
+
 pub(crate) struct LeaseService {
+    pub(crate) cell_index: usize,
     pub(crate) hosts: Hosts,
     pub(crate) grants: Grants,
     pub(crate) secrets: Secrets,
+}
+
+impl LeaseService {
+    /// Checks a generation or an epoch that new ones must exceed. Without a bound, one faulty host
+    /// could exhaust them for the whole cell, or move them into the range of another.
+    fn check_counter(&self, field_name: &str, value: u64) -> Result<(), Status> {
+        let (cell_index, time_us) = split_generation(value);
+        if cell_index > self.cell_index || time_us / 1000 > get_unix_time_ms() + MAX_CLOCK_LEAD_MS {
+            return Err(Status::invalid_argument(format!(
+                "{field_name} {value} is more than 100 years ahead of the clock, or from another cell"
+            )));
+        }
+        Ok(())
+    }
 }
 
 #[tonic::async_trait]
@@ -29,6 +48,7 @@ impl Lease for LeaseService {
         request: Request<RegisterHostRequest>,
     ) -> Result<Response<HostLease>, Status> {
         let peer = identify_peer(&request, Role::Host)?;
+        self.check_counter("previous_epoch", request.get_ref().previous_epoch)?;
         let (host_id, public_key) = (peer.name.clone(), peer.public_key);
         let lease = self
             .hosts
@@ -61,11 +81,11 @@ impl Lease for LeaseService {
         request: Request<GrantSlotsRequest>,
     ) -> Result<Response<GrantSlotsResponse>, Status> {
         let host_id = authorize_peer(&request, Role::Host)?;
+        let request = request.into_inner();
+        self.check_counter("epoch", request.epoch)?;
+        self.check_counter("highest_seen_generation", request.highest_seen_generation)?;
         let start_time = Instant::now();
-        let grants = self
-            .grants
-            .grant_slots(host_id, request.into_inner())
-            .await?;
+        let grants = self.grants.grant_slots(host_id, request).await?;
         record_grants(grants.len(), start_time);
         Ok(Response::new(GrantSlotsResponse { grants }))
     }

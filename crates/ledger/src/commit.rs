@@ -12,6 +12,7 @@ use clonesafe_database::{Database, Keys};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus};
 use clonesafe_transport::{ByteShares, GroupBatcher};
+use futures::future::join_all;
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
@@ -19,6 +20,7 @@ use crate::commit_batch::{CommitRow, Outcome};
 use crate::key_filter::KeyFilter;
 use crate::lookup::{Lookups, Record};
 use crate::unique_values::backfill::Backfill;
+use crate::unique_values::reservations::ValueReserver;
 use crate::validation::{ValidCommit, build_result, validate_item};
 
 /// An item that is undecided after this many sends has an unknown outcome.
@@ -40,6 +42,7 @@ pub(crate) struct Commits {
     pub(crate) batcher: GroupBatcher<CommitRow, Outcome>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) backfill: Arc<Backfill>,
+    pub(crate) reserver: ValueReserver,
     pub(crate) shares: ByteShares,
 }
 
@@ -57,6 +60,9 @@ impl Commits {
                 Ok(commit) => pending.push((index, Arc::new(commit))),
                 Err(result) => results[index] = result,
             }
+        }
+        if (pending.iter()).any(|(_, commit)| self.reserver.may_need_reservation(commit)) {
+            pending = self.reserve_values(pending, &mut results).await?;
         }
         if is_injected("acknowledge_before_commit") {
             for (index, _) in &pending {
@@ -76,6 +82,29 @@ impl Commits {
             }
         }
         Ok(results)
+    }
+
+    /// Returns the items that hold each of their values. One whose reservation has no answer keeps its
+    /// unknown result, and its host resends it.
+    async fn reserve_values(
+        &self,
+        pending: Vec<Pending>,
+        results: &mut [CommitResult],
+    ) -> Result<Vec<Pending>, Status> {
+        let reservations = (pending.iter()).map(|(_, commit)| self.reserver.reserve_values(commit));
+        let reservations = join_all(reservations).await;
+        let (mut reserved, mut rejected) = (Vec::new(), Vec::new());
+        for ((index, commit), reservation) in pending.into_iter().zip(reservations) {
+            match reservation {
+                Ok(None) => reserved.push((index, commit)),
+                Ok(Some(value_index)) => {
+                    rejected.push((index, commit, Outcome::RepeatedValue(value_index)))
+                }
+                Err(_) => {}
+            }
+        }
+        self.decide_results(rejected, results).await?;
+        Ok(reserved)
     }
 
     /// Sends `pending` once, fills in the results that this decides, and returns the other items.
@@ -122,7 +151,15 @@ impl Commits {
             // The host resends these items.
             rejected.retain(|item| !awaits_backfill(item));
         }
+        self.decide_results(rejected, results).await
+    }
 
+    /// Returns the items that must be sent again.
+    async fn decide_results(
+        &self,
+        rejected: Vec<(usize, Arc<ValidCommit>, Outcome)>,
+        results: &mut [CommitResult],
+    ) -> Result<Vec<Pending>, Status> {
         let keys = rejected.iter().map(|(_, commit, _)| commit.key.clone());
         let records = self.lookups.find_records(keys.collect()).await?;
         let mut undecided = Vec::new();
@@ -180,6 +217,8 @@ pub(crate) fn decide_result(
         (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::CallerConflict) => {
             CommitStatus::CallerConflict
         }
+        // It is not final: after an import, a restored cell accepts another copy.
+        (Outcome::WrongCell, _) => CommitStatus::Unspecified,
         (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,
         (Outcome::DeadlineExceeded, _) => CommitStatus::DeadlineExceeded,
         (Outcome::Fenced, _) => {

@@ -27,7 +27,7 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 /// Approximates the bytes of a request's or an entry's row besides its content.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-const MUTATIONS: [Mutation; 9] = [
+const MUTATIONS: [Mutation; 10] = [
     Mutation {
         fault_name: "skip_epoch_lock",
         original: "ROW SHARE",
@@ -60,6 +60,11 @@ const MUTATIONS: [Mutation; 9] = [
             outcomes[index] := 'committed'; END IF; CONTINUE WHEN rejection IS NULL;",
     },
     Mutation {
+        fault_name: "skip_bucket_check",
+        original: "request_cells[index] <> own_cell",
+        replacement: "false",
+    },
+    Mutation {
         fault_name: "skip_deadline_check",
         original: "deadlines_ms[index] <= now_ms",
         replacement: "false",
@@ -88,6 +93,8 @@ pub(crate) enum Outcome {
     LeaseExpired,
     CredentialExpired,
     DeadlineExceeded,
+    /// The request belongs to another cell, or this one has not imported the catalog since its restore.
+    WrongCell,
     InvalidEntry(String),
     /// The item has unique values, and the backfill has not indexed those of all earlier requests.
     IncompleteIndex,
@@ -104,6 +111,7 @@ impl Outcome {
             "lease_expired" => Self::LeaseExpired,
             "credential_expired" => Self::CredentialExpired,
             "deadline_exceeded" => Self::DeadlineExceeded,
+            "wrong_cell" => Self::WrongCell,
             "invalid_entry" => Self::InvalidEntry(error.unwrap_or_default()),
             "incomplete_index" => Self::IncompleteIndex,
             "repeated_value" => Self::RepeatedValue(error?.parse().ok()?),

@@ -24,16 +24,21 @@ use clonesafe_database::{Database, DatabaseError, Keys, parameters};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::ledger_server::LedgerServer;
+use clonesafe_protocol::rpc::reservations_server::ReservationsServer;
 use clonesafe_protocol::rpc::sql_server::SqlServer;
 use clonesafe_sql::BackendPool;
 use clonesafe_telemetry::publish_probe;
-use clonesafe_transport::{NodeIdentity, accept_connections, build_server, limit_shutdown};
+use clonesafe_transport::{
+    NodeIdentity, ReplicaSet, accept_connections, build_server, limit_shutdown,
+};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::key_filter::KeyFilter;
 use crate::key_filter::loader::FilterLoader;
 use crate::unique_values::backfill::Backfill;
+use crate::unique_values::home::HomeService;
+use crate::unique_values::reservations::ValueReserver;
 
 /// Long enough for a call to outlast a database failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -51,6 +56,8 @@ pub struct LedgerConfig {
     pub listener: TcpListener,
     pub database_url: String,
     pub root_keys: RootKeys,
+    /// They pass reservations of unique values to other cells.
+    pub gateways: ReplicaSet,
     /// The most connections for functions' SQL, in addition to the node's own.
     pub sql_connection_count: NonZero<usize>,
 }
@@ -83,7 +90,10 @@ pub async fn run_service(
             lookup::Lookups::start_batcher(database.clone(), keys.clone(), &filter).await?,
         );
         let backfill = Arc::new(Backfill::start_batcher(database.clone(), keys.clone()));
+        let has_cells = database.wait_for_layout().await?.is_some();
+        let home = HomeService::start_batcher(database.clone(), keys.clone(), Arc::clone(&filter));
         let commits = commit::Commits {
+            reserver: ValueReserver::new(&database, config.gateways, has_cells),
             backfill: Arc::clone(&backfill),
             shares: Default::default(),
             batcher: commit_batch::start_batcher(database.clone(), Arc::clone(&filter)).await?,
@@ -116,6 +126,7 @@ pub async fn run_service(
         let server = build_server()
             .add_service(service)
             .add_service(telemetry)
+            .add_service(ReservationsServer::new(home))
             .add_service(sql_service.max_decoding_message_size(MAX_RPC_MESSAGE_BYTES))
             .serve_with_incoming_shutdown(
                 accept_connections(&config.identity, config.listener),

@@ -2,6 +2,7 @@
 //! items. Replicas can differ in their key versions, so those decide no rejection.
 
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::cells::split_generation;
 use clonesafe_protocol::credential::{
     CredentialError, ParsedCredential, parse_credential, verify_credential,
 };
@@ -72,8 +73,14 @@ pub(crate) fn validate_item(
         ..build_result(CommitStatus::InvalidEntry)
     };
     check_content(&key, &response, &item.entries).map_err(reject)?;
-    let pointers = &item.unique_fields;
-    let unique_values = hash_unique_values(keys, &key.function_name, pointers, &response.body);
+    let (pointers, cell_index) = (&item.unique_fields, split_generation(generation).0);
+    let unique_values = hash_unique_values(
+        keys,
+        &key.function_name,
+        cell_index,
+        pointers,
+        &response.body,
+    );
     let unique_values = unique_values.ok_or_else(|| {
         reject("the response is not valid JSON, so its unique_fields cannot be checked".into())
     })?;

@@ -109,6 +109,9 @@ pub struct SecretVersion {
 /// An element of the response of `GET /v1/keys`.
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct KeyStatus {
+    /// Absent in a cluster with one cell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cell: Option<usize>,
     pub name: String,
     pub version: u32,
     /// Absent for the first version.
@@ -136,6 +139,9 @@ impl std::fmt::Display for HostState {
 /// An element of the response of `GET /v1/hosts`.
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct HostStatus {
+    /// Absent in a cluster with one cell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cell: Option<usize>,
     pub name: String,
     pub state: HostState,
     pub has_lease: bool,
@@ -175,6 +181,9 @@ pub struct NewJoinToken {
 /// An element of the response of `GET /v1/join-tokens`.
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct JoinTokenStatus {
+    /// Absent in a cluster with one cell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cell: Option<usize>,
     pub token_id: String,
     pub expires_at_unix_ms: u64,
     pub is_revoked: bool,

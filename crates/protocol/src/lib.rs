@@ -3,6 +3,7 @@
 pub mod access;
 pub mod api;
 pub mod canonical_json;
+pub mod cells;
 pub mod credential;
 pub mod deadline;
 pub mod diagnostics;

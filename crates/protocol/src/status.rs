@@ -18,8 +18,21 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     pub hosts: Vec<HostActivity>,
     pub versions: Vec<VersionRollout>,
-    /// Absent if the database does not answer.
+    /// That of cell 0. Absent if it does not answer.
     pub database: Option<DatabaseStatus>,
+    /// Absent in a cluster with one cell.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cells: Vec<CellStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct CellStatus {
+    pub index: usize,
+    /// Absent if it does not answer.
+    pub database: Option<DatabaseStatus>,
+    pub host_names: Vec<String>,
+    /// The functions that live in this cell alone.
+    pub function_names: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]

@@ -29,9 +29,17 @@ struct Series {
 
 /// The series of each name and help text. A counter's name gets the suffix `_total`.
 #[derive(Debug, Default)]
-pub struct MetricSet(BTreeMap<(&'static str, &'static str), Vec<Series>>);
+pub struct MetricSet {
+    families: BTreeMap<(&'static str, &'static str), Vec<Series>>,
+    common_label: Option<(&'static str, String)>,
+}
 
 impl MetricSet {
+    /// Sets a label for the series that are added from now on.
+    pub fn set_common_label(&mut self, label: Option<(&'static str, String)>) {
+        self.common_label = label;
+    }
+
     pub fn add_gauge(&mut self, name: &'static str, help: &'static str, value: f64) {
         self.add_labeled_gauge(name, help, &[], value);
     }
@@ -77,8 +85,9 @@ impl MetricSet {
     }
 
     fn add_series(&mut self, name: &'static str, help: &'static str, labels: Labels, value: Value) {
-        let labels = Vec::from_iter(labels.iter().map(|(key, text)| (*key, (*text).to_owned())));
-        let series = self.0.entry((name, help)).or_default();
+        let labels = labels.iter().map(|(key, text)| (*key, (*text).to_owned()));
+        let labels = Vec::from_iter(labels.chain(self.common_label.clone()));
+        let series = self.families.entry((name, help)).or_default();
         series.push(Series { labels, value });
     }
 
@@ -93,7 +102,7 @@ impl MetricSet {
 
 impl Collector for MetricSet {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        for ((name, help), all_series) in &self.0 {
+        for ((name, help), all_series) in &self.families {
             let metric_type = match all_series[0].value {
                 Value::Counter(_) => MetricType::Counter,
                 Value::Gauge(_) => MetricType::Gauge,

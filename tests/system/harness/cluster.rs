@@ -27,6 +27,8 @@ pub struct ClusterFile {
     pub gateway_urls: Vec<String>,
     pub api_token: String,
     pub database_url: String,
+    #[serde(default)]
+    pub cell_database_urls: Vec<String>,
     pub nodes: Vec<Node>,
 }
 
@@ -165,6 +167,11 @@ impl Cluster {
     pub async fn restart_with_binary(&mut self, binary: Binary) {
         self.options.binary = binary;
         self.restart_nodes().await;
+    }
+
+    /// Replaces the added arguments for the next [`Self::restart_nodes`].
+    pub fn set_arguments(&mut self, arguments: &[&str]) {
+        self.options.arguments = arguments.iter().map(ToString::to_string).collect();
     }
 
     /// Replaces the faults that the next [`Self::restart_nodes`] injects.

@@ -7,11 +7,17 @@ use super::{Cluster, wait_for_value};
 impl Cluster {
     /// Connects to the primary, and waits for it if it is down.
     pub async fn connect_database(&self) -> tokio_postgres::Client {
+        Self::connect_url(&self.database_url).await
+    }
+
+    pub async fn connect_cell(&self, cell_index: usize) -> tokio_postgres::Client {
+        Self::connect_url(&self.read_cluster_file().cell_database_urls[cell_index]).await
+    }
+
+    async fn connect_url(url: &str) -> tokio_postgres::Client {
         let (client, connection) =
             wait_for_value("the database accepts a connection", async || {
-                tokio_postgres::connect(&self.database_url, NoTls)
-                    .await
-                    .ok()
+                tokio_postgres::connect(url, NoTls).await.ok()
             })
             .await;
         tokio::spawn(connection);

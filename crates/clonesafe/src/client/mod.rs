@@ -22,7 +22,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use serde::de::DeserializeOwned;
 
-pub use self::options::{ClusterOptions, OutputOptions};
+pub use self::options::{CellOption, ClusterOptions, OutputOptions};
 use self::remedy::choose_remedy;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

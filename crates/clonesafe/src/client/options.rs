@@ -66,3 +66,11 @@ impl ClusterOptions {
         }
     }
 }
+
+/// It is also the query of the routes that take it.
+#[derive(Clone, Copy, clap::Args, serde::Serialize)]
+pub struct CellOption {
+    /// Use only the cell with this index, in a cluster with several
+    #[arg(long, value_name = "N")]
+    cell: Option<usize>,
+}

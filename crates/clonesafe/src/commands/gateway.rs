@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use clonesafe_gateway::{CellConfig, CellPeers, GatewayConfig, StoreLocation, TlsCertificate};
 use clonesafe_protocol::rpc::Service;
 use clonesafe_transport::Role;
+use futures::future::select_all;
 
 use crate::node::{ServiceOptions, bind_listener, listen_for_shutdown, run_with_membership};
 use crate::store_options::S3Options;
@@ -29,12 +30,14 @@ pub struct Arguments {
     /// Allow plain HTTP on an address other than loopback, because a proxy terminates TLS
     #[arg(long)]
     behind_tls_proxy: bool,
-    /// The address at which hosts reach the image store
+    /// The address at which hosts reach the image store; one for each cell
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9010")]
-    store_listen: SocketAddr,
-    /// The address at which hosts join the cluster and renew their certificates
+    #[arg(value_delimiter = ',')]
+    store_listen: Vec<SocketAddr>,
+    /// The address at which hosts join the cluster and renew their certificates; one for each cell
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9050")]
-    join_listen: SocketAddr,
+    #[arg(value_delimiter = ',')]
+    join_listen: Vec<SocketAddr>,
     /// The image store's directory, which all gateways of a cluster share
     #[arg(long, value_name = "DIR")]
     #[arg(
@@ -77,29 +80,47 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             arguments.store_dir.unwrap_or_default(),
         )?),
     };
-    let store_listener = bind_listener(arguments.store_listen)?;
-    let join_listener = bind_listener(arguments.join_listen)?;
-    let listeners = [
-        (Service::Store, &store_listener),
-        (Service::Membership, &join_listener),
-    ];
-    let node = arguments.service.prepare_node(Role::Gateway, &listeners)?;
-    let view = &node.member.view;
-    let cell = CellConfig {
-        identity: view.identity.clone(),
-        database_url: node.database_url,
-        store_listener,
-        ledger: view.connect_service(Service::Ledger, &arguments.ledger)?,
-        peers: CellPeers {
-            join_address: (arguments.service).format_address(join_listener.local_addr()?)?,
-            gateways: view.connect_service(Service::Store, &[])?,
-            leases: view.connect_service(Service::Lease, &[])?,
-        },
-    };
+    let database_urls = arguments.service.read_database_urls()?;
+    let cell_count = database_urls.len();
+    ensure!(
+        arguments.store_listen.len() == cell_count && arguments.join_listen.len() == cell_count,
+        "--store-listen and --join-listen need one address for each database URL, of which there are {cell_count}"
+    );
+    ensure!(
+        cell_count == 1 || arguments.ledger.is_empty(),
+        "--ledger needs a cluster with one cell"
+    );
+    let (mut cells, mut memberships, mut root_keys) = (Vec::new(), Vec::new(), None);
+    for (index, database_url) in database_urls.into_iter().enumerate() {
+        let store_listener = bind_listener(arguments.store_listen[index])?;
+        let join_listener = bind_listener(arguments.join_listen[index])?;
+        let listeners = [
+            (Service::Store, &store_listener),
+            (Service::Membership, &join_listener),
+        ];
+        let node =
+            (arguments.service).prepare_member(Role::Gateway, index, database_url, &listeners)?;
+        let view = &node.member.view;
+        cells.push(CellConfig {
+            identity: view.identity.clone(),
+            database_url: node.database_url,
+            store_listener,
+            ledger: view.connect_service(Service::Ledger, &arguments.ledger)?,
+            peers: CellPeers {
+                join_address: (arguments.service).format_address(join_listener.local_addr()?)?,
+                gateways: view.connect_service(Service::Store, &[])?,
+                leases: view.connect_service(Service::Lease, &[])?,
+            },
+        });
+        root_keys = Some(node.root_keys);
+        memberships.push(Box::pin(async move {
+            node.member.follow_cluster(Some(join_listener)).await
+        }));
+    }
     let config = GatewayConfig {
-        cells: vec![cell],
+        cells,
         api_token: arguments.service.load_api_token()?,
-        root_keys: node.root_keys,
+        root_keys: root_keys.expect("there is a database URL"),
         http_listener: bind_listener(arguments.listen)?,
         tls_certificate,
         drain_delay: arguments.drain_delay,
@@ -107,5 +128,5 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         store_location,
     };
     let role = clonesafe_gateway::run_gateway(config, listen_for_shutdown()?);
-    run_with_membership(role, node.member.follow_cluster(Some(join_listener))).await
+    run_with_membership(role, async { select_all(memberships).await.0 }).await
 }

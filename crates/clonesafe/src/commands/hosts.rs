@@ -7,8 +7,8 @@ use clonesafe_protocol::api::{HostState, HostStateRequest, HostStatus};
 use clonesafe_transport::check_node_name;
 use reqwest::Method;
 
-use crate::client::{ClusterOptions, GatewayClient, OutputOptions};
-use crate::output::{format_time, print_json, print_line, print_table};
+use crate::client::{CellOption, ClusterOptions, GatewayClient, OutputOptions};
+use crate::output::{format_time, print_cell_table, print_json, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Above the longest timeout of a request.
@@ -20,13 +20,21 @@ pub struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
     #[command(flatten)]
-    list: OutputOptions,
+    list: ListOptions,
+}
+
+#[derive(clap::Args)]
+struct ListOptions {
+    #[command(flatten)]
+    cell: CellOption,
+    #[command(flatten)]
+    options: OutputOptions,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
     /// List the hosts (the default)
-    List(OutputOptions),
+    List(ListOptions),
     /// Stop new traffic to a host, and wait until its requests have finished
     Drain(HostOptions),
     /// Let a drained host serve again
@@ -41,6 +49,8 @@ enum Command {
 struct HostOptions {
     name: String,
     #[command(flatten)]
+    cell: CellOption,
+    #[command(flatten)]
     cluster: ClusterOptions,
 }
 
@@ -54,13 +64,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
 }
 
-async fn fetch_hosts(client: &GatewayClient) -> Result<Vec<HostStatus>> {
+async fn fetch_hosts(client: &GatewayClient, cell: CellOption) -> Result<Vec<HostStatus>> {
     let request = client.build_request(Method::GET, "/v1/hosts");
-    client.fetch_document(request).await
+    client.fetch_document(request.query(&cell)).await
 }
 
-async fn print_hosts(options: OutputOptions) -> Result<()> {
-    let hosts = fetch_hosts(&options.cluster.connect_client().await?).await?;
+async fn print_hosts(ListOptions { cell, options }: ListOptions) -> Result<()> {
+    let hosts = fetch_hosts(&options.cluster.connect_client().await?, cell).await?;
     if options.json {
         return print_json(&hosts);
     }
@@ -71,16 +81,19 @@ async fn print_hosts(options: OutputOptions) -> Result<()> {
             (HostState::Drained, true) => "draining".to_owned(),
             (state, _) => state.to_string(),
         };
-        [
-            host.name,
-            state,
-            host.address.unwrap_or_else(|| "-".to_owned()),
-            format_time(host.certificate_expires_at_unix_ms),
-            host.authority_version.to_string(),
-        ]
+        (
+            host.cell,
+            [
+                host.name,
+                state,
+                host.address.unwrap_or_else(|| "-".to_owned()),
+                format_time(host.certificate_expires_at_unix_ms),
+                host.authority_version.to_string(),
+            ],
+        )
     };
     let headers = ["NAME", "STATE", "ADDRESS", "CERTIFIED_UNTIL", "AUTHORITY"];
-    print_table(headers, hosts.into_iter().map(format_row));
+    print_cell_table(headers, hosts.into_iter().map(format_row));
     Ok(())
 }
 
@@ -89,9 +102,11 @@ async fn set_state(options: HostOptions, state: HostState) -> Result<()> {
     check_node_name(name)?;
     let client = options.cluster.connect_client().await?;
     let request = client.build_request(Method::PUT, &format!("/v1/hosts/{name}/state"));
-    let request = request.json(&HostStateRequest { state });
+    let request = request
+        .query(&options.cell)
+        .json(&HostStateRequest { state });
     let has_state = async || {
-        let hosts = fetch_hosts(&client).await?;
+        let hosts = fetch_hosts(&client, options.cell).await?;
         let host = hosts.iter().find(|host| host.name == *name);
         Ok(host.map_or(HostState::Removed, |host| host.state) == state)
     };
@@ -99,7 +114,11 @@ async fn set_state(options: HostOptions, state: HostState) -> Result<()> {
     if state == HostState::Drained {
         let start_time = Instant::now();
         let is_serving = |host: &HostStatus| host.name == *name && host.has_lease;
-        while fetch_hosts(&client).await?.iter().any(is_serving) {
+        while fetch_hosts(&client, options.cell)
+            .await?
+            .iter()
+            .any(is_serving)
+        {
             ensure!(
                 start_time.elapsed() < DRAIN_TIMEOUT,
                 "host {name} still holds its lease after {DRAIN_TIMEOUT:?}; stop or revoke it"

@@ -9,7 +9,7 @@ use reqwest::Method;
 use tokio::time::sleep;
 
 use crate::client::{GatewayClient, OutputOptions};
-use crate::output::{format_time, print_json, print_table};
+use crate::output::{format_time, print_cell_table, print_json};
 use crate::standard_error::print_diagnostic;
 
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,9 +52,9 @@ pub async fn run_command(command: Command) -> Result<()> {
         let rotated_at = key
             .rotated_at_unix_ms
             .map_or("never".to_owned(), format_time);
-        [key.name, key.version.to_string(), rotated_at]
+        (key.cell, [key.name, key.version.to_string(), rotated_at])
     });
-    print_table(["KEY", "VERSION", "ROTATED"], rows);
+    print_cell_table(["KEY", "VERSION", "ROTATED"], rows);
     Ok(())
 }
 

@@ -27,6 +27,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let node = (arguments.service).prepare_node(Role::Ledger, &[(Service::Ledger, &listener)])?;
     let config = LedgerConfig {
         identity: node.member.view.identity.clone(),
+        gateways: node.member.view.connect_service(Service::Store, &[])?,
         root_keys: node.root_keys,
         database_url: node.database_url,
         sql_connection_count: arguments.sql_connections,

@@ -12,6 +12,7 @@ mod host;
 mod hosts;
 mod image;
 mod init;
+mod init_cells;
 mod init_cluster;
 mod invoke;
 mod join_tokens;
@@ -79,6 +80,8 @@ pub enum Command {
     JoinTokens(join_tokens::Command),
     /// Generate the root key and the API token of a cluster on separate machines
     InitCluster(init_cluster::Arguments),
+    /// Make several databases the cells of one cluster
+    InitCells(init_cells::Arguments),
     /// Run one gateway
     Gateway(gateway::Arguments),
     /// Run one host
@@ -149,6 +152,7 @@ impl Command {
             Self::Hosts(arguments) => hosts::run_command(arguments).await,
             Self::JoinTokens(command) => join_tokens::run_command(command).await,
             Self::InitCluster(arguments) => init_cluster::run_command(arguments),
+            Self::InitCells(arguments) => init_cells::run_command(arguments).await,
             Self::Gateway(arguments) => gateway::run_command(arguments).await,
             Self::Host(arguments) => host::run_command(arguments).await,
             Self::Lease(arguments) => lease::run_command(arguments).await,

@@ -8,10 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clonesafe_database::{ExpectedEnd, ExpectedMarkers, RestoreOptions, accept_restore};
 use clonesafe_membership::accept_moved_identity;
-use clonesafe_postgres::{RestoreServer, accept_moved_data};
+use clonesafe_postgres::{RestoreServer, accept_moved_data, check_data_origin};
+use clonesafe_protocol::cells::{MAX_CELL_COUNT, split_generation};
 use walkdir::WalkDir;
 
 use super::IDENTITY_FILE_NAME;
+use crate::local::cells::{LocalCell, list_stored_cells};
 use crate::local::database::{EARLIER_RESTORE_MARKER, SERVER_DIRECTORY, find_database_directories};
 use crate::output::print_line;
 use crate::secrets::read_database_url;
@@ -39,48 +41,42 @@ pub struct Arguments {
     /// have acknowledged
     #[arg(long, value_name = "DIR", num_args = 1..)]
     expect_markers: Vec<PathBuf>,
-    /// Accept the loss of all commits after this time, which a refusal has printed
+    /// Accept the loss of all commits after this time, which a refusal has printed; once for each cell
     #[arg(long, value_name = "TIME", conflicts_with = "expect_markers")]
-    accept_end: Option<String>,
+    accept_end: Vec<String>,
+    /// Restore this cell of `up` [default: each whose database is a backup or a copy]
+    #[arg(long, value_name = "N", conflicts_with = "online")]
+    cell: Option<usize>,
     /// A number above every generation that was issued, in case the database's clock is behind
     #[arg(long, value_name = "N", default_value_t = 0)]
-    #[arg(value_parser = clap::value_parser!(i64).range(0..1 << 53))]
+    #[arg(value_parser = parse_generation)]
     highest_generation: i64,
+}
+
+fn parse_generation(text: &str) -> Result<i64> {
+    let (cell_index, counter) = split_generation(text.parse()?);
+    ensure!(
+        cell_index < MAX_CELL_COUNT.into() && counter < 1 << 53,
+        "no cluster issues such a generation"
+    );
+    Ok(counter.cast_signed())
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let marker_directories = &arguments.expect_markers;
     let options = RestoreOptions {
         expected_end: match arguments.accept_end {
-            Some(time) => ExpectedEnd::Time(time),
-            None if marker_directories.is_empty() => ExpectedEnd::Unknown,
-            None => ExpectedEnd::Markers(ExpectedMarkers::read_directories(marker_directories)?),
+            times if !times.is_empty() => ExpectedEnd::Times(times),
+            _ if marker_directories.is_empty() => ExpectedEnd::Unknown,
+            _ => ExpectedEnd::Markers(ExpectedMarkers::read_directories(marker_directories)?),
         },
         is_trial: arguments.trial,
         highest_generation: arguments.highest_generation,
     };
-    let end_time = match &arguments.data_dir {
-        Some(directory) => restore_directory(directory, marker_directories, &options).await?,
-        None => {
-            let url = read_database_url(arguments.database_url_file.as_deref())?;
-            accept_restore(&url, &options).await?
-        }
-    };
-    print_line!("Restored the database; its last request or command is from {end_time}");
-    Ok(())
-}
-
-async fn restore_directory(
-    directory: &Path,
-    marker_directories: &[PathBuf],
-    options: &RestoreOptions,
-) -> Result<String> {
-    let [database_directory] = &require_database_directories(directory)?[..] else {
-        bail!(
-            "several members in {} have data; keep the directory of one, preferably the last primary's, \
-             and move the others away",
-            directory.display()
-        );
+    let Some(directory) = &arguments.data_dir else {
+        let url = read_database_url(arguments.database_url_file.as_deref())?;
+        report_restore("the database", &accept_restore(&url, &options).await?);
+        return Ok(());
     };
     for path in marker_directories {
         ensure!(
@@ -90,6 +86,47 @@ async fn restore_directory(
             path.display()
         );
     }
+    let mut cells = list_stored_cells(directory);
+    if cells.len() == 1 && arguments.cell.is_none() {
+        report_restore(
+            "the database",
+            &restore_directory(directory, &options).await?,
+        );
+        return Ok(());
+    }
+    cells.retain(|cell| match arguments.cell {
+        Some(index) => cell.0 == index,
+        None => !has_own_data(&cell.get_directory(directory)),
+    });
+    ensure!(
+        !cells.is_empty(),
+        "no cell in {} is a backup, a copy or the one in --cell; name the cell to restore with --cell",
+        directory.display()
+    );
+    for cell @ LocalCell(index) in cells {
+        let result = restore_directory(&cell.get_directory(directory), &options).await;
+        let end_time = result.with_context(|| format!("cannot restore cell {index}"))?;
+        report_restore(&format!("cell {index}"), &end_time);
+    }
+    Ok(())
+}
+
+fn report_restore(subject: &str, end_time: &str) {
+    print_line!("Restored {subject}; its last request or command is from {end_time}");
+}
+
+fn has_own_data(directory: &Path) -> bool {
+    (find_database_directories(directory).iter()).any(|path| check_data_origin(path).is_ok())
+}
+
+async fn restore_directory(directory: &Path, options: &RestoreOptions) -> Result<String> {
+    let [database_directory] = &require_database_directories(directory)?[..] else {
+        bail!(
+            "several members in {} have data; keep the directory of one, preferably the last primary's, \
+             and move the others away",
+            directory.display()
+        );
+    };
     sync_filesystems(directory)?;
     let mut server = RestoreServer::recover_data(database_directory).await?;
     let result = accept_restore(&server.format_url(), options).await;
@@ -110,8 +147,10 @@ pub async fn accept_move(path: &Path) -> Result<()> {
         return Ok(accept_moved_identity(path).await?);
     }
     sync_filesystems(path)?;
-    for directory in require_database_directories(path)? {
-        accept_moved_data(&directory)?;
+    for cell in list_stored_cells(path) {
+        for directory in require_database_directories(&cell.get_directory(path))? {
+            accept_moved_data(&directory)?;
+        }
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use clonesafe_protocol::status::{ClusterStatus, HostCondition, Latency, Traffic};
+use clonesafe_protocol::status::{ClusterStatus, DatabaseStatus, HostCondition, Latency, Traffic};
 use indicatif::{HumanBytes, ProgressBar};
 use reqwest::{Method, Url};
 
@@ -99,15 +99,8 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
         "" => print_line!("Healthy:   no nodes"),
         text => print_line!("Healthy:   {text} nodes"),
     }
-    match &status.database {
-        Some(database) => print_line!(
-            "Database:  {}, {} of {} connections, {} standbys",
-            HumanBytes(database.size_bytes),
-            database.connection_count,
-            database.max_connection_count,
-            database.standby_count,
-        ),
-        None => print_line!("Database:  no answer"),
+    if status.cells.is_empty() {
+        print_line!("Database:  {}", format_database(status.database.as_ref()));
     }
     let mut zone_host_counts = BTreeMap::<_, u64>::new();
     for host in (status.hosts.iter()).filter(|host| host.condition == HostCondition::Live) {
@@ -135,7 +128,31 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
     print_line!("Live view: {page_url}");
 }
 
+fn format_database(database: Option<&DatabaseStatus>) -> String {
+    database.map_or("no answer".to_owned(), |database| {
+        format!(
+            "{}, {} of {} connections, {} standbys",
+            HumanBytes(database.size_bytes),
+            database.connection_count,
+            database.max_connection_count,
+            database.standby_count,
+        )
+    })
+}
+
 fn print_tables(status: &ClusterStatus) {
+    if !status.cells.is_empty() {
+        print_line!("");
+        let rows = status.cells.iter().map(|cell| {
+            [
+                cell.index.to_string(),
+                cell.host_names.len().to_string(),
+                format_database(cell.database.as_ref()),
+                cell.function_names.join(", "),
+            ]
+        });
+        print_table(["CELL", "HOSTS", "DATABASE", "FUNCTIONS ONLY HERE"], rows);
+    }
     if !status.versions.is_empty() {
         print_line!("");
         let rows = status.versions.iter().map(|item| {

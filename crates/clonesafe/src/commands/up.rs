@@ -5,13 +5,15 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clonesafe_postgres::ServerSize;
+use clonesafe_protocol::cells::MAX_CELL_COUNT;
 
 use super::WorkerOptions;
+use crate::local::cells::choose_cells;
 use crate::local::cluster::LocalCluster;
 use crate::local::data_directory::DataDirectory;
 use crate::local::database::LocalDatabase;
 use crate::local::ports::PortTable;
-use crate::local::services::{FIRST_HTTP_PORT_NAME, Services};
+use crate::local::services::{FIRST_HTTP_PORT_NAME, NodeCounts, Services};
 use crate::local::supervisor::Supervisor;
 use crate::node::{CertificateOptions, listen_for_shutdown};
 use crate::root_key::load_root_keys;
@@ -26,10 +28,14 @@ pub struct Arguments {
     /// The directory for all of the cluster's files [default: ~/.local/share/clonesafe]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// The number of hosts
-    #[arg(long, value_name = "N", default_value_t = 1)]
+    /// The number of hosts [default: one for each cell]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(0..=1000))]
-    hosts: u16,
+    hosts: Option<u16>,
+    /// The number of cells, which divide the hosts and share the gateways [default: as before, or 1]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_CELL_COUNT)))]
+    cells: Option<u8>,
     /// The first gateway's port; 0 picks a free one and keeps it [default: as before, or 9000]
     #[arg(long)]
     port: Option<u16>,
@@ -63,7 +69,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .await;
     tracing::info!("stopping the cluster");
     supervisor.stop_nodes().await;
-    result.transpose().and(cluster.database.finish_shutdown())
+    let shutdowns = cluster.databases.iter().map(LocalDatabase::finish_shutdown);
+    shutdowns.fold(result.transpose().map(drop), Result::and)
 }
 
 fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
@@ -76,6 +83,18 @@ fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
         "--node-address must be one address of this machine, not {}",
         arguments.node_address
     );
+    let cells = choose_cells(&directory.get_path(""), arguments.cells.map(usize::from))?;
+    let counts = NodeCounts {
+        cell_count: cells.len(),
+        host_count: arguments.hosts.map_or(cells.len(), usize::from),
+        replica_count: if arguments.ha { 2 } else { 1 },
+    };
+    ensure!(
+        !(1..cells.len()).contains(&counts.host_count),
+        "--hosts {} leaves one of {} cells without a host",
+        counts.host_count,
+        cells.len()
+    );
     let secrets_directory = directory.get_path("secrets");
     create_missing_secrets(&secrets_directory)?;
     let root_keys = load_root_keys(&secrets_directory)?;
@@ -85,12 +104,10 @@ fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
         None if ports.has_port(FIRST_HTTP_PORT_NAME) => {}
         port => ports.assign_port(FIRST_HTTP_PORT_NAME, port.unwrap_or(DEFAULT_PORT)),
     }
-    let replica_count = if arguments.ha { 2 } else { 1 };
     let services = Services::prepare(
         &mut ports,
         arguments.node_address,
-        arguments.hosts,
-        replica_count,
+        counts,
         arguments.workers,
         arguments.certificates,
         arguments.s3,
@@ -100,12 +117,15 @@ fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
     } else {
         ServerSize::Machine
     };
-    let database = LocalDatabase::prepare(&directory, &mut ports, size, arguments.ha)?;
+    let databases = cells
+        .into_iter()
+        .map(|cell| LocalDatabase::prepare(&directory, cell, &mut ports, size, arguments.ha));
+    let databases = databases.collect::<Result<_>>()?;
     ports.save_ports()?;
     Ok(LocalCluster {
         api_token: read_api_token(Some(&secrets_directory.join(API_TOKEN_FILE)))?,
         services: (!arguments.database_only).then_some(services),
-        database,
+        databases,
         root_keys,
         _ports: ports,
         directory,

@@ -9,9 +9,11 @@ use clonesafe_database::Database;
 use clonesafe_membership::has_joined_cluster;
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_transport::Role;
+use futures::future::try_join_all;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::cells::{LocalCell, prepare_cells};
 use super::data_directory::DataDirectory;
 use super::database::LocalDatabase;
 use super::membership::{LocalMembership, get_identity_path};
@@ -28,7 +30,8 @@ pub struct LocalCluster {
     pub api_token: String,
     /// `None` if only the database runs.
     pub services: Option<Services>,
-    pub database: LocalDatabase,
+    /// By cell.
+    pub databases: Vec<LocalDatabase>,
     pub root_keys: RootKeys,
     pub _ports: PortTable,
     /// Last, so that its lock is released last.
@@ -78,12 +81,17 @@ impl LocalCluster {
         else {
             return Ok(false);
         };
-        let database = Database::connect_pool(&self.database.format_url(), 1).await?;
-        let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
+        let host = services
+            .list_nodes(Role::Host)
+            .find(|node| node.name == name);
+        let cell = host.context("it is no host")?.cell;
+        let database = Database::connect_pool(&self.databases[cell.0].format_url(), 1).await?;
+        let membership = LocalMembership::connect(cell, &database, self.root_keys.clone()).await?;
         let Some(token) = membership.readmit_host(name).await? else {
             return Ok(false);
         };
-        let mut specs = services.build_specs(&[Role::Host], &self.directory, &token.token)?;
+        let tokens = vec![token.token.clone(); self.databases.len()];
+        let mut specs = services.build_specs(&[Role::Host], &self.directory, &tokens)?;
         specs.retain(|spec| spec.name == name);
         supervisor.start_nodes(specs);
         let result = wait_until_ready(name, async || {
@@ -101,7 +109,10 @@ impl LocalCluster {
         let mut postmasters = BTreeMap::new();
         let mut list_nodes = |states: &NodeStates| {
             // A postmaster that is being restarted keeps its previous record.
-            let records = self.database.find_postmasters().into_iter();
+            let records = self
+                .databases
+                .iter()
+                .flat_map(LocalDatabase::find_postmasters);
             postmasters.extend(records.map(|record| (record.name.clone(), record)));
             let records = postmasters.values().cloned();
             records.chain(states.list_records()).collect::<Vec<_>>()
@@ -114,7 +125,11 @@ impl LocalCluster {
                 .flat_map(Services::list_gateway_urls)
                 .collect(),
             api_token: self.api_token.clone(),
-            database_url: self.database.format_url(),
+            database_url: self.databases[0].format_url(),
+            cell_database_urls: match self.databases.len() {
+                1 => Vec::new(),
+                _ => self.list_database_urls(),
+            },
             nodes: list_nodes(&states.borrow_and_update()),
         };
         file.write_file(&path)?;
@@ -129,7 +144,9 @@ impl LocalCluster {
         let mut is_saved = true;
         loop {
             let _ = timeout(PID_POLL_INTERVAL, states.changed()).await;
-            self.database.escalate_shutdown();
+            self.databases
+                .iter()
+                .for_each(LocalDatabase::escalate_shutdown);
             let nodes = list_nodes(&states.borrow_and_update());
             if nodes != file.nodes || !is_saved {
                 file.nodes = nodes;
@@ -142,33 +159,72 @@ impl LocalCluster {
         }
     }
 
+    fn list_database_urls(&self) -> Vec<String> {
+        self.databases
+            .iter()
+            .map(LocalDatabase::format_url)
+            .collect()
+    }
+
     async fn start_nodes(&self, supervisor: &mut Supervisor) -> Result<()> {
-        supervisor.start_nodes(self.database.build_specs()?);
-        self.database.wait_until_ready(&self.directory).await?;
+        for database in &self.databases {
+            supervisor.start_nodes(database.build_specs()?);
+        }
+        let (urls, directory) = (self.list_database_urls(), &self.directory);
+        try_join_all(
+            self.databases
+                .iter()
+                .map(|database| database.wait_until_ready(directory)),
+        )
+        .await?;
+        if self.services.is_none() && urls.len() == 1 {
+            return Ok(());
+        }
+        let databases = try_join_all(urls.iter().map(|url| Database::connect_pool(url, 1))).await?;
+        prepare_cells(&databases).await?;
         let Some(services) = &self.services else {
             return Ok(());
         };
-        let (url, directory) = (&self.database.format_url(), &self.directory);
-        let database = Database::connect_pool(url, 1).await?;
-        let membership = LocalMembership::connect(&database, self.root_keys.clone()).await?;
-        membership.forget_addresses().await?;
+        let mut memberships = Vec::new();
+        for (index, database) in databases.iter().enumerate() {
+            let membership =
+                LocalMembership::connect(LocalCell(index), database, self.root_keys.clone())
+                    .await?;
+            membership.forget_addresses().await?;
+            memberships.push(membership);
+        }
         // In this order, each node knows all of its dependencies from its start.
         for roles in [&[Role::Lease, Role::Ledger][..], &[Role::Gateway]] {
-            supervisor.start_nodes(services.build_specs(roles, directory, url)?);
-            membership
-                .wait_for_addresses(&services.list_addresses(roles))
-                .await?;
+            supervisor.start_nodes(services.build_specs(roles, directory, &urls)?);
+            for membership in &memberships {
+                let addresses = services.list_addresses(membership.cell, roles);
+                membership.wait_for_addresses(&addresses).await?;
+            }
         }
-        let token = membership.prepare_hosts(services, directory).await?;
-        let readiness = ReadinessCheck::prepare(database).await?;
-        let hosts = membership.list_admitted_hosts(services).await?;
-        let mut specs = services.build_specs(&[Role::Host], directory, &token.token)?;
+        let (mut tokens, mut hosts, mut checks) = (Vec::new(), Vec::new(), Vec::new());
+        for (membership, database) in memberships.iter().zip(databases) {
+            let token = membership.prepare_hosts(services, directory).await?;
+            let readiness = ReadinessCheck::prepare(database).await?;
+            let cell_hosts = membership.list_admitted_hosts(services).await?;
+            tokens.push(token.token.clone());
+            hosts.extend(cell_hosts.clone());
+            checks.push(async move {
+                let identity = membership.issue_gateway_identity().await?;
+                let check = readiness.wait_for_cell(
+                    services,
+                    membership.cell,
+                    &cell_hosts,
+                    &identity,
+                    &self.api_token,
+                );
+                check.await?;
+                membership.revoke_token(&token).await.map(|()| readiness)
+            });
+        }
+        let mut specs = services.build_specs(&[Role::Host], directory, &tokens)?;
         specs.retain(|spec| hosts.iter().any(|host| host.name == spec.name));
         supervisor.start_nodes(specs);
-        let identity = membership.issue_gateway_identity().await?;
-        readiness
-            .wait_for_services(services, &hosts, &identity, &self.api_token)
-            .await?;
-        membership.revoke_token(&token).await
+        let checks = try_join_all(checks).await?;
+        ReadinessCheck::wait_for_gateways(&checks, services, hosts.len(), &self.api_token).await
     }
 }

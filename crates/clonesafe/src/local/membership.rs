@@ -12,6 +12,7 @@ use clonesafe_protocol::api::{HostState, NewJoinToken};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_transport::{NodeIdentity, Role};
 
+use super::cells::LocalCell;
 use super::data_directory::DataDirectory;
 use super::readiness::wait_until_ready;
 use super::services::{ServiceNode, Services};
@@ -25,14 +26,19 @@ pub fn get_identity_path(directory: &DataDirectory, host_name: &str) -> PathBuf 
 }
 
 pub struct LocalMembership {
+    pub cell: LocalCell,
     registry: Registry,
 }
 
 impl LocalMembership {
-    pub async fn connect(database: &Database, root_keys: RootKeys) -> Result<Self> {
+    pub async fn connect(
+        cell: LocalCell,
+        database: &Database,
+        root_keys: RootKeys,
+    ) -> Result<Self> {
         let keys = Keys::follow(database.clone(), root_keys).await?;
         let registry = Registry::new(database.clone(), keys);
-        Ok(Self { registry })
+        Ok(Self { cell, registry })
     }
 
     /// The data directory can be a copy whose original still runs, at the addresses that the database
@@ -65,6 +71,13 @@ impl LocalMembership {
             let name = &node.name;
             let path = get_identity_path(directory, name);
             let known_host = known_hosts.iter().find(|host| host.name == *name);
+            if node.cell != self.cell {
+                // The cluster has gained cells, and this host joins one of them with a new key.
+                if known_host.is_some_and(|host| host.state != HostState::Revoked) {
+                    self.release_name(name).await?;
+                }
+                continue;
+            }
             match (known_host.map(|host| host.state), has_joined_cluster(&path)) {
                 (Some(HostState::Active), true) | (Some(HostState::Revoked), _) | (None, false) => {
                 }
@@ -115,7 +128,7 @@ impl LocalMembership {
     ) -> Result<Vec<&'a ServiceNode>> {
         let mut revoked_hosts = self.registry.list_hosts().await?;
         revoked_hosts.retain(|host| host.state == HostState::Revoked);
-        let (revoked_nodes, nodes): (Vec<_>, _) = (services.list_nodes(Role::Host))
+        let (revoked_nodes, nodes): (Vec<_>, _) = (services.list_cell_nodes(self.cell, Role::Host))
             .partition(|node| revoked_hosts.iter().any(|host| host.name == node.name));
         for ServiceNode { name, .. } in revoked_nodes {
             tracing::warn!(

@@ -1,5 +1,6 @@
 //! The parts of a local cluster, which `clonesafe up` puts together.
 
+pub mod cells;
 pub mod cluster;
 pub mod data_directory;
 pub mod database;

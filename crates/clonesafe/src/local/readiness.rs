@@ -19,6 +19,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::cells::LocalCell;
 use super::services::{ServiceNode, Services};
 use crate::client::GatewayClient;
 
@@ -57,26 +58,36 @@ impl ReadinessCheck {
         })
     }
 
-    pub async fn wait_for_services(
-        self,
+    pub async fn wait_for_cell(
+        &self,
         services: &Services,
+        cell: LocalCell,
         hosts: &[&ServiceNode],
         identity: &NodeIdentity,
         api_token: &str,
     ) -> Result<()> {
         let host_checks = try_join_all(hosts.iter().map(|host| self.wait_for_host(identity, host)));
         let client = GatewayClient::new(&services.list_gateway_urls(), api_token.to_owned(), None)?;
-        let host_count = tokio::select! {
-            result = host_checks => result?.len(),
+        tokio::select! {
+            result = host_checks => drop(result?),
             never = self.skip_images_of_wrong_store(&client) => match never {},
         };
-        for ledger in services.list_nodes(Role::Ledger) {
+        for ledger in services.list_cell_nodes(cell, Role::Ledger) {
             wait_for_ledger(identity, ledger).await?;
         }
+        Ok(())
+    }
+
+    pub async fn wait_for_gateways(
+        checks: &[Self],
+        services: &Services,
+        host_count: usize,
+        api_token: &str,
+    ) -> Result<()> {
         for url in services.list_gateway_urls() {
             wait_for_gateway(url, api_token, host_count).await?;
         }
-        if !self.previous_epochs.is_empty() {
+        if checks.iter().any(|check| !check.previous_epochs.is_empty()) {
             // The gateways may have counted the previous run's leases.
             sleep(MAX_SNAPSHOT_AGE).await;
         }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clonesafe_transport::Role;
 use rustix::process::Signal;
 
+use super::cells::LocalCell;
 use super::data_directory::DataDirectory;
 use super::host_share::HostShare;
 use super::ports::PortTable;
@@ -24,11 +25,24 @@ pub const FIRST_HTTP_PORT_NAME: &str = "gateway-0-http";
 pub struct ServiceNode {
     pub name: String,
     role: Role,
+    /// A gateway is in all cells, and has cell 0 here.
+    pub cell: LocalCell,
     /// The address of its gRPC service.
     pub address: SocketAddr,
     /// Only a gateway has these.
     http_address: Option<SocketAddr>,
-    join_address: Option<SocketAddr>,
+    /// For each cell, the addresses of the image store and of the join service.
+    cell_addresses: Vec<[SocketAddr; 2]>,
+}
+
+#[derive(Clone, Copy)]
+#[expect(clippy::struct_field_names)]
+pub struct NodeCounts {
+    pub cell_count: usize,
+    /// In all cells together.
+    pub host_count: usize,
+    /// Of the gateways, and of each cell's lease and ledger nodes.
+    pub replica_count: usize,
 }
 
 pub struct Services {
@@ -40,41 +54,67 @@ pub struct Services {
 }
 
 impl Services {
-    /// Reserves ports for `host_count` hosts and `replica_count` nodes of each other role. All
-    /// listeners but the HTTP API's use `node_ip`.
+    /// Reserves the ports. All listeners but the HTTP API's use `node_ip`.
     pub fn prepare(
         ports: &mut PortTable,
         node_ip: IpAddr,
-        host_count: u16,
-        replica_count: u16,
+        counts: NodeCounts,
         mut worker_options: WorkerOptions,
         certificate_options: CertificateOptions,
         s3_options: S3Options,
     ) -> Result<Self> {
         let mut nodes = Vec::new();
         for role in Role::ALL {
+            let NodeCounts {
+                cell_count,
+                host_count,
+                replica_count,
+            } = counts;
             let node_count = match role {
                 Role::Host => host_count,
-                _ => replica_count,
+                Role::Gateway => replica_count,
+                Role::Lease | Role::Ledger => replica_count * cell_count,
             };
             for index in 0..node_count {
-                let name = format!("{role}-{index}");
-                let mut reserve_for_gateway = |suffix| {
-                    let reserve = || ports.reserve_port(&format!("{name}-{suffix}"));
-                    (role == Role::Gateway).then(reserve).transpose()
+                let cell = LocalCell(index % cell_count);
+                let (cell, name) = match role {
+                    Role::Gateway => (LocalCell(0), format!("{role}-{index}")),
+                    Role::Host => (cell, format!("{role}-{index}")),
+                    _ => (
+                        cell,
+                        cell.format_node_name(&format!("{role}-{}", index / cell_count)),
+                    ),
                 };
-                let use_node_ip = |address: SocketAddr| SocketAddr::new(node_ip, address.port());
+                let is_gateway = role == Role::Gateway;
+                let http_address = is_gateway.then(|| ports.reserve_port(&format!("{name}-http")));
+                let http_address = http_address.transpose()?;
+                let mut reserve_address = |name: &str| {
+                    anyhow::Ok(SocketAddr::new(node_ip, ports.reserve_port(name)?.port()))
+                };
+                let mut cell_addresses = Vec::new();
+                for cell in (0..cell_count).map(LocalCell).filter(|_| is_gateway) {
+                    let name = cell.format_node_name(&name);
+                    cell_addresses.push([
+                        reserve_address(&name)?,
+                        reserve_address(&format!("{name}-join"))?,
+                    ]);
+                }
+                let address = match cell_addresses.first() {
+                    Some([store_address, _]) => *store_address,
+                    None => reserve_address(&name)?,
+                };
                 nodes.push(ServiceNode {
-                    http_address: reserve_for_gateway("http")?,
-                    join_address: reserve_for_gateway("join")?.map(use_node_ip),
-                    address: use_node_ip(ports.reserve_port(&name)?),
                     name,
                     role,
+                    cell,
+                    address,
+                    http_address,
+                    cell_addresses,
                 });
             }
         }
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let host_share = HostShare::divide_machine(core_count, host_count.into());
+        let host_share = HostShare::divide_machine(core_count, counts.host_count);
         let spare_slot_count = host_share.as_ref().map(|share| share.spare_slot_count);
         worker_options.spare_slots = worker_options.spare_slots.or(spare_slot_count);
         Ok(Self {
@@ -90,11 +130,25 @@ impl Services {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
-    /// Returns the addresses that the nodes with `roles` announce.
-    pub fn list_addresses(&self, roles: &[Role]) -> Vec<SocketAddr> {
-        let nodes = roles.iter().flat_map(|role| self.list_nodes(*role));
-        let addresses = nodes.flat_map(|node| [Some(node.address), node.join_address]);
-        addresses.flatten().collect()
+    /// Includes the gateways.
+    pub fn list_cell_nodes(
+        &self,
+        cell: LocalCell,
+        role: Role,
+    ) -> impl Iterator<Item = &ServiceNode> {
+        (self.list_nodes(role)).filter(move |node| role == Role::Gateway || node.cell == cell)
+    }
+
+    /// Returns the addresses that the nodes with `roles` announce in `cell`.
+    pub fn list_addresses(&self, cell: LocalCell, roles: &[Role]) -> Vec<SocketAddr> {
+        let nodes = roles
+            .iter()
+            .flat_map(|role| self.list_cell_nodes(cell, *role));
+        let addresses = nodes.flat_map(|node| match node.cell_addresses.get(cell.0) {
+            Some(addresses) => addresses,
+            None => std::slice::from_ref(&node.address),
+        });
+        addresses.copied().collect()
     }
 
     pub fn list_gateway_urls(&self) -> Vec<String> {
@@ -104,12 +158,12 @@ impl Services {
             .collect()
     }
 
-    /// `secret` is the join token for hosts, and the database URL for the other roles.
+    /// `secrets` has each cell's join token for hosts, and its database URL for the other roles.
     pub fn build_specs(
         &self,
         roles: &[Role],
         directory: &DataDirectory,
-        secret: &str,
+        secrets: &[String],
     ) -> Result<Vec<NodeSpec>> {
         let mut specs = Vec::new();
         for node in roles.iter().flat_map(|role| self.list_nodes(*role)) {
@@ -118,6 +172,10 @@ impl Services {
             let variable_name = match role {
                 Role::Host => JOIN_TOKEN_VARIABLE,
                 _ => DATABASE_URL_VARIABLE,
+            };
+            let secret = match role {
+                Role::Gateway => secrets.join("\n"),
+                _ => secrets[node.cell.0].clone(),
             };
             let mut variables = vec![(variable_name, secret.into())];
             if role != Role::Host {
@@ -159,14 +217,15 @@ impl Services {
                 directory.get_path("secrets").into(),
             ]);
         }
-        arguments.extend(
-            node.join_address
-                .map(|address| format!("--join-listen={address}").into()),
-        );
         match role {
             Role::Gateway => {
                 arguments.push("--drain-delay=0s".into());
-                arguments.push(format!("--store-listen={}", node.address).into());
+                for (index, option_name) in
+                    ["--store-listen", "--join-listen"].into_iter().enumerate()
+                {
+                    let addresses = node.cell_addresses.iter().map(|addresses| addresses[index]);
+                    arguments.push(format_address_list(option_name, addresses));
+                }
                 match self.s3_options.format_arguments()? {
                     Some(s3_arguments) => arguments.extend(s3_arguments),
                     None => arguments.extend([
@@ -179,7 +238,7 @@ impl Services {
                 let state_directory = format!("hosts/{}", node.name);
                 arguments.extend([
                     format!("--name={}", node.name).into(),
-                    self.format_join_argument(),
+                    self.format_join_argument(node.cell),
                     "--state-dir".into(),
                     directory.create_subdirectory(&state_directory)?.into(),
                 ]);
@@ -195,11 +254,18 @@ impl Services {
         Ok(arguments)
     }
 
-    fn format_join_argument(&self) -> OsString {
-        let addresses = self.nodes.iter().filter_map(|node| node.join_address);
-        let addresses = Vec::from_iter(addresses.map(|address| address.to_string()));
-        format!("--join={}", addresses.join(",")).into()
+    fn format_join_argument(&self, cell: LocalCell) -> OsString {
+        let gateways = self.list_nodes(Role::Gateway);
+        format_address_list(
+            "--join",
+            gateways.map(|node| node.cell_addresses[cell.0][1]),
+        )
     }
+}
+
+fn format_address_list(option_name: &str, addresses: impl Iterator<Item = SocketAddr>) -> OsString {
+    let addresses = Vec::from_iter(addresses.map(|address| address.to_string()));
+    format!("{option_name}={}", addresses.join(",")).into()
 }
 
 /// Returns a factory of commands that run this binary with `arguments`, and with the

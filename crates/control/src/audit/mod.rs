@@ -44,28 +44,29 @@ pub enum AuditError {
 
 /// `guard` excludes other audits.
 pub async fn run_audit(
-    database: &Database,
-    ledger: &ReplicaSet,
+    cells: &[(Database, ReplicaSet)],
     range: ScanRequestsRequest,
     guard: OwnedMutexGuard<()>,
 ) -> Result<AuditReport, AuditError> {
     let scanner = Scanner {
-        database,
-        ledger,
+        cells,
         range,
         versions: Versions::default(),
     };
     let mut report = check_requests(scanner).await?;
 
-    let database = database.clone();
+    let databases = Vec::from_iter(cells.iter().map(|(database, _)| database.clone()));
     let query = async move {
-        database
-            .find_orphan_entries(range, MAX_DESCRIPTION_COUNT)
-            .await
+        let queries = databases
+            .iter()
+            .map(|database| database.find_orphan_entries(range, MAX_DESCRIPTION_COUNT));
+        futures::future::try_join_all(queries).await
     };
     let orphans = run_guarded_query(guard, query).await?;
-    report.violation_count += orphans.request_count - orphans.examples.len() as u64;
-    for (function_name, request_id) in orphans.examples {
+    for item in &orphans {
+        report.violation_count += item.request_count - item.examples.len() as u64;
+    }
+    for (function_name, request_id) in orphans.into_iter().flat_map(|item| item.examples) {
         let description = format!(
             "request {request_id:?} of function {function_name} has ledger entries that no \
              commit wrote"

@@ -1,4 +1,4 @@
-//! Reads the committed requests from a ledger node.
+//! Reads the committed requests from a ledger node of each cell.
 
 use std::collections::HashMap;
 use std::io;
@@ -25,8 +25,8 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Versions(Arc<HashMap<u64, Option<FunctionVersion>>>);
 
 pub struct Scanner<'a> {
-    pub database: &'a Database,
-    pub ledger: &'a ReplicaSet,
+    /// The database and the ledger nodes of each cell.
+    pub cells: &'a [(Database, ReplicaSet)],
     pub range: ScanRequestsRequest,
     pub versions: Versions,
 }
@@ -58,29 +58,36 @@ impl Scanner<'_> {
             let mut client = LedgerClient::new(channel).max_decoding_message_size(usize::MAX);
             client.scan_requests(range).await
         };
-        let response = self.ledger.call_any_replica(OPEN_TIMEOUT, open_scan);
-        let mut pages = response.await?.into_inner();
-        while let Some(page) = timeout(PAGE_TIMEOUT, pages.message())
-            .await
-            .map_err(|_| Status::deadline_exceeded(format!("no data for {PAGE_TIMEOUT:?}")))??
-        {
-            self.load_versions(&page.requests).await?;
-            let versions = self.versions.clone();
-            let visit_page = spawn_blocking(move || {
-                let mut requests = page.requests.iter();
-                let result = requests.try_for_each(|request| visit(&mut state, request, &versions));
-                result.map(|()| state)
-            });
-            state = visit_page.await??;
+        for (database, ledger) in self.cells {
+            let response = ledger.call_any_replica(OPEN_TIMEOUT, open_scan);
+            let mut pages = response.await?.into_inner();
+            while let Some(page) = timeout(PAGE_TIMEOUT, pages.message())
+                .await
+                .map_err(|_| Status::deadline_exceeded(format!("no data for {PAGE_TIMEOUT:?}")))??
+            {
+                self.load_versions(database, &page.requests).await?;
+                let versions = self.versions.clone();
+                let visit_page = spawn_blocking(move || {
+                    let mut requests = page.requests.iter();
+                    let result =
+                        requests.try_for_each(|request| visit(&mut state, request, &versions));
+                    result.map(|()| state)
+                });
+                state = visit_page.await??;
+            }
         }
         Ok(state)
     }
 
-    async fn load_versions(&mut self, requests: &[CommittedRequest]) -> Result<(), AuditError> {
+    async fn load_versions(
+        &mut self,
+        database: &Database,
+        requests: &[CommittedRequest],
+    ) -> Result<(), AuditError> {
         for request in requests {
             let version_id = get_response(request).version_id;
             if !self.versions.0.contains_key(&version_id) {
-                let stored = self.database.get_version(version_id).await?;
+                let stored = database.get_version(version_id).await?;
                 let version = stored.map(|stored| stored.version);
                 Arc::make_mut(&mut self.versions.0).insert(version_id, version);
             }

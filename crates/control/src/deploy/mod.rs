@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError};
-use clonesafe_invoke::InvokePath;
 use clonesafe_invoke::http::Caller;
-use clonesafe_invoke::routing::{Host, RoutingTable};
+use clonesafe_invoke::routing::Host;
 use clonesafe_invoke::versions::VersionError;
+use clonesafe_invoke::{ApiError, Cell, InvokePath};
 use clonesafe_protocol::api::{DeployEvent, DeployRequest};
 use clonesafe_protocol::rpc::{BuildImageRequest, FunctionVersion};
 use clonesafe_protocol::versions::TrafficRequest;
@@ -25,6 +25,7 @@ use tonic::Status;
 pub use self::reload::reload_current_versions;
 use self::traffic::TrafficShift;
 pub use self::validation::validate_request;
+use crate::cells::{choose_placement, place_function};
 use crate::image_store::ImageStore;
 use crate::versions::FunctionState;
 
@@ -50,7 +51,7 @@ enum DeployError {
     #[error("version {number} of {name} was revoked or deleted during its rollout")]
     Discarded { name: String, number: u32 },
     #[error(
-        "only {ready_count} of {responsive_count} hosts have reported the image as ready, so the \
+        "only {ready_count} of {responsive_count} hosts{location} have reported the image as ready, so the \
          traffic is unchanged; check the hosts and the lease service, and then give version \
          {number} of {name} traffic with `clonesafe promote` or `clonesafe canary`"
     )]
@@ -59,9 +60,16 @@ enum DeployError {
         number: u32,
         ready_count: usize,
         responsive_count: usize,
+        /// Names the cell, if there are several.
+        location: String,
     },
     #[error("{0}; `clonesafe functions` shows whether the traffic has moved")]
     SwitchUnknown(DatabaseError),
+    #[error("{0}; the traffic is unchanged")]
+    Cell(#[from] ApiError),
+    /// The traffic has moved in the catalog.
+    #[error(transparent)]
+    SwitchIncomplete(ApiError),
     #[error("the credential has expired or is revoked, so the traffic is unchanged")]
     NotPermitted,
 }
@@ -84,7 +92,10 @@ impl Reporter<'_> {
     async fn report_result(&self, result: Result<DeployEvent, DeployError>) {
         let last_event = result.unwrap_or_else(|error| DeployEvent::Failed {
             message: error.to_string(),
-            is_outcome_unknown: matches!(error, DeployError::SwitchUnknown(_)),
+            is_outcome_unknown: matches!(
+                error,
+                DeployError::SwitchUnknown(_) | DeployError::SwitchIncomplete(_)
+            ),
         });
         let _ = self.events.send(last_event).await;
     }
@@ -101,30 +112,19 @@ impl Reporter<'_> {
 /// Reports events, of which the last is `Published` or `Failed`.
 pub async fn run_deployment(
     database: &Database,
-    routing: &RoutingTable,
     store: &ImageStore,
     ticket: u64,
     function_name: String,
     request: DeployRequest,
     reporter: &Reporter<'_>,
 ) {
-    let result = deploy_version(
-        database,
-        routing,
-        store,
-        ticket,
-        function_name,
-        request,
-        reporter,
-    )
-    .await;
+    let result = deploy_version(database, store, ticket, function_name, request, reporter).await;
     reporter.report_result(result).await;
 }
 
 /// Reports the same events as [`run_deployment`].
 pub async fn run_traffic_change(
     database: &Database,
-    routing: &RoutingTable,
     ticket: u64,
     function_name: &str,
     request: TrafficRequest,
@@ -132,7 +132,6 @@ pub async fn run_traffic_change(
 ) {
     let shift = TrafficShift {
         database,
-        routing,
         reporter,
         ticket,
     };
@@ -143,7 +142,6 @@ pub async fn run_traffic_change(
 
 async fn deploy_version(
     database: &Database,
-    routing: &RoutingTable,
     store: &ImageStore,
     ticket: u64,
     function_name: String,
@@ -155,6 +153,19 @@ async fn deploy_version(
         let state = FunctionState::load_function(database, &function_name).await?;
         state.check_canary_baseline()?;
     }
+    let (invoke_path, has_sql) = (reporter.invoke_path, request.config.has_sql_endpoint);
+    let placement = choose_placement(invoke_path, &function_name, has_sql).await?;
+    let build_cell = (invoke_path
+        .cells
+        .iter()
+        .filter(|cell| placement.includes_cell(cell.index)))
+    .max_by_key(|cell| {
+        (
+            !cell.is_database_silent(),
+            cell.routing.get_live_host_count(),
+        )
+    });
+    let routing = &build_cell.ok_or(DeployError::NoHost)?.routing;
     let mut runtime_only_secret_names = request.config.secret_names.clone();
     runtime_only_secret_names.retain(|name| !request.build.init_secret_names.contains(name));
     let mut build_request = BuildImageRequest {
@@ -178,6 +189,7 @@ async fn deploy_version(
         number: 0,
     };
     reporter.confirm_permission().await?;
+    place_function(invoke_path, &version.function_name, has_sql).await?;
     let number = database
         .publish_version_with_ticket(ticket, &version)
         .await?;
@@ -192,11 +204,15 @@ async fn deploy_version(
     reporter.report_progress(message).await;
     let shift = TrafficShift {
         database,
-        routing,
         reporter,
         ticket,
     };
-    shift.move_traffic(&version, percent).await
+    shift.move_traffic(&version, percent, false).await
+}
+
+/// Returns the words that follow "hosts" in a message about `cell`.
+fn format_location(cell: &Cell) -> String {
+    (cell.get_label()).map_or_else(String::new, |index| format!(" in cell {index}"))
 }
 
 /// Runs `call`, and fails it once `host` has been unresponsive for `silence_timeout`.

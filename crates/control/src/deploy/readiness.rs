@@ -4,12 +4,13 @@ use std::collections::HashSet;
 use std::pin::pin;
 use std::time::Duration;
 
+use clonesafe_invoke::Cell;
 use clonesafe_invoke::routing::{Host, RoutingTable};
 use clonesafe_protocol::rpc::FunctionVersion;
 use tokio::time::{Instant, sleep};
 
 use super::rollout::{SILENCE_TIMEOUT, load_on_live_hosts};
-use super::{DeployError, POLL_INTERVAL, Reporter};
+use super::{DeployError, POLL_INTERVAL, Reporter, format_location};
 
 /// The times without a newly ready host after which a smaller share of the hosts is enough.
 const LAST_TENTH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -79,14 +80,15 @@ impl Progress {
 /// Has the hosts load `version`, and returns the number of ready hosts once that is enough to take
 /// over from `outgoing_version_id`. The other hosts go on loading.
 pub(super) async fn wait_for_hosts(
-    routing: &RoutingTable,
+    cell: &Cell,
     version: &FunctionVersion,
     outgoing_version_id: Option<u64>,
     reporter: &Reporter<'_>,
 ) -> Result<usize, DeployError> {
+    let (routing, location) = (&*cell.routing, format_location(cell));
     routing.request_refresh().await;
     let mut loads = pin!(load_on_live_hosts(
-        routing,
+        cell,
         version,
         outgoing_version_id,
         reporter
@@ -126,13 +128,14 @@ pub(super) async fn wait_for_hosts(
                     number: version.number,
                     ready_count,
                     responsive_count,
+                    location,
                 });
             }
             Decision::Wait => {}
         }
         if reported_count != Some(ready_count) && report_time.elapsed() >= PROGRESS_INTERVAL {
             (reported_count, report_time) = (Some(ready_count), Instant::now());
-            let message = format!("{ready_count} of {responsive_count} hosts are ready");
+            let message = format!("{ready_count} of {responsive_count} hosts{location} are ready");
             reporter.report_progress(message).await;
         }
     }

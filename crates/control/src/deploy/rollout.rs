@@ -3,13 +3,14 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use clonesafe_invoke::Cell;
 use clonesafe_invoke::routing::{HostKey, RoutingTable};
 use clonesafe_protocol::rpc::FunctionVersion;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tonic::Code;
 
-use super::{Reporter, call_host};
+use super::{Reporter, call_host, format_location};
 
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// In a large fleet, many hosts fail for one cause.
@@ -20,14 +21,18 @@ const MAX_NOTICE_COUNT: usize = 10;
 /// Where `version` does not fit beside the outgoing one, half of the hosts replace that one now.
 /// The other half serves it until the traffic has moved, and loads `version` afterwards.
 pub(super) async fn load_on_live_hosts(
-    routing: &RoutingTable,
+    cell: &Cell,
     version: &FunctionVersion,
     outgoing_version_id: Option<u64>,
     reporter: &Reporter<'_>,
 ) -> usize {
+    let (routing, location) = (&*cell.routing, format_location(cell));
     let hosts = routing.list_live_hosts();
     let suffix = if hosts.len() == 1 { "" } else { "s" };
-    let message = format!("Loading the image on {} host{suffix}", hosts.len());
+    let message = format!(
+        "Loading the image on {} host{suffix}{location}",
+        hosts.len()
+    );
     reporter.report_progress(message).await;
     let serving_keys = outgoing_version_id.map(|id| select_serving_hosts(routing, id, hosts.len()));
     let mut loads = FuturesUnordered::new();

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use clonesafe_database::{Database, StoredVersion, TrafficOutcome};
-use clonesafe_invoke::routing::{MAX_SNAPSHOT_AGE, RoutingTable};
+use clonesafe_invoke::Cell;
+use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
 use clonesafe_invoke::versions::{QUALIFIER_RETENTION, VersionError};
 use clonesafe_protocol::api::DeployEvent;
+use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::{FunctionTraffic, FunctionVersion};
 use clonesafe_protocol::versions::{TrafficRequest, VersionState};
+use futures::future::{join_all, select_all, try_join_all};
 use tokio::time::sleep;
 
 use super::{DeployError, Reporter, readiness};
+use crate::cells::{call_cell, choose_placement, copy_catalog};
 use crate::versions::FunctionState;
 
 /// A rollout renews its version's retention, so an abandoned one frees the hosts' memory.
@@ -19,7 +23,6 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct TrafficShift<'a> {
     pub database: &'a Database,
-    pub routing: &'a RoutingTable,
     pub reporter: &'a Reporter<'a>,
     /// Reserved when the command started.
     pub ticket: u64,
@@ -32,15 +35,18 @@ impl TrafficShift<'_> {
         request: TrafficRequest,
     ) -> Result<DeployEvent, DeployError> {
         let state = FunctionState::load_function(self.database, function_name).await?;
+        let is_rollback = matches!(request, TrafficRequest::Rollback { .. });
         let (version, percent) = resolve_request(&state, request)?;
-        self.move_traffic(version, percent).await
+        self.move_traffic(version, percent, is_rollback).await
     }
 
-    /// Waits for hosts, and then gives `version` no traffic, a canary's share or all of it.
+    /// Waits for hosts, and then gives `version` no traffic, a canary's share or all of it. A cell
+    /// that is down fails the command, but must not keep a rollback from the other cells.
     pub async fn move_traffic(
         &self,
         version: &FunctionVersion,
         percent: f64,
+        is_rollback: bool,
     ) -> Result<DeployEvent, DeployError> {
         let (name, number) = (&version.function_name, version.number);
         let state = FunctionState::load_function(self.database, name).await?;
@@ -49,9 +55,24 @@ impl TrafficShift<'_> {
         let outgoing = versions.find(|other| Some(other.number) == state.traffic.current_version);
         let outgoing = outgoing.filter(|_| percent > 0.0);
         let outgoing_id = outgoing.map(|outgoing| outgoing.version_id);
+        let invoke_path = self.reporter.invoke_path;
+        let placement = choose_placement(invoke_path, name, false).await?;
+        let required_cells = if is_rollback {
+            Placement::OneCell(0)
+        } else {
+            placement
+        };
+        copy_catalog(invoke_path, required_cells).await?;
+        let cells = Vec::from_iter(invoke_path.cells.iter().filter(|cell| {
+            placement.includes_cell(cell.index)
+                && (required_cells.includes_cell(cell.index) || !cell.is_database_silent())
+        }));
+        let rollouts = (cells.iter())
+            .map(|cell| readiness::wait_for_hosts(cell, version, outgoing_id, self.reporter));
+        let renewals = (cells.iter()).map(|cell| Box::pin(retain_until_discarded(cell, version)));
         let host_count = tokio::select! {
-            result = readiness::wait_for_hosts(self.routing, version, outgoing_id, self.reporter) => result?,
-            () = self.retain_until_discarded(version) => return Err(create_discard_error(version)),
+            result = try_join_all(rollouts) => result?.into_iter().sum(),
+            _ = select_all(renewals) => return Err(create_discard_error(version)),
         };
         let outcome = if percent > 0.0 {
             let message = format!("Sending {percent}% of the traffic to version {number}");
@@ -67,6 +88,16 @@ impl TrafficShift<'_> {
             .retain_version(version.version_id, QUALIFIER_RETENTION)
             .await?
         {
+            // Without it, a cell's hosts load the version again at its first request.
+            let retentions = cells.iter().filter(|cell| cell.index > 0).map(|cell| {
+                call_cell(cell, async {
+                    Ok(cell
+                        .get_database()?
+                        .retain_version(version.version_id, QUALIFIER_RETENTION)
+                        .await?)
+                })
+            });
+            join_all(retentions).await;
             TrafficOutcome::Applied
         } else {
             TrafficOutcome::Unavailable
@@ -77,6 +108,7 @@ impl TrafficShift<'_> {
             TrafficOutcome::Superseded => return Err(VersionError::Superseded(name.clone()).into()),
         }
         tracing::info!(function = name, number, percent, "set a version's traffic");
+        (copy_catalog(invoke_path, placement).await).map_err(DeployError::SwitchIncomplete)?;
         if state.traffic.is_paused {
             let message =
                 format!("{name} is paused; run `clonesafe unpause {name}` to serve requests");
@@ -90,16 +122,17 @@ impl TrafficShift<'_> {
             host_count,
         })
     }
+}
 
-    /// Outlasts a database outage: the hosts keep their images and their loads meanwhile.
-    async fn retain_until_discarded(&self, version: &FunctionVersion) {
-        let renew = || {
-            self.database
-                .retain_version(version.version_id, ROLLOUT_RETENTION)
-        };
-        while renew().await != Ok(false) {
-            sleep(RENEWAL_INTERVAL).await;
-        }
+/// Outlasts a database outage: the hosts keep their images and their loads meanwhile.
+async fn retain_until_discarded(cell: &Cell, version: &FunctionVersion) {
+    let database = cell.database.wait().await;
+    while database
+        .retain_version(version.version_id, ROLLOUT_RETENTION)
+        .await
+        != Ok(false)
+    {
+        sleep(RENEWAL_INTERVAL).await;
     }
 }
 

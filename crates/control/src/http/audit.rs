@@ -14,8 +14,8 @@ use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::ControlState;
-use super::database::get_database;
 use crate::audit;
+use crate::cells::call_cells;
 
 #[derive(Deserialize, JsonSchema)]
 pub(super) struct AuditQuery {
@@ -39,13 +39,10 @@ pub(super) async fn audit_ledger(
         "`since_unix_ms` and `until_unix_ms` must be times in milliseconds, in that order";
     let range = range.ok_or_else(|| ApiError::InvalidRequest(message.into()))?;
     let guard = Arc::clone(&control.audit_lock).lock_owned().await;
-    let report = audit::run_audit(
-        &get_database(&control)?,
-        &control.get_catalog_cell().ledger,
-        range,
-        guard,
-    )
-    .await;
+    let cells = call_cells(&control.cells, |cell| async move {
+        Ok((cell.get_database()?, cell.ledger.clone()))
+    });
+    let report = audit::run_audit(&cells.await?, range, guard).await;
     let report = report.map_err(|error| ApiError::Unavailable(error.to_string()))?;
     caller
         .confirm_credential(&control.invoke_path, Instant::now())

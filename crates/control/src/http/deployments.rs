@@ -55,7 +55,6 @@ pub(super) async fn deploy_function(
         };
         deploy::run_deployment(
             &database,
-            &control.get_catalog_cell().routing,
             &control.store,
             ticket,
             function_name,

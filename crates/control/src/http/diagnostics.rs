@@ -19,7 +19,6 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::database::get_database;
 use super::{ControlState, FunctionName};
 use crate::function_logs::{LogReader, MAX_LINE_COUNT};
 use crate::guarded_query::run_guarded_query;
@@ -55,10 +54,7 @@ pub(super) async fn read_logs(
     })?;
     let permit = Arc::clone(&control.log_permits).try_acquire_owned();
     let permit = permit.map_err(|_| ApiError::Refused("too many clients read logs".to_owned()))?;
-    let reader = LogReader::new(
-        Arc::clone(&control.get_catalog_cell().routing),
-        function_name,
-    );
+    let reader = LogReader::new(control.invoke_path.cells.clone(), function_name);
     Ok(stream_events(async move |sender| {
         let transfer = reader.send_lines(lines.unwrap_or(100), follow, sender);
         // A gateway that stops waits for its responses, and this one has no end of its own.
@@ -85,10 +81,12 @@ pub(super) async fn describe_request(
         function_name,
         request_id,
     };
-    let database = get_database(&control)?;
+    let cell = (control.invoke_path).find_cell(&query.function_name, &query.request_id);
+    let cell = &control.cells[cell.await?.index];
+    let database = cell.get_database()?;
     // Each search can occupy a connection, and other management calls need the rest.
     let search = async {
-        let guard = Arc::clone(&control.request_search_lock).lock_owned().await;
+        let guard = Arc::clone(&cell.request_search_lock).lock_owned().await;
         let (database, key) = (database.clone(), query.clone());
         let query = async move {
             (database.load_request_history(&key.function_name, &key.request_id)).await
@@ -97,7 +95,7 @@ pub(super) async fn describe_request(
     };
     let (history, (events, unreachable_gateways)) = tokio::join!(
         timeout(SEARCH_TIMEOUT, search),
-        collect_events(&control.get_catalog_cell().peers.gateways, &query)
+        collect_events(&cell.peers.gateways, &query)
     );
     let (commit, mut entries) = history.unwrap_or(Err(DatabaseError::Timeout))?;
     if !caller.credential.has_scope(Scope::Ledger) {

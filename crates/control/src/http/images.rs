@@ -12,6 +12,7 @@ use serde::Deserialize;
 
 use super::database::get_database;
 use super::{ControlState, FunctionName};
+use crate::cells::list_ready_hosts;
 use crate::image_manifests::read_manifest;
 use crate::versions::FunctionState;
 
@@ -39,10 +40,7 @@ pub(super) async fn inspect_image(
     let (index, manifest) = read_image.await.map_err(describe_failure)?;
     let process = summarize_process(&manifest).map_err(describe_failure)?;
     let key_counts = database.count_objects_by_key(version.version_id).await;
-    let hosts = control
-        .get_catalog_cell()
-        .routing
-        .list_ready_hosts(version.version_id);
+    let hosts = list_ready_hosts(&control.invoke_path, version.version_id);
     let mut host_ids: Vec<_> = hosts.iter().map(|host| host.get_id().to_owned()).collect();
     host_ids.sort();
     Ok(Json(ImageReport {

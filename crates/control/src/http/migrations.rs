@@ -10,9 +10,9 @@ use clonesafe_sql::{MigrationError, SqlError, apply_migrations};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::database::{get_database, get_keys};
 use super::document::read_document;
 use super::{ControlState, FunctionName};
+use crate::cells::{copy_catalog, place_function};
 
 /// Each run has a database connection of its own.
 static RUN_PERMITS: Semaphore = Semaphore::const_new(2);
@@ -24,9 +24,13 @@ pub(super) async fn migrate_function(
     body: Body,
 ) -> Result<Json<MigrationReport>, ApiError> {
     let request: MigrationRequest = read_document(&control, body).await?;
-    let database = get_database(&control)?;
+    let placement = place_function(&control.invoke_path, &function_name, true).await?;
+    copy_catalog(&control.invoke_path, placement).await?;
+    let cell = (control.cells.iter()).find(|cell| placement.includes_cell(cell.index));
+    let cell = cell.expect("a placement names a cell of the cluster");
+    let database = cell.get_database()?;
     let _permit = RUN_PERMITS.acquire().await;
-    let ring = get_keys(&control)?.get_ring();
+    let ring = cell.get_keys()?.get_ring();
     caller
         .confirm_credential(&control.invoke_path, Instant::now())
         .await?;

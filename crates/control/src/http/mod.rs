@@ -1,6 +1,7 @@
 //! The HTTP API: the router, and what its handlers share.
 
 mod audit;
+mod cells;
 mod credentials;
 mod database;
 mod deployments;
@@ -36,6 +37,7 @@ use clonesafe_invoke::{ApiError, create_function_name_error};
 use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 
+use self::cells::{CellSupport, get_cell_support, span_cells};
 use self::route::Logging;
 use crate::ControlPlane;
 
@@ -48,6 +50,11 @@ pub fn build_router(control: Arc<ControlPlane>) -> Router {
     let mut router = Router::new();
     for route in routes::list_routes() {
         let mut handler = route.handler;
+        let cell_support = get_cell_support(route.operation_id);
+        if control.cells.len() > 1 && cell_support != CellSupport::Complete {
+            let state = (Arc::clone(invoke_path), cell_support);
+            handler = handler.route_layer(from_fn_with_state(state, span_cells));
+        }
         // An invocation reads its payload in its function's share, and then checks the credential.
         if !matches!(
             route.access,

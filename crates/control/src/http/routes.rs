@@ -21,6 +21,7 @@ use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, NodeStatus, ScrapeTarget};
 use clonesafe_protocol::versions::{Revocation, RevocationRequest, TrafficRequest, VersionList};
 
+use super::cells::CellQuery;
 use super::route::{JSON, Route};
 use super::{
     audit, check_health, credentials, deployments, diagnostics, events, hosts, images, keys,
@@ -87,7 +88,7 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("GET /v1/events", Cluster(ReadOnly), events::list_events)
             .with_query::<events::EventQuery>().with_response::<Vec<LoggedEvent>>(),
         Route::new("GET /v1/hosts", Cluster(ReadOnly), hosts::list_hosts)
-            .with_response::<Vec<HostStatus>>(),
+            .with_query::<CellQuery>().with_response::<Vec<HostStatus>>(),
         Route::new("GET /v1/keys", Cluster(ReadOnly), keys::list_keys)
             .with_response::<Vec<KeyStatus>>(),
         Route::new("GET /v1/status", Cluster(ReadOnly), monitoring::get_status)
@@ -104,12 +105,12 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("PUT /v1/retention", Cluster(Admin), retention::set_retention)
             .with_logged_request::<Retention>().with_response::<Retention>(),
         Route::new("PUT /v1/hosts/{host}/state", Cluster(Admin), hosts::set_host_state)
-            .with_logged_request::<HostStateRequest>().with_empty_response(StatusCode::OK)
+            .with_query::<CellQuery>().with_logged_request::<HostStateRequest>().with_empty_response(StatusCode::OK)
             .disable_path_ticket(),
         Route::new("GET /v1/join-tokens", Cluster(Admin), hosts::list_join_tokens)
-            .with_response::<Vec<JoinTokenStatus>>(),
+            .with_query::<CellQuery>().with_response::<Vec<JoinTokenStatus>>(),
         Route::new("POST /v1/join-tokens", Cluster(Admin), hosts::create_join_token)
-            .with_logged_request::<JoinTokenRequest>().with_response::<NewJoinToken>(),
+            .with_query::<CellQuery>().with_logged_request::<JoinTokenRequest>().with_response::<NewJoinToken>(),
         Route::new("DELETE /v1/join-tokens/{token_id}", Cluster(Admin), hosts::revoke_join_token)
             .with_empty_response(StatusCode::OK),
         Route::new("POST /v1/keys/root/rotations", Cluster(Admin), keys::rotate_root_key)

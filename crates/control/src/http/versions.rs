@@ -33,7 +33,7 @@ pub(super) async fn list_versions(
 ) -> Result<Json<VersionList>, ApiError> {
     let database = get_database(&control)?;
     Ok(Json(
-        versions::list_versions(&database, &control.get_catalog_cell().routing, &name).await?,
+        versions::list_versions(&database, &control.invoke_path, &name).await?,
     ))
 }
 
@@ -60,15 +60,7 @@ pub(super) async fn change_traffic(
             caller: &caller,
             invoke_path: &control.invoke_path,
         };
-        deploy::run_traffic_change(
-            &database,
-            &control.get_catalog_cell().routing,
-            ticket,
-            &name,
-            request,
-            &reporter,
-        )
-        .await;
+        deploy::run_traffic_change(&database, ticket, &name, request, &reporter).await;
     }))
 }
 
@@ -116,12 +108,6 @@ pub(super) async fn revoke_version(
     let RevocationRequest { version } = read_document(&control, body).await?;
     let database = get_database(&control)?;
     Ok(Json(
-        versions::revoke_version(
-            &database,
-            &control.get_catalog_cell().routing,
-            &name,
-            version,
-        )
-        .await?,
+        versions::revoke_version(&database, &control.invoke_path, &name, version).await?,
     ))
 }

@@ -103,7 +103,7 @@ impl Activity for GatewayProbe {
             samples: self.0.monitoring.samples.lock().clone().into(),
             ..GatewayActivity::default()
         };
-        for host in self.0.get_catalog_cell().routing.list_live_hosts() {
+        for host in (self.0.cells.iter()).flat_map(|cell| cell.routing.list_live_hosts()) {
             if let call_count @ 1.. = host.get_call_count() as u64 {
                 (activity.call_counts).insert(host.get_id().to_owned(), call_count);
             }

@@ -8,8 +8,10 @@ use clonesafe_membership::Registry;
 use clonesafe_protocol::api::{HostState, HostStatus};
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{DatabaseStatus, HostActivity, HostCondition, VersionRollout};
+use futures::future::join_all;
 
 use crate::ControlPlane;
+use crate::cells::ControlCell;
 
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -22,15 +24,18 @@ pub(super) struct Inventory {
     pub database: Option<DatabaseStatus>,
 }
 
-pub(super) async fn get_inventory(control: &ControlPlane) -> Arc<Inventory> {
+/// Returns one for each cell.
+pub(super) async fn get_inventories(control: &ControlPlane) -> Arc<Vec<Inventory>> {
     let cache = &control.monitoring.inventory;
-    cache.get_or_load(load_inventory(control)).await
+    cache
+        .get_or_load(join_all(control.cells.iter().map(load_inventory)))
+        .await
 }
 
-pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
+pub(super) async fn load_inventory(cell: &ControlCell) -> Inventory {
     let mut inventory = Inventory::default();
     let mut hosts = BTreeMap::new();
-    let query = tokio::time::timeout(DATABASE_TIMEOUT, query_database(control));
+    let query = tokio::time::timeout(DATABASE_TIMEOUT, query_database(cell));
     if let Ok(Some((database, members))) = query.await {
         inventory.database = Some(database);
         for member in members {
@@ -42,7 +47,7 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
             hosts.insert(member.name, (member.address, condition));
         }
     }
-    let live_hosts = control.get_catalog_cell().routing.list_live_hosts();
+    let live_hosts = cell.routing.list_live_hosts();
     for host in &live_hosts {
         let entry = hosts.entry(host.get_id().to_owned());
         let (address, condition) = entry.or_insert((None, HostCondition::Offline));
@@ -56,12 +61,9 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
     }
 
     let mut image_counts = HashMap::<_, u64>::new();
-    for (traffic, routes) in control.get_catalog_cell().routing.list_functions() {
+    for (traffic, routes) in cell.routing.list_functions() {
         for route in routes {
-            let ready_hosts = control
-                .get_catalog_cell()
-                .routing
-                .list_ready_hosts(route.get_version_id());
+            let ready_hosts = cell.routing.list_ready_hosts(route.get_version_id());
             for host in &ready_hosts {
                 *image_counts.entry(host.get_key()).or_default() += 1;
             }
@@ -96,12 +98,9 @@ pub(super) async fn load_inventory(control: &ControlPlane) -> Inventory {
     inventory
 }
 
-async fn query_database(control: &ControlPlane) -> Option<(DatabaseStatus, Vec<HostStatus>)> {
-    let database = control.get_catalog_cell().database.get()?;
-    let registry = Registry::new(
-        database.clone(),
-        control.get_catalog_cell().keys.get()?.clone(),
-    );
+async fn query_database(cell: &ControlCell) -> Option<(DatabaseStatus, Vec<HostStatus>)> {
+    let database = cell.database.get()?;
+    let registry = Registry::new(database.clone(), cell.keys.get()?.clone());
     // One after the other, so that routing keeps the pool's other connections.
     let status = database.read_status().await.ok()?;
     Some((status, registry.list_hosts().await.ok()?))

@@ -1,6 +1,7 @@
 //! The gateway's metrics, its access to those of other nodes, and the status of the whole cluster.
 
 mod activity;
+mod cells;
 mod inventory;
 mod nodes;
 mod probe;
@@ -25,7 +26,7 @@ const CACHE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Monitoring {
     samples: activity::ActivitySamples,
-    inventory: Cache<inventory::Inventory>,
+    inventory: Cache<Vec<inventory::Inventory>>,
     status: Cache<ClusterStatus>,
 }
 

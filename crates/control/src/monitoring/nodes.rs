@@ -12,6 +12,7 @@ use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use crate::ControlPlane;
+use crate::cells::ControlCell;
 
 /// Longer than a node's own timeout for the database.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,7 +27,15 @@ pub struct Node {
 
 /// Hosts are listed while they hold a lease, and other nodes until a minute after they stop.
 pub fn list_nodes(control: &ControlPlane, role: Role) -> Vec<Node> {
-    let cell = control.get_catalog_cell();
+    let mut lists = control.cells.iter().map(|cell| list_cell_nodes(cell, role));
+    match role {
+        // Every cell lists each gateway, with another port.
+        Role::Gateway => lists.find(|nodes| !nodes.is_empty()).unwrap_or_default(),
+        _ => lists.flatten().collect(),
+    }
+}
+
+pub(super) fn list_cell_nodes(cell: &ControlCell, role: Role) -> Vec<Node> {
     let create_node = |name: &str, zone: &str, channel: &Channel| Node {
         role,
         name: name.to_owned(),

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use clonesafe_protocol::status::{DatabaseStatus, HostCondition};
 use clonesafe_telemetry::{MetricSet, Probe};
 
-use super::inventory::get_inventory;
+use super::inventory::{Inventory, get_inventories};
 use crate::ControlPlane;
+use crate::cells::ControlCell;
 
 pub struct GatewayProbe(pub Arc<ControlPlane>);
 
@@ -19,38 +20,46 @@ impl Probe for GatewayProbe {
     async fn collect_metrics(&self, metrics: &mut MetricSet) {
         let control = &self.0;
         control.invoke_path.metrics.collect_metrics(metrics);
-        for (_, routes) in control.get_catalog_cell().routing.list_functions() {
-            for route in routes {
-                route.metrics.collect_metrics(metrics);
-            }
+        for (cell, inventory) in control.cells.iter().zip(&*get_inventories(control).await) {
+            let index = cell.get_label().map(|index| index.to_string());
+            metrics.set_common_label(index.map(|index| ("cell", index)));
+            collect_cell_metrics(cell, inventory, metrics);
         }
-        let inventory = get_inventory(control).await;
-        for condition in HostCondition::ALL {
-            let hosts = inventory.hosts.iter();
-            metrics.add_labeled_gauge(
-                "clonesafe_cluster_hosts",
-                "The cluster's hosts, by condition.",
-                &[("condition", &condition.to_string())],
-                hosts.filter(|host| host.condition == condition).count() as f64,
-            );
+        metrics.set_common_label(None);
+    }
+}
+
+fn collect_cell_metrics(cell: &ControlCell, inventory: &Inventory, metrics: &mut MetricSet) {
+    for (_, routes) in cell.routing.list_functions() {
+        for route in routes {
+            route.metrics.collect_metrics(metrics);
         }
-        for rollout in &inventory.versions {
-            let number = rollout.version.to_string();
-            let labels = [("function", &*rollout.function), ("version", &number)];
-            let (help, count) = (
-                "Hosts that can resume the version.",
-                rollout.ready_host_count,
-            );
-            metrics.add_labeled_gauge("clonesafe_version_ready_hosts", help, &labels, count as f64);
-            let help = "The version's share of the function's requests without a qualifier.";
-            let ratio = rollout.traffic_percent / 100.0;
-            metrics.add_labeled_gauge("clonesafe_version_traffic_ratio", help, &labels, ratio);
-        }
-        let (help, is_up) = ("1 if the primary answers.", inventory.database.is_some());
-        metrics.add_gauge("clonesafe_database_up", help, is_up.into());
-        if let Some(database) = &inventory.database {
-            collect_database_metrics(database, metrics);
-        }
+    }
+    for condition in HostCondition::ALL {
+        let hosts = inventory.hosts.iter();
+        metrics.add_labeled_gauge(
+            "clonesafe_cluster_hosts",
+            "The cluster's hosts, by condition.",
+            &[("condition", &condition.to_string())],
+            hosts.filter(|host| host.condition == condition).count() as f64,
+        );
+    }
+    for rollout in &inventory.versions {
+        let number = rollout.version.to_string();
+        let labels = [("function", &*rollout.function), ("version", &number)];
+        let (help, count) = (
+            "Hosts that can resume the version.",
+            rollout.ready_host_count,
+        );
+        metrics.add_labeled_gauge("clonesafe_version_ready_hosts", help, &labels, count as f64);
+        let help = "The version's share of the function's requests without a qualifier.";
+        let ratio = rollout.traffic_percent / 100.0;
+        metrics.add_labeled_gauge("clonesafe_version_traffic_ratio", help, &labels, ratio);
+    }
+    let (help, is_up) = ("1 if the primary answers.", inventory.database.is_some());
+    metrics.add_gauge("clonesafe_database_up", help, is_up.into());
+    if let Some(database) = &inventory.database {
+        collect_database_metrics(database, metrics);
     }
 }
 

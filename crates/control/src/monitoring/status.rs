@@ -10,10 +10,12 @@ use clonesafe_transport::Role;
 use futures::future::join_all;
 
 use super::activity::summarize_traffic;
+use super::cells::merge_statuses;
 use super::inventory::load_inventory;
+use super::nodes::{Node, list_cell_nodes};
 use super::problems::{Expiries, list_problems};
-use super::{Node, list_nodes};
 use crate::ControlPlane;
+use crate::cells::ControlCell;
 use crate::image_manifests::list_obsolete_versions;
 
 const CREDENTIAL_WARNING_PERIOD: Duration = Duration::from_hours(7 * 24);
@@ -25,9 +27,18 @@ pub async fn get_status(control: &ControlPlane) -> Arc<ClusterStatus> {
 
 async fn load_status(control: &ControlPlane) -> ClusterStatus {
     let unix_time_ms = get_unix_time_ms();
-    let nodes = [Role::Gateway, Role::Lease, Role::Ledger].map(|role| list_nodes(control, role));
+    let statuses = (control.cells.iter()).map(|cell| load_cell_status(control, cell, unix_time_ms));
+    merge_statuses(control, join_all(statuses).await).await
+}
+
+async fn load_cell_status(
+    control: &ControlPlane,
+    cell: &ControlCell,
+    unix_time_ms: u64,
+) -> ClusterStatus {
+    let nodes = [Role::Gateway, Role::Lease, Role::Ledger].map(|role| list_cell_nodes(cell, role));
     let (inventory, activities, healths) = tokio::join!(
-        load_inventory(control),
+        load_inventory(cell),
         join_all(nodes[0].iter().map(Node::fetch_activity)),
         join_all(nodes.iter().flatten().map(Node::fetch_health)),
     );
@@ -53,6 +64,7 @@ async fn load_status(control: &ControlPlane) -> ClusterStatus {
             .map(|(node, health)| node.describe_health(health))
             .collect(),
         hosts,
+        cells: Vec::new(),
         versions: inventory.versions.clone(),
         database: inventory.database.clone(),
     };
@@ -69,7 +81,7 @@ async fn load_status(control: &ControlPlane) -> ClusterStatus {
         &inventory.functions,
         expiries,
         incomplete_functions,
-        &list_obsolete_versions(&control.get_catalog_cell().routing),
+        &list_obsolete_versions(&cell.routing),
         control.invoke_path.credentials.list_names_without_caller(),
     );
     status

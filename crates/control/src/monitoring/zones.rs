@@ -98,6 +98,7 @@ mod tests {
             json!({"name": "", "zone": zone, "condition": "live", "call_count": 0, "image_count": 0})
         });
         let status = ClusterStatus {
+            cells: Vec::new(),
             unix_time_ms: 0,
             problems: Vec::new(),
             traffic: Default::default(),

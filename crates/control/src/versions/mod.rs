@@ -5,20 +5,23 @@ mod state;
 use std::time::Duration;
 
 use clonesafe_database::Database;
-use clonesafe_invoke::routing::{MAX_SNAPSHOT_AGE, RoutingTable};
+use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
 use clonesafe_invoke::versions::VersionError;
+use clonesafe_invoke::{ApiError, InvokePath};
+use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::versions::{Revocation, VersionList, VersionSummary};
 use tokio::time::{sleep, timeout};
 
 pub use self::state::FunctionState;
+use crate::cells::{copy_catalog, list_ready_hosts};
 
 /// A connected host learns of a revocation with its next renewal.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub async fn list_versions(
     database: &Database,
-    routing: &RoutingTable,
+    invoke_path: &InvokePath,
     function_name: &str,
 ) -> Result<VersionList, VersionError> {
     let FunctionState { traffic, versions } =
@@ -27,7 +30,7 @@ pub async fn list_versions(
         version: stored.version.number,
         state: stored.state,
         traffic_percent: traffic.get_traffic_percent(stored.version.number),
-        host_count: routing.get_ready_host_count(stored.version.version_id),
+        host_count: list_ready_hosts(invoke_path, stored.version.version_id).len(),
         image_id: stored.version.image_id,
         published_at: stored.published_at,
     });
@@ -79,26 +82,29 @@ pub async fn delete_function(
 /// Also applies to a deleted version, whose workers may still be draining.
 pub async fn revoke_version(
     database: &Database,
-    routing: &RoutingTable,
+    invoke_path: &InvokePath,
     function_name: &str,
     number: u32,
-) -> Result<Revocation, VersionError> {
+) -> Result<Revocation, ApiError> {
     let stored = database.find_version(function_name, number).await?;
     let stored =
         stored.ok_or_else(|| VersionError::VersionNotFound(function_name.to_owned(), number))?;
     let version_id = stored.version.version_id;
     database.revoke_version(version_id).await?;
+    copy_catalog(invoke_path, Placement::AllCells).await?;
     tracing::info!(function = function_name, number, "revoked a version");
     let wait_for_purge = async {
-        while routing.get_ready_host_count(version_id) > 0 {
-            routing.request_refresh().await;
+        for cell in &invoke_path.cells {
+            while cell.routing.get_ready_host_count(version_id) > 0 {
+                cell.routing.request_refresh().await;
+            }
         }
     };
     let _ = tokio::join!(
         sleep(MAX_SNAPSHOT_AGE),
         timeout(PURGE_TIMEOUT, wait_for_purge)
     );
-    let hosts = routing.list_ready_hosts(version_id);
+    let hosts = list_ready_hosts(invoke_path, version_id);
     let mut functions = database.load_catalog().await?.functions.into_iter();
     Ok(Revocation {
         version: number,

@@ -4,10 +4,10 @@
 CREATE OR REPLACE FUNCTION clonesafe.allocate_generations(count integer, highest_seen bigint)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
-    clock_generation bigint := (
+    clock_generation bigint := clonesafe.add_cell_index((
         SELECT CASE WHEN history.first_generation = 0 THEN now_us
             ELSE history.first_generation + (now_us - restored_at_us) / 100 END
-        FROM clonesafe.history, clonesafe.get_unix_time_us() AS now_us);
+        FROM clonesafe.history, clonesafe.get_unix_time_us() AS now_us));
     first_generation bigint;
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtext('clonesafe.generations'), 0);

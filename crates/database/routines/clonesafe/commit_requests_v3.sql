@@ -4,7 +4,7 @@
 -- table or batch size. filter_* and match_* come from the node's key filter, and can be NULL.
 --
 -- Outcomes: committed, duplicate, fenced, lease_expired, credential_expired, deadline_exceeded,
--- invalid_entry, incomplete_index, repeated_value. For the last, the element of errors is the value's index.
+-- wrong_cell, invalid_entry, incomplete_index, repeated_value. For the last, the element of errors is the value's index.
 CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v3(
     INOUT marker bigint[], host_ids text[], slot_indexes integer[], generations bigint[],
     credential_expiries_ms bigint[], deadlines_ms bigint[], function_names text[],
@@ -28,6 +28,9 @@ DECLARE
     commit_time timestamptz;
     commit_tick integer;
     expired_host_ids text[];
+    has_cells boolean;
+    own_cell integer;
+    request_cells integer[];
     now_ms bigint;
     rejection text;
     inserted_outcomes text[];
@@ -89,16 +92,22 @@ BEGIN
     -- The clock is read after the last lock wait, while this transaction holds the request keys.
     -- Another copy of a rejected item has therefore either committed already or will be rejected
     -- too, unless the clock steps back.
-    expired_host_ids := ARRAY(
+    SELECT ARRAY(
         SELECT host_id FROM clonesafe.hosts
-        WHERE host_id = ANY (host_ids) AND expires_at <= clock_timestamp());
+        WHERE host_id = ANY (host_ids) AND expires_at <= clock_timestamp()
+    ), EXISTS (SELECT FROM clonesafe.cell) INTO expired_host_ids, has_cells;
+    IF has_cells THEN
+        own_cell := coalesce((SELECT cell_index FROM clonesafe.current_cell), -1);
+        request_cells := clonesafe.find_request_cells(function_names, request_ids);
+    END IF;
     now_ms := clonesafe.get_unix_time_us() / 1000;
     FOR index IN 1..item_count LOOP
         rejection := CASE
             WHEN outcomes[index] IN ('invalid_entry', 'fenced') THEN NULL
             WHEN host_ids[index] = ANY (expired_host_ids) THEN 'lease_expired'
             WHEN credential_expiries_ms[index] <= now_ms THEN 'credential_expired'
-            WHEN deadlines_ms[index] <= now_ms THEN 'deadline_exceeded' END;
+            WHEN deadlines_ms[index] <= now_ms THEN 'deadline_exceeded'
+            WHEN request_cells[index] <> own_cell THEN 'wrong_cell' END;
         CONTINUE WHEN rejection IS NULL;
         IF outcomes[index] = 'committed' THEN
             DELETE FROM clonesafe.epoch_requests

@@ -6,8 +6,8 @@ DECLARE
     now_us bigint := clonesafe.get_unix_time_us();
     is_clock_behind boolean := now_us < (SELECT restored_at_us FROM clonesafe.history);
     generation bigint := clonesafe.skip_lost_values(
-        greatest(clonesafe.allocate_generations(1, 0), highest_known_generation), 2 * now_us,
-        is_clock_behind, 1::bigint << 40);
+        greatest(clonesafe.allocate_generations(1, 0), clonesafe.add_cell_index(highest_known_generation)),
+        clonesafe.add_cell_index(2 * now_us), is_clock_behind, 1::bigint << 40);
 BEGIN
     PERFORM clonesafe.lock_catalog();
     UPDATE clonesafe.history SET

@@ -75,7 +75,7 @@ pub fn generate_key_pair() -> (String, String) {
 /// The gateway cannot tell whether a credential is valid.
 pub struct StaleCopy;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Snapshot {
     revision: String,
     by_key_id: HashMap<String, Arc<Credential>>,
@@ -83,20 +83,21 @@ struct Snapshot {
     polled_at: Option<Instant>,
 }
 
-impl Snapshot {
-    fn is_recent(&self, time: Instant, max_age: Duration) -> bool {
-        (self.polled_at).is_some_and(|polled_at| polled_at + max_age > time)
-    }
+/// A change returns only once every cell has it, so any recent copy will do. The catalog's comes first.
+fn find_recent(snapshots: &[Snapshot], time: Instant, max_age: Duration) -> Option<&Snapshot> {
+    let is_recent = |polled_at| polled_at + max_age > time;
+    (snapshots.iter()).find(|snapshot| snapshot.polled_at.is_some_and(is_recent))
 }
 
 pub struct CredentialDirectory {
     /// It comes from a file, so it works without the database.
     pub api_token: Arc<Credential>,
-    snapshot: watch::Sender<Snapshot>,
+    /// By cell.
+    snapshots: watch::Sender<Vec<Snapshot>>,
 }
 
 impl CredentialDirectory {
-    pub fn new(api_token: &[u8]) -> Self {
+    pub fn new(api_token: &[u8], cell_count: usize) -> Self {
         let status = CredentialStatus {
             name: API_TOKEN_NAME.to_owned(),
             access_key_id: API_TOKEN_NAME.to_owned(),
@@ -109,7 +110,7 @@ impl CredentialDirectory {
         };
         Self {
             api_token: Credential::new(status, api_token.to_vec()),
-            snapshot: watch::Sender::default(),
+            snapshots: watch::Sender::new(vec![Snapshot::default(); cell_count]),
         }
     }
 
@@ -126,22 +127,33 @@ impl CredentialDirectory {
             return Ok(None);
         }
         let now = Instant::now();
-        let is_current = |snapshot: &Snapshot| snapshot.is_recent(now, PROPAGATION_DELAY);
-        if !is_current(&self.snapshot.borrow()) {
-            let mut receiver = self.snapshot.subscribe();
-            let refresh = timeout_at(deadline, receiver.wait_for(is_current)).await;
-            refresh.map(drop).map_err(|_| StaleCopy)?;
+        let look_up = |snapshots: &[Snapshot]| {
+            Some(
+                find_recent(snapshots, now, PROPAGATION_DELAY)?
+                    .by_key_id
+                    .get(key_id)
+                    .cloned(),
+            )
+        };
+        if let Some(credential) = look_up(&self.snapshots.borrow()) {
+            return Ok(credential);
         }
-        Ok(self.snapshot.borrow().by_key_id.get(key_id).cloned())
+        let mut receiver = self.snapshots.subscribe();
+        let refresh = receiver.wait_for(|snapshots| look_up(snapshots).is_some());
+        let _ = timeout_at(deadline, refresh).await;
+        look_up(&self.snapshots.borrow()).ok_or(StaleCopy)
     }
 
     /// Returns whether a stream of `credential` must end, because the credential has expired, is
     /// revoked or cannot be checked.
     pub fn has_ended(&self, credential: &Credential) -> bool {
         let key_id = &credential.status.access_key_id;
-        let snapshot = self.snapshot.borrow();
-        let is_valid = snapshot.is_recent(Instant::now(), MAX_COPY_AGE)
-            && (snapshot.by_key_id.get(key_id)).is_some_and(|current| !current.status.is_revoked);
+        let snapshots = self.snapshots.borrow();
+        let is_valid = [PROPAGATION_DELAY, MAX_COPY_AGE]
+            .into_iter()
+            .find_map(|max_age| find_recent(&snapshots, Instant::now(), max_age))
+            .and_then(|snapshot| snapshot.by_key_id.get(key_id))
+            .is_some_and(|current| !current.status.is_revoked);
         key_id != API_TOKEN_NAME && (credential.has_expired() || !is_valid)
     }
 
@@ -159,17 +171,25 @@ impl CredentialDirectory {
     }
 
     fn list_valid_names(&self, predicate: impl Fn(&Credential) -> bool) -> Vec<String> {
-        let snapshot = self.snapshot.borrow();
-        (snapshot.by_key_id.values())
+        let snapshots = self.snapshots.borrow();
+        (snapshots[0].by_key_id.values())
             .filter(|item| !item.status.is_revoked && !item.has_expired() && predicate(item))
             .map(|item| item.status.name.clone())
             .collect()
     }
 
-    pub async fn follow_database(&self, database: &Database, keys: &Keys) -> Infallible {
+    pub async fn follow_database(
+        &self,
+        cell_index: usize,
+        database: &Database,
+        keys: &Keys,
+    ) -> Infallible {
         let mut errors = RepeatFilter::default();
         loop {
-            let error = self.refresh_snapshot(database, keys).await.err();
+            let error = self
+                .refresh_snapshot(cell_index, database, keys)
+                .await
+                .err();
             if let Some(error) = errors.filter_error(error) {
                 tracing::warn!(%error, "cannot refresh the credentials");
             }
@@ -179,14 +199,17 @@ impl CredentialDirectory {
 
     async fn refresh_snapshot(
         &self,
+        cell_index: usize,
         database: &Database,
         keys: &Keys,
     ) -> Result<(), DatabaseError> {
         let polled_at = Some(Instant::now());
         let database = database.with_barrier().without_marker_sync();
-        let revision = database.get_credential_revision().await?;
-        if revision == self.snapshot.borrow().revision {
-            (self.snapshot).send_modify(|snapshot| snapshot.polled_at = polled_at);
+        let Some(revision) = database.get_credential_revision().await? else {
+            return Ok(());
+        };
+        if revision == self.snapshots.borrow()[cell_index].revision {
+            (self.snapshots).send_modify(|snapshots| snapshots[cell_index].polled_at = polled_at);
             return Ok(());
         }
         let credentials = database.load_credentials(&keys.get_ring()).await?;
@@ -196,11 +219,12 @@ impl CredentialDirectory {
                 Credential::new(status, secret),
             )
         });
-        self.snapshot.send_replace(Snapshot {
+        let snapshot = Snapshot {
             revision,
             by_key_id: by_key_id.collect(),
             polled_at,
-        });
+        };
+        (self.snapshots).send_modify(|snapshots| snapshots[cell_index] = snapshot);
         Ok(())
     }
 }
@@ -211,7 +235,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn old_copy_neither_accepts_nor_refuses_a_credential_and_ends_its_streams() {
-        let directory = CredentialDirectory::new(b"token");
+        let directory = CredentialDirectory::new(b"token", 1);
         let (known_id, unknown_id) = (generate_key_pair().0, generate_key_pair().0);
         let is_known = async |key_id| {
             let credential = directory.find_credential(key_id, Instant::now()).await;
@@ -221,11 +245,11 @@ mod tests {
         let mut status = directory.api_token.status.clone();
         status.access_key_id.clone_from(&known_id);
         let credential = Credential::new(status, Vec::new());
-        directory.snapshot.send_replace(Snapshot {
+        directory.snapshots.send_replace(vec![Snapshot {
             by_key_id: [(known_id.clone(), Arc::clone(&credential))].into(),
             polled_at: Some(Instant::now()),
             ..Snapshot::default()
-        });
+        }]);
         assert_eq!(is_known(&unknown_id).await, Some(false));
         assert_eq!(is_known(&known_id).await, Some(true));
         sleep(PROPAGATION_DELAY).await;
@@ -237,7 +261,8 @@ mod tests {
         );
         let end_outage = async {
             sleep(Duration::from_secs(4)).await;
-            (directory.snapshot).send_modify(|snapshot| snapshot.polled_at = Some(Instant::now()));
+            (directory.snapshots)
+                .send_modify(|snapshots| snapshots[0].polled_at = Some(Instant::now()));
         };
         let deadline = Instant::now() + Duration::from_secs(5);
         let (found, ()) = tokio::join!(directory.find_credential(&known_id, deadline), end_outage);

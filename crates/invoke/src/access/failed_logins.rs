@@ -151,7 +151,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn flood_is_bounded_and_hides_no_failure() {
         let (logins, events) = (FailedLogins::default(), Mutex::new(Vec::new()));
-        let credential = CredentialDirectory::new(b"token").api_token;
+        let credential = CredentialDirectory::new(b"token", 1).api_token;
         let flood_for_a_day = async {
             for index in 0..86_400_u32 {
                 let address = IpAddr::from(index.to_be_bytes());

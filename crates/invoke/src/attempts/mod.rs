@@ -88,6 +88,7 @@ pub struct Invoker {
     routing: Arc<RoutingTable>,
     ledger: LedgerLookup,
     events: RequestEvents,
+    has_cells: bool,
     response_margin: ResponseMargin,
     pub database_clock: DatabaseClock,
     running_attempts: Mutex<HashMap<CoalescingKey, OutcomeReceiver>>,
@@ -99,11 +100,13 @@ impl Invoker {
         ledger: ReplicaSet,
         events: RequestEvents,
         max_request_count: usize,
+        has_cells: bool,
     ) -> Self {
         Self {
             routing,
             ledger: LedgerLookup::spawn_batcher(ledger, max_request_count),
             events,
+            has_cells,
             response_margin: ResponseMargin::default(),
             database_clock: DatabaseClock::default(),
             running_attempts: Mutex::default(),
@@ -116,7 +119,8 @@ impl Invoker {
     }
 
     /// Returns the outcome by the invocation's deadline.
-    pub async fn run_invocation(self: &Arc<Self>, invocation: Invocation) -> Outcome {
+    pub async fn run_invocation(self: &Arc<Self>, mut invocation: Invocation) -> Outcome {
+        invocation.key.has_cells = self.has_cells;
         let (attempt_id, requires_own_response) =
             (invocation.key.attempt_id, invocation.requires_own_response);
         let result = self.run_or_follow_attempt(invocation).await;

@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::cell::Cell;
 use crate::error::ApiError;
 use crate::routing::{Route, RouteError, Selection, Target};
+use crate::state::InvokePath;
 use crate::versions::VersionError;
 
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,6 +56,7 @@ pub(super) fn parse_qualifier(
 }
 
 pub(super) async fn find_destination(
+    invoke_path: &InvokePath,
     cell: &Cell,
     target: Target<'_>,
 ) -> Result<Destination, ApiError> {
@@ -95,6 +97,11 @@ pub(super) async fn find_destination(
         Selection::Route(route) => {
             if target.qualifier.is_some() {
                 cell.versions.record_qualifier(route.get_version_id());
+                // The catalog deletes versions that it has not seen in use.
+                if cell.index > 0 {
+                    (invoke_path.get_catalog_cell().versions)
+                        .record_qualifier(route.get_version_id());
+                }
             }
             Destination::Route(route)
         }

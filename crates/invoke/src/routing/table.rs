@@ -122,11 +122,20 @@ impl RoutingTable {
     }
 
     /// Refreshes the snapshot until the future is dropped, and keeps the last one after a failure.
-    pub async fn run_refreshes(&self, database: &Database, identity: &NodeIdentity) {
+    /// Unless `has_cells`, it returns instead of applying the catalog of a cluster with several cells.
+    pub async fn run_refreshes(
+        &self,
+        database: &Database,
+        identity: &NodeIdentity,
+        has_cells: bool,
+    ) {
         let mut errors = RepeatFilter::default();
         loop {
             let start_time = Instant::now();
-            let result = self.refresh_snapshot(database, identity).await;
+            let result = self.refresh_snapshot(database, identity, has_cells).await;
+            if result == Ok(false) {
+                return;
+            }
             if result.is_ok() {
                 self.snapshot_time.send_replace(Some(start_time));
             }
@@ -144,13 +153,17 @@ impl RoutingTable {
         &self,
         database: &Database,
         identity: &NodeIdentity,
-    ) -> Result<(), DatabaseError> {
+        has_cells: bool,
+    ) -> Result<bool, DatabaseError> {
         // In this order, the hosts that were ready at a version's publication are known with it.
         let catalog = database
             .with_barrier()
             .without_marker_sync()
             .load_traffic()
             .await?;
+        if catalog.has_cells && !has_cells {
+            return Ok(false);
+        }
         let known_digests = self.snapshot.read().as_ref().map(Snapshot::list_digests);
         let changes = database
             .load_host_changes(known_digests.unwrap_or_default())
@@ -159,7 +172,7 @@ impl RoutingTable {
         let snapshot = snapshot.get_or_insert_default();
         snapshot.apply_host_changes(changes, |record| connect_host(identity, record));
         snapshot.apply_catalog(catalog);
-        Ok(())
+        Ok(true)
     }
 }
 

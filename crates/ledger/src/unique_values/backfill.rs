@@ -132,8 +132,8 @@ async fn index_page(database: &Database, keys: &Keys, rows: &[Row]) -> Result<()
         let (function, request_id) = (row.get("function_name"), row.get("request_id"));
         let encrypted_response = row.get("encrypted_response");
         let values = match keys.decrypt_response(function, request_id, encrypted_response) {
-            // Release 0.1.0 acknowledged malformed JSON, which the audit reports.
-            Ok(body) => hash_unique_values(&keys, function, pointers, &body).unwrap_or_default(),
+            // Release 0.1.0 acknowledged malformed JSON, which the audit reports. Its requests are in cell 0.
+            Ok(body) => hash_unique_values(&keys, function, 0, pointers, &body).unwrap_or_default(),
             Err(error) => {
                 tracing::error!(%error, function, request_id, "cannot index a request's unique values");
                 continue;

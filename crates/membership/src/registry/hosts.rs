@@ -99,6 +99,7 @@ impl Registry {
             .query_rows(sql, parameters![], CALL_TIMEOUT)
             .await?;
         let decode_row = |row: Row| HostStatus {
+            cell: None,
             name: row.get(0),
             state: match row.get(1) {
                 "active" => HostState::Active,

@@ -48,6 +48,7 @@ impl Registry {
             .query_rows(sql, parameters![], CALL_TIMEOUT)
             .await?;
         let decode_row = |row: Row| JoinTokenStatus {
+            cell: None,
             token_id: row.get(0),
             expires_at_unix_ms: convert_to_unix_ms(row.get(1)),
             is_revoked: row.get(2),

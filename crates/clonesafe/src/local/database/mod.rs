@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clonesafe_postgres::{MEMBER_COUNT, ServerSize, check_data_origin, identify_server};
+use clonesafe_protocol::cells::format_cell_directory;
 
 use self::replicated::{ReplicatedDatabase, format_member_name};
 use self::single::SingleDatabase;
+use super::cells::LocalCell;
 use super::data_directory::DataDirectory;
 use super::ports::PortTable;
 use super::supervisor::NodeSpec;
@@ -37,14 +39,16 @@ impl LocalDatabase {
     /// Refuses to change `is_replicated`, to create a database where one is missing, or to start a backup.
     pub fn prepare(
         directory: &DataDirectory,
+        cell: LocalCell,
         ports: &mut PortTable,
         size: ServerSize,
         is_replicated: bool,
     ) -> Result<Self> {
-        let server_directory = directory.get_path(SERVER_DIRECTORY);
-        let config_path = directory.get_path("replication.json");
+        let cell_directory = cell.get_directory(&directory.get_path(""));
+        let server_directory = cell_directory.join(SERVER_DIRECTORY);
+        let config_path = cell_directory.join("replication.json");
         let has_member_data = (0..MEMBER_COUNT)
-            .any(|index| has_files(&directory.get_path(&format_member_name(index)).join("data")));
+            .any(|index| has_files(&cell_directory.join(format_member_name(index)).join("data")));
         ensure!(
             config_path.exists() || !has_member_data,
             "{} is missing, although the members of --ha have data; put it back",
@@ -61,14 +65,21 @@ impl LocalDatabase {
                 "the data directory was created with --ha; add --ha, or pass another --data-dir"
             );
         }
-        let is_used = NODE_DIRECTORIES
-            .iter()
-            .any(|name| has_files(&directory.get_path(name)));
+        let is_used = match cell {
+            LocalCell(0) => NODE_DIRECTORIES
+                .iter()
+                .any(|name| has_files(&directory.get_path(name))),
+            _ => has_files(
+                &directory
+                    .get_path("state")
+                    .join(cell.format_node_name("ledger-0")),
+            ),
+        };
         ensure!(
             !is_used || has_member_data || has_files(&server_directory.join("data")),
             "the cluster in {} has run before, but its database ({}) is missing, and in a new one every \
              retry would execute again; put it back, restore a backup, or pass another --data-dir",
-            directory.get_path("").display(),
+            cell_directory.display(),
             if is_replicated {
                 "database-N/data"
             } else {
@@ -79,14 +90,16 @@ impl LocalDatabase {
             !directory.get_path(EARLIER_RESTORE_MARKER).exists(),
             "an earlier release has left a restore unfinished; run `clonesafe restore` with the same --data-dir"
         );
+        directory.create_subdirectory(&format_cell_directory(cell.0))?;
         if !is_replicated {
-            return SingleDatabase::prepare(&server_directory, ports, size).map(Self::Single);
+            return SingleDatabase::prepare(cell, &server_directory, ports, size).map(Self::Single);
         }
         // Without this check, the members would wait for a peer that has its own data.
-        let members = find_database_directories(&directory.get_path(""));
+        let members = find_database_directories(&cell_directory);
         let checks = members.iter().map(|path| check_data_origin(path));
         checks.reduce(std::result::Result::or).transpose()?;
-        let database = ReplicatedDatabase::prepare(directory, config_path, ports, size)?;
+        let database =
+            ReplicatedDatabase::prepare(cell, &cell_directory, config_path, ports, size)?;
         Ok(Self::Replicated(Box::new(database)))
     }
 
@@ -125,7 +138,7 @@ impl LocalDatabase {
             tokio::time::sleep(RETRY_DELAY).await;
         };
         let (name, file_names) = match self {
-            Self::Single(_) => (single::NODE_NAME, "ports.json"),
+            Self::Single(database) => (database.name.as_str(), "ports.json"),
             Self::Replicated(_) => ("the database", "ports.json and replication.json"),
         };
         ensure!(

@@ -1,7 +1,7 @@
 //! Three database members, each under a `clonesafe database run` agent.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{POSTMASTER_ROLE, START_TIMEOUT};
 use crate::cluster_file::NodeRecord;
-use crate::local::data_directory::DataDirectory;
+use crate::local::cells::LocalCell;
 use crate::local::ports::PortTable;
 use crate::local::services::prepare_subcommand;
 use crate::local::supervisor::{NodeSpec, Tier};
@@ -30,6 +30,7 @@ struct Member {
 }
 
 pub struct ReplicatedDatabase {
+    cell: LocalCell,
     config: ReplicationConfig,
     config_path: PathBuf,
     members: Vec<Member>,
@@ -37,7 +38,8 @@ pub struct ReplicatedDatabase {
 
 impl ReplicatedDatabase {
     pub fn prepare(
-        directory: &DataDirectory,
+        cell: LocalCell,
+        directory: &Path,
         config_path: PathBuf,
         ports: &mut PortTable,
         size: ServerSize,
@@ -45,14 +47,14 @@ impl ReplicatedDatabase {
         let mut members = Vec::new();
         let mut member_ports = [[0; MemberAddress::PORT_COUNT]; MEMBER_COUNT];
         for (member_index, member_ports) in member_ports.iter_mut().enumerate() {
-            let name = format_member_name(member_index);
+            let name = cell.format_node_name(&format_member_name(member_index));
             for (port_index, port) in member_ports.iter_mut().enumerate() {
                 *port = ports
                     .reserve_for_database(&format!("{name}-{port_index}"))?
                     .port();
             }
             members.push(Member {
-                directory: directory.get_path(&name),
+                directory: directory.join(format_member_name(member_index)),
                 address: (Ipv4Addr::LOCALHOST, member_ports[0]).into(),
                 name,
             });
@@ -65,6 +67,7 @@ impl ReplicatedDatabase {
             ReplicationConfig::generate(addresses, size)?.save_file(&config_path)?;
         }
         Ok(Self {
+            cell,
             config: ReplicationConfig::load(&config_path)?,
             config_path,
             members,
@@ -87,7 +90,9 @@ impl ReplicatedDatabase {
                 member.directory.clone().into(),
             ];
             Ok(NodeSpec {
-                name: format!("database-agent-{index}"),
+                name: self
+                    .cell
+                    .format_node_name(&format!("database-agent-{index}")),
                 role: "database-agent",
                 address: None,
                 tier: Tier::Database,

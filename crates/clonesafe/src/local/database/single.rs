@@ -9,23 +9,30 @@ use clonesafe_postgres::{PrivateServer, ServerSize};
 use rustix::process::Signal;
 
 use super::{POSTMASTER_ROLE, START_TIMEOUT};
+use crate::local::cells::LocalCell;
 use crate::local::ports::PortTable;
 use crate::local::supervisor::{NodeSpec, Tier};
 
-pub const NODE_NAME: &str = "database-0";
-
 pub struct SingleDatabase {
+    pub name: String,
     server: Arc<PrivateServer>,
     address: SocketAddr,
 }
 
 impl SingleDatabase {
-    pub fn prepare(directory: &Path, ports: &mut PortTable, size: ServerSize) -> Result<Self> {
-        let address = ports.reserve_for_database(NODE_NAME)?;
+    pub fn prepare(
+        cell: LocalCell,
+        directory: &Path,
+        ports: &mut PortTable,
+        size: ServerSize,
+    ) -> Result<Self> {
+        let name = cell.format_node_name("database-0");
+        let address = ports.reserve_for_database(&name)?;
         let server = PrivateServer::prepare(directory, address.port(), size)?;
         server.renew_binding()?;
         Ok(Self {
             server: Arc::new(server),
+            name,
             address,
         })
     }
@@ -37,7 +44,7 @@ impl SingleDatabase {
     pub fn build_spec(&self) -> NodeSpec {
         let server = Arc::clone(&self.server);
         NodeSpec {
-            name: NODE_NAME.to_owned(),
+            name: self.name.clone(),
             role: POSTMASTER_ROLE,
             address: Some(self.address),
             tier: Tier::Database,

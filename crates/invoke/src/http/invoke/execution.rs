@@ -104,7 +104,9 @@ pub(super) async fn run_invocation(
     }
     let cell = invoke_path.find_cell(target.function_name, target.request_id);
     let cell = limit_admission(receipt_time, cell).await??;
-    let destination = limit_admission(receipt_time, find_destination(cell, target)).await?;
+    let _cell_permit = cell.admit_request(payload.len())?;
+    let destination =
+        limit_admission(receipt_time, find_destination(invoke_path, cell, target)).await?;
     caller.confirm_credential(invoke_path, receipt_time).await?;
     let find_replay = |key| (cell.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
     if !options.is_dry_run

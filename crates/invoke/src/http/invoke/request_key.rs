@@ -19,6 +19,7 @@ pub(super) fn create_request_key(
     payload: &[u8],
 ) -> RequestKey {
     RequestKey {
+        has_cells: false,
         function_name: target.function_name.to_owned(),
         request_id: target.request_id.to_owned(),
         payload_digest: Bytes::copy_from_slice(blake3::hash(payload).as_bytes()),

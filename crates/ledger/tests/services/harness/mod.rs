@@ -113,12 +113,19 @@ impl Services {
     /// Starts a ledger node, waits until it serves, and returns its index.
     pub async fn add_ledger(&mut self, database_url: &str) -> usize {
         let (listener, address) = bind_listener().await;
+        let identity = self
+            .authority
+            .issue_identity(Role::Ledger, "ledger")
+            .unwrap();
+        let no_addresses = tokio::sync::watch::channel(Vec::new()).1;
         let config = LedgerConfig {
             sql_connection_count: clonesafe_ledger::DEFAULT_SQL_CONNECTION_COUNT,
-            identity: self
-                .authority
-                .issue_identity(Role::Ledger, "ledger")
-                .unwrap(),
+            gateways: clonesafe_transport::ReplicaSet::follow(
+                &identity,
+                Role::Gateway,
+                no_addresses,
+            ),
+            identity,
             listener,
             database_url: database_url.into(),
             root_keys: self.root_keys.clone(),

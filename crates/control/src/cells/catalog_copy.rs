@@ -1,0 +1,88 @@
+//! Keeps each cell's copy of the catalog current. A command copies its own change before it returns, and a
+//! poll covers a cell that was down and a gateway that stopped in between.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use clonesafe_database::CatalogExport;
+use clonesafe_faults::is_injected;
+use clonesafe_invoke::{ApiError, Cell, InvokePath};
+use clonesafe_protocol::cells::Placement;
+use clonesafe_transport::RepeatFilter;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::call_cell;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns once the cells of `placement` have every change that was acknowledged before the call. The other
+/// cells get them too, unless they are down.
+pub async fn copy_catalog(invoke_path: &InvokePath, placement: Placement) -> Result<(), ApiError> {
+    let (catalog_cell, other_cells) = (invoke_path.get_catalog_cell(), &invoke_path.cells[1..]);
+    if other_cells.is_empty() || is_injected("skip_catalog_copy") {
+        return Ok(());
+    }
+    let copy_to_cells = async {
+        let export = catalog_cell.get_database()?.export_catalog().await?;
+        let imports = other_cells.iter().map(async |cell| {
+            let import = call_cell(cell, import_catalog(catalog_cell, cell, &export));
+            match placement.includes_cell(cell.index) {
+                true => import.await,
+                false if cell.is_database_silent() => Ok(()),
+                false => import.await.or(Ok(())),
+            }
+        });
+        Result::from_iter(join_all(imports).await)
+    };
+    copy_to_cells.await.map_err(|error: ApiError| {
+        ApiError::Unavailable(format!(
+            "the change is stored, but a cell may not have it yet and gets it once it answers ({error})"
+        ))
+    })
+}
+
+pub async fn follow_catalog(catalog_cell: &Cell, cell: &Cell) -> Infallible {
+    let mut errors = RepeatFilter::default();
+    tokio::join!(catalog_cell.database.wait(), cell.database.wait());
+    loop {
+        let error = update_copy(catalog_cell, cell).await.err();
+        if let Some(error) = errors.filter_error(error.map(|error| error.to_string())) {
+            tracing::warn!(cell = cell.index, error, "cannot copy the catalog");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns whether `cell` has the catalog's present content.
+pub async fn has_current_copy(catalog_cell: &Cell, cell: &Cell) -> Result<bool, ApiError> {
+    let digest = catalog_cell
+        .database
+        .wait()
+        .await
+        .compute_catalog_digest()
+        .await?;
+    Ok(cell.database.wait().await.get_imported_digest().await? == Some(digest))
+}
+
+async fn update_copy(catalog_cell: &Cell, cell: &Cell) -> Result<(), ApiError> {
+    if has_current_copy(catalog_cell, cell).await? {
+        return Ok(());
+    }
+    let export = catalog_cell.get_database()?.export_catalog().await?;
+    import_catalog(catalog_cell, cell, &export).await
+}
+
+async fn import_catalog(
+    catalog_cell: &Cell,
+    cell: &Cell,
+    export: &CatalogExport,
+) -> Result<(), ApiError> {
+    let (catalog_ring, ring) = (
+        catalog_cell.get_keys()?.get_ring(),
+        cell.get_keys()?.get_ring(),
+    );
+    Ok((cell.get_database()?)
+        .import_catalog(export, &catalog_ring, &ring)
+        .await?)
+}

@@ -1,0 +1,12 @@
+-- Returns the index of each request's cell. The bucket is that of compute_bucket in protocol/src/cells.rs.
+CREATE OR REPLACE FUNCTION clonesafe.find_request_cells(function_names text[], request_ids text[])
+RETURNS integer[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT coalesce(
+            (SELECT cell_index FROM clonesafe.placements WHERE function_name = name),
+            (SELECT cell_index FROM clonesafe.buckets WHERE bucket = (
+                'x' || encode(substr(sha256(convert_to(name || '/' || id, 'UTF8')), 1, 2), 'hex'))::bit(12)::integer),
+            0)
+        FROM unnest(function_names, request_ids) AS request (name, id));
+END $$;

@@ -1,0 +1,46 @@
+-- Applies a result of export_catalog, unless this cell has a later one. The caller must then fence the workers
+-- of version_ids.
+CREATE OR REPLACE PROCEDURE clonesafe.import_catalog(
+    INOUT marker bigint[], document text, INOUT version_ids bigint[] DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+DECLARE
+    catalog jsonb := document;
+    new_revision bigint[] := catalog->>'revision';
+    own clonesafe.cell;
+    revoked_ids bigint[];
+BEGIN
+    PERFORM clonesafe.lock_catalog();
+    SELECT * INTO own FROM clonesafe.cell WHERE catalog_id = catalog['catalog_id']::bigint AND cell_index > 0;
+    IF NOT FOUND THEN
+        RAISE 'this database is no cell of the cluster';
+    ELSIF new_revision[1] < (SELECT catalog_revision[1] FROM clonesafe.current_cell) THEN
+        RAISE 'this cell follows a later restore of cell 0; run `clonesafe restore` for cell 0';
+    ELSIF new_revision[1] <> own.catalog_revision[1] OR new_revision > own.catalog_revision
+        OR NOT EXISTS (SELECT FROM clonesafe.current_cell)
+    THEN
+        revoked_ids := ARRAY(SELECT version_id FROM clonesafe.revoked_versions);
+        CALL clonesafe.import_functions(catalog);
+        UPDATE clonesafe.cell
+        SET catalog_revision = new_revision, catalog_digest = catalog->>'digest', imported_restore_us = restored_at_us,
+            unfenced_version_ids = unfenced_version_ids
+                || ARRAY(SELECT version_id FROM clonesafe.revoked_versions EXCEPT SELECT unnest(revoked_ids))
+        FROM clonesafe.history;
+
+        DELETE FROM clonesafe.secrets;
+        INSERT INTO clonesafe.secrets
+        SELECT * FROM jsonb_populate_recordset(NULL::clonesafe.secrets, catalog['secrets']);
+        UPDATE clonesafe.credential_revision SET revision = catalog->>'credential_revision'
+        WHERE revision <> catalog->>'credential_revision';
+        IF FOUND THEN
+            DELETE FROM clonesafe.credentials;
+            INSERT INTO clonesafe.credentials
+            SELECT * FROM jsonb_populate_recordset(NULL::clonesafe.credentials, catalog['credentials']);
+        END IF;
+        IF catalog['retention_period_s']::integer <> (SELECT period_s FROM clonesafe.retention) THEN
+            PERFORM pg_advisory_xact_lock(hashtext('clonesafe.retention'), 0);
+            UPDATE clonesafe.retention SET period_s = catalog['retention_period_s']::integer;
+        END IF;
+    END IF;
+    version_ids := unfenced_version_ids FROM clonesafe.cell;
+    CALL clonesafe.commit_with_marker(marker);
+END $$;

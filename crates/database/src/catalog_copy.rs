@@ -1,0 +1,93 @@
+//! Copies the catalog from the database of cell 0 to that of another cell.
+
+use clonesafe_protocol::keys::{KeyError, KeyPurpose, KeyRing};
+use serde_json::Value;
+
+use crate::timeouts::{FAILOVER_TIMEOUT, READ_TIMEOUT};
+use crate::{Database, DatabaseError, Mutation, parameters};
+
+/// Each list of the document, its column with a ciphertext, and the columns of that one's context.
+const ENCRYPTED_COLUMNS: [(&str, &str, &[&str]); 2] = [
+    (
+        "secrets",
+        "encrypted_value",
+        &["function_name", "secret_name"],
+    ),
+    ("credentials", "encrypted_secret", &["access_key_id"]),
+];
+
+const IMPORT_MUTATIONS: [Mutation; 1] = [Mutation {
+    fault_name: "import_older_catalog",
+    original: "new_revision > own.catalog_revision",
+    replacement: "true",
+}];
+
+/// The document of `export_catalog.sql`.
+pub struct CatalogExport(Value);
+
+impl CatalogExport {
+    /// Each cell has a key ring of its own.
+    fn reencrypt_document(&self, source: &KeyRing, target: &KeyRing) -> Result<Value, KeyError> {
+        let mut document = self.0.clone();
+        for (list_name, column_name, context_names) in ENCRYPTED_COLUMNS {
+            for row in document[list_name].as_array_mut().into_iter().flatten() {
+                let get_text = |name: &str| row[name].as_str().unwrap_or_default();
+                let context = context_names.iter().map(|name| get_text(name).as_bytes());
+                let context = Vec::from_iter(context);
+                let ciphertext = hex::decode(get_text(column_name).trim_start_matches(r"\x"));
+                let ciphertext = ciphertext.map_err(|_| KeyError::Corrupt)?;
+                let plaintext = source.decrypt_value(KeyPurpose::Secret, &context, &ciphertext)?;
+                let ciphertext = target.encrypt_value(KeyPurpose::Secret, &context, &plaintext);
+                row[column_name] = format!(r"\x{}", hex::encode(ciphertext)).into();
+            }
+        }
+        Ok(document)
+    }
+}
+
+impl Database {
+    pub async fn compute_catalog_digest(&self) -> Result<String, DatabaseError> {
+        let sql = "SELECT clonesafe.compute_catalog_digest()";
+        Ok(self.query_rows(sql, parameters![], READ_TIMEOUT).await?[0].get(0))
+    }
+
+    /// Returns `None` if this cell needs an import in any case.
+    pub async fn get_imported_digest(&self) -> Result<Option<String>, DatabaseError> {
+        let sql = "SELECT (SELECT catalog_digest FROM clonesafe.current_cell WHERE unfenced_version_ids = '{}')";
+        Ok(self.query_rows(sql, parameters![], READ_TIMEOUT).await?[0].get(0))
+    }
+
+    /// The result has every change that was acknowledged before the call.
+    pub async fn export_catalog(&self) -> Result<CatalogExport, DatabaseError> {
+        let call = self.call_procedure("clonesafe.export_catalog", parameters![], FAILOVER_TIMEOUT);
+        let document = serde_json::from_str(call.await?.get("document"));
+        Ok(CatalogExport(
+            document.expect("PostgreSQL writes valid JSON"),
+        ))
+    }
+
+    /// Once this has succeeded, the cell has `export` or a later one, and no worker of a revoked version
+    /// can commit. `catalog_ring` is the key ring of cell 0, and `own_ring` that of this cell.
+    pub async fn import_catalog(
+        &self,
+        export: &CatalogExport,
+        catalog_ring: &KeyRing,
+        own_ring: &KeyRing,
+    ) -> Result<(), DatabaseError> {
+        let document = export.reencrypt_document(catalog_ring, own_ring)?;
+        let procedure = self.resolve_procedure("import_catalog", &IMPORT_MUTATIONS);
+        let procedure = procedure.await?;
+        let call = self.call_procedure(
+            &procedure,
+            parameters![document.to_string()],
+            FAILOVER_TIMEOUT,
+        );
+        let version_ids: Vec<i64> = call.await?.get("version_ids");
+        for version_id in version_ids {
+            self.revoke_version(version_id.cast_unsigned()).await?;
+            let procedure = "clonesafe.record_fenced_version";
+            (self.call_procedure(procedure, parameters![version_id], FAILOVER_TIMEOUT)).await?;
+        }
+        Ok(())
+    }
+}
