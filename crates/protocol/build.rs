@@ -36,6 +36,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             ".clonesafe.FunctionTraffic",
             "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
         )
+        .type_attribute(
+            ".clonesafe.MessageConfig",
+            "#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]",
+        )
+        .field_attribute(
+            ".clonesafe.FunctionConfig.call_targets",
+            "#[serde(default)]",
+        )
         .field_attribute(".clonesafe.BuildConfig.reseeds_itself", "#[serde(default)]")
         .field_attribute(".clonesafe.BuildConfig.sdk_runtime", "#[serde(default)]")
         .compile_fds(protox::compile(files, ["proto"])?)?;

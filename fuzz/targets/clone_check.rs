@@ -31,6 +31,7 @@ fn create_outputs(image_index: usize, templates: &[&[u8]], variant: usize) -> Ve
             round: index % round_count,
             is_error: bytes.starts_with(b"!"),
             entries: Vec::new(),
+            calls: Vec::new(),
             sent_bytes: Vec::new(),
             body: Vec::new(),
         };

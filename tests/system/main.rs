@@ -44,6 +44,7 @@ mod manual;
 mod membership;
 mod memory_calls;
 mod memory_reset;
+mod messages;
 mod misbehaving_guest;
 mod ml_libraries;
 mod monitoring;

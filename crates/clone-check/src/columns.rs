@@ -109,6 +109,10 @@ impl ColumnReader {
             for entry in &output.entries {
                 traversal.visit_document(entry.as_bytes(), &exemptions);
             }
+            traversal.location.kind = OutputKind::StagedCall;
+            for call in &output.calls {
+                traversal.visit_document(call.as_bytes(), &exemptions);
+            }
             traversal.location.kind = OutputKind::SentBytes;
             for (destination, bytes) in &output.sent_bytes {
                 let is_match = |pattern: &str| matches_segment(pattern, destination);

@@ -42,6 +42,7 @@ pub enum OutputKind {
     Response,
     FunctionError,
     LedgerEntry,
+    StagedCall,
     /// The pointer has one segment, the destination.
     SentBytes,
 }
@@ -52,6 +53,7 @@ impl Display for Location {
             OutputKind::Response => "response",
             OutputKind::FunctionError => "function error",
             OutputKind::LedgerEntry => "ledger entry",
+            OutputKind::StagedCall => "staged call",
             OutputKind::SentBytes => {
                 let destination = self.pointer.trim_start_matches('/');
                 return write!(formatter, "data sent to {destination}");

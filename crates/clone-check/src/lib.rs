@@ -51,6 +51,8 @@ pub struct ProbeOutput {
     pub is_error: bool,
     /// The staged ledger entries, as JSON text.
     pub entries: Vec<String>,
+    /// The staged calls, as JSON objects with `request_id` and `payload`.
+    pub calls: Vec<String>,
     /// Each outbound destination that the clone wrote to, and those bytes.
     pub sent_bytes: Vec<(String, Vec<u8>)>,
 }

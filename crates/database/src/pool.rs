@@ -66,7 +66,18 @@ impl Database {
     /// Waits for a primary, migrates it and opens `connection_count` connections to it. One more
     /// connection polls each member in `url`. It fails only on an error that waiting cannot fix.
     pub async fn connect_pool(url: &str, connection_count: usize) -> Result<Self, DatabaseError> {
-        let view = PrimaryView::get_or_start(url)?;
+        Self::connect_to_view(PrimaryView::get_or_start(url)?, connection_count).await
+    }
+
+    /// [`Self::connect_pool`] with this pool's URL.
+    pub async fn connect_other_pool(&self, connection_count: usize) -> Result<Self, DatabaseError> {
+        Self::connect_to_view(Arc::clone(&self.view), connection_count).await
+    }
+
+    async fn connect_to_view(
+        view: Arc<PrimaryView>,
+        connection_count: usize,
+    ) -> Result<Self, DatabaseError> {
         let tracker = Arc::clone(&view.tracker);
         let mut fatal_errors = view.fatal_errors.subscribe();
         let mut tasks = JoinSet::new();

@@ -131,7 +131,7 @@ pub async fn run_gateway(
 }
 
 async fn serve_cell(
-    invoke_path: &InvokePath,
+    invoke_path: &Arc<InvokePath>,
     control: &Arc<ControlPlane>,
     cell: &Cell,
     config: CellConfig,
@@ -150,8 +150,10 @@ async fn serve_cell(
         if cell.index == 0 {
             control.set_catalog_database(&database, &keys);
         }
+        let messages = invoke_path.get_messages();
         tokio::select! {
             () = invoke_path.follow_database(cell, &database, &polling_database, &keys, identity) => Err(GatewayError::NewCells),
+            never = messages.run_relay(cell.index, &database, &keys) => match never {},
             error = keys.wait_for_failure() => Err(error.into()),
             never = control.follow_database(cell.index, &database) => match never {},
         }

@@ -81,6 +81,7 @@ pub struct Version {
     /// SQL statements or outbound bytes can leave a worker before its first commit.
     pub has_early_output: bool,
     pub unique_fields: Vec<String>,
+    pub call_targets: Vec<String>,
     pub http: Option<HttpConfig>,
     pub secrets: Arc<FunctionSecrets>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
@@ -127,6 +128,7 @@ impl Version {
             guest,
             routes,
             unique_fields: config.unique_fields.clone(),
+            call_targets: config.call_targets.clone(),
             http: config.http.clone(),
             limits: create_lifecycle_limits(config),
             log: Arc::new(FunctionLog::new(function_name, secrets.clone())),

@@ -113,7 +113,7 @@ impl Cell {
         let _ = self.database.set(database.clone());
         tokio::select! {
             () = self.routing.run_refreshes(polling_database, identity, self.get_label().is_some()) => {}
-            never = self.invoker.database_clock.follow_database(polling_database) => match never {},
+            never = self.invoker.database_clock.follow_database(polling_database, &self.invoker.relay) => match never {},
             never = self.versions.maintain_retentions(database) => match never {},
         }
     }

@@ -107,6 +107,14 @@ impl CellDirectory {
         names
     }
 
+    pub(crate) fn get_placement(&self, function_name: &str) -> Option<Placement> {
+        self.placements
+            .borrow()
+            .by_function
+            .get(function_name)
+            .copied()
+    }
+
     /// Returns the owner of a bucket, whatever the function's placement.
     pub async fn find_bucket_cell(&self, function_name: &str, key: &str) -> usize {
         (self.layout.wait().await).get_bucket_cell(function_name, key.as_bytes())

@@ -29,6 +29,8 @@ pub enum ApiError {
     NotFound(String),
     #[error("{0}")]
     Superseded(String),
+    #[error("{0}")]
+    ExpiredCursor(String),
     #[error(
         "the API has no operation with this method and path; of the AWS Lambda API, only Invoke is supported"
     )]
@@ -88,6 +90,7 @@ impl ApiError {
                 (StatusCode::CONFLICT, "ResourceConflictException")
             }
             Self::CallerConflict => (StatusCode::CONFLICT, "CallerConflictException"),
+            Self::ExpiredCursor(_) => (StatusCode::GONE, "ExpiredCursorException"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
             Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
             Self::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "RequestTooLargeException"),

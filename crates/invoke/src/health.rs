@@ -49,13 +49,17 @@ impl Health {
         let host_count = host_count.ok_or("the routing table has not been loaded yet")?;
         if self.ledger.is_unreachable() {
             Err("this gateway reaches no ledger node")
-        } else if self.routing.get_snapshot_age() > Some(DATABASE_TIMEOUT) {
+        } else if !self.is_database_reachable() {
             Err("this gateway does not reach the database")
         } else if host_count > 0 && self.host_contact_time.lock().elapsed() > HOST_TIMEOUT {
             Err("this gateway reaches no host")
         } else {
             Ok(host_count)
         }
+    }
+
+    pub(crate) fn is_database_reachable(&self) -> bool {
+        (self.routing.get_snapshot_age()).is_some_and(|age| age <= DATABASE_TIMEOUT)
     }
 
     /// Pings a few hosts at a time, so that an idle gateway notices a partition. Never returns.

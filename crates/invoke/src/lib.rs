@@ -10,6 +10,7 @@ mod cell_directory;
 mod error;
 mod health;
 pub mod http;
+mod messages;
 pub mod metrics;
 mod payload_hasher;
 pub mod request_events;

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 define_label! {
     /// `Invalid` is any 4xx but a refusal. `Cancelled` means that the client disconnected first.
+    /// `Accepted` is a stored Event.
     pub enum RequestOutcome as "outcome" {
         Committed = "committed",
         Replayed = "replayed",
@@ -24,6 +25,7 @@ define_label! {
         TimedOut = "timed_out",
         Cancelled = "cancelled",
         Read = "read",
+        Accepted = "accepted",
     }
 }
 

@@ -10,6 +10,7 @@ use tonic::Status;
 use crate::CALL_TIMEOUT;
 use crate::fence::{FENCE_ROUTINE, build_takeover_parameters};
 use crate::key_filter::KeyFilter;
+use crate::outbox::OUTBOX_ENTRY_INDEX;
 use crate::validation::ValidCommit;
 
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
@@ -27,7 +28,22 @@ pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
 /// Approximates the bytes of a request's or an entry's row besides its content.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-const MUTATIONS: [Mutation; 10] = [
+const MUTATIONS: [Mutation; 13] = [
+    Mutation {
+        fault_name: "skip_message_fence",
+        original: "index = ANY (cancelled_items)",
+        replacement: "false",
+    },
+    Mutation {
+        fault_name: "stage_rejected_messages",
+        original: "entry_index = -1 AND outcomes[entry_item] = 'committed'",
+        replacement: "entry_index = -1",
+    },
+    Mutation {
+        fault_name: "lose_feed_batches",
+        original: "feed_names && function_names",
+        replacement: "feed_names && function_names AND random() < 0.9",
+    },
     Mutation {
         fault_name: "skip_epoch_lock",
         original: "ROW SHARE",
@@ -141,7 +157,8 @@ impl CommitRow {
     }
 
     pub(crate) fn count_bytes(&self) -> usize {
-        let entry_lengths = self.commit.entries.iter().map(String::len);
+        let entry_lengths =
+            (self.commit.entries.iter().chain(&self.commit.outbox_rows)).map(String::len);
         let row_lengths = entry_lengths.chain([self.encrypted_response.len()]);
         row_lengths.map(|length| length + ROW_OVERHEAD_BYTES).sum()
     }
@@ -214,6 +231,9 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>, filter: &KeyFilter) -> Para
             entry_count += 1;
         }
         entry_counts.push(entry_count);
+        entry_texts.extend_from_slice(&commit.outbox_rows);
+        entry_items.resize(entry_texts.len(), item_number);
+        entry_indexes.resize(entry_texts.len(), OUTBOX_ENTRY_INDEX);
         value_hashes.extend(commit.unique_values.iter().map(|value| value.hash));
         value_items.resize(value_hashes.len(), item_number);
     }

@@ -8,6 +8,7 @@ mod fence;
 mod key_filter;
 mod lookup;
 mod metrics;
+mod outbox;
 mod retention;
 mod scan;
 mod service;

@@ -9,9 +9,11 @@ use clonesafe_protocol::credential::{
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_PAYLOAD_BYTES};
+use clonesafe_protocol::messages::FUNCTION_CALLER_PREFIX;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
 use crate::fence::Takeover;
+use crate::outbox::encode_outbox_rows;
 use crate::unique_values::{UniqueValue, hash_unique_values};
 
 /// `jsonb` writes a number without its exponent, so the 8 bytes of `1e131071` are read back as 128 KiB.
@@ -27,6 +29,7 @@ pub(crate) struct ValidCommit {
     pub(crate) key: RequestKey,
     pub(crate) response: StoredResponse,
     pub(crate) entries: Vec<String>,
+    pub(crate) outbox_rows: Vec<String>,
     pub(crate) unique_values: Vec<UniqueValue>,
 }
 
@@ -50,8 +53,9 @@ pub(crate) fn is_valid_key(key: &RequestKey) -> bool {
 pub(crate) fn validate_item(
     keys: &KeyRing,
     host_id: &str,
-    item: CommitItem,
+    mut item: CommitItem,
 ) -> Result<ValidCommit, CommitResult> {
+    let messages = item.detach_messages();
     let (key, response) = (
         item.key.unwrap_or_default(),
         item.response.unwrap_or_default(),
@@ -81,6 +85,8 @@ pub(crate) fn validate_item(
         pointers,
         &response.body,
     );
+    let outbox_rows = encode_outbox_rows(keys, &key.function_name, &messages);
+    let outbox_rows = outbox_rows.map_err(|cause| reject(cause.into()))?;
     let unique_values = unique_values.ok_or_else(|| {
         reject("the response is not valid JSON, so its unique_fields cannot be checked".into())
     })?;
@@ -96,6 +102,7 @@ pub(crate) fn validate_item(
         key,
         response,
         entries: item.entries,
+        outbox_rows,
         unique_values,
     })
 }
@@ -140,7 +147,8 @@ fn check_content(
     if !is_valid_key(key) {
         return Err("the function name or the request ID is malformed".into());
     }
-    if !key.caller.is_empty() && !is_valid_function_name(&key.caller) {
+    let caller_name = key.caller.strip_prefix(FUNCTION_CALLER_PREFIX);
+    if !key.caller.is_empty() && !is_valid_function_name(caller_name.unwrap_or(&key.caller)) {
         return Err("the caller is malformed".into());
     }
     if response.body.len() > MAX_PAYLOAD_BYTES {

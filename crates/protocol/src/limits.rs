@@ -1,5 +1,6 @@
 //! Size limits that several nodes enforce.
 
+use crate::messages::count_payload_bytes;
 use crate::rpc::CommitItem;
 
 /// The largest request payload, and the largest response.
@@ -27,6 +28,8 @@ pub const MAX_SMALL_COMMIT_BYTES: usize = 32 * 1024;
 impl CommitItem {
     pub fn count_content_bytes(&self) -> usize {
         let body_bytes = self.response.as_ref().map_or(0, |stored| stored.body.len());
-        body_bytes + self.entries.iter().map(String::len).sum::<usize>()
+        let staged_bytes =
+            (self.staged.as_ref()).map_or(0, |staged| count_payload_bytes(&staged.messages));
+        body_bytes + staged_bytes + self.entries.iter().map(String::len).sum::<usize>()
     }
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::messages::QueueStatus;
+
 /// The response of `GET /v1/status`.
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterStatus {
@@ -18,6 +20,9 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     pub hosts: Vec<HostActivity>,
     pub versions: Vec<VersionRollout>,
+    /// The functions that have messages.
+    #[serde(default)]
+    pub queues: Vec<QueueStatus>,
     /// That of cell 0. Absent if it does not answer.
     pub database: Option<DatabaseStatus>,
     /// Absent in a cluster with one cell.

@@ -53,29 +53,45 @@ async function getSecret(name) {
 }
 
 /**
- * This is synchronous, so that a missing `await` cannot commit a response without its entries.
  * @param {import("./types").Context} context
  * @param {readonly unknown[]} entries
  */
 function stageEntries(context, entries) {
+  stageDocument(context, "entries", encodeEntries(entries));
+}
+
+/**
+ * This is synchronous, so that a missing `await` cannot commit a response without `body`.
+ * @param {import("./types").Context} context
+ * @param {"entries" | "messages"} resource
+ * @param {string} body
+ */
+function stageDocument(context, resource, body) {
   forbidIdempotency();
   const { connection } = runtimeState;
   if (!connection?.isIdle) {
-    throw new Error("stageEntries must be called on the main thread, before the handler finishes");
+    const name = resource === "entries" ? "stageEntries" : "stageCall and stageCancellation";
+    throw new Error(`${name} must be called on the main thread, before the handler finishes`);
   }
-  const path = `/clonesafe/v1/invocation/${context.awsRequestId}/entries`;
-  const body = encodeEntries(entries);
-  const sendEntries = () =>
+  const path = `/clonesafe/v1/invocation/${context.awsRequestId}/${resource}`;
+  const sendDocument = () =>
     connection.callHostSync(path, body, `Authorization: Bearer ${runtimeState.credential}\r\n`);
   try {
-    sendEntries();
+    sendDocument();
   } catch (error) {
     if (!(error instanceof HostRefusedError && error.status === 403)) throw error;
     // The credential expired. A refused call stages nothing, so it can be repeated.
     const response = connection.callHostSync(CREDENTIAL_PATH);
     runtimeState.credential = JSON.parse(response.body.toString()).credential;
-    sendEntries();
+    sendDocument();
   }
 }
 
-module.exports = { CREDENTIAL_PATH, getCredential, getSecret, runtimeState, stageEntries };
+module.exports = {
+  CREDENTIAL_PATH,
+  getCredential,
+  getSecret,
+  runtimeState,
+  stageDocument,
+  stageEntries,
+};

@@ -11,6 +11,7 @@ const PAGE_PATH = "/dev/sysgenid";
 const LAYOUT_VERSION = 1;
 const PID_OFFSET = 256;
 const HEADER_LENGTH = 264;
+const URL_NAMESPACE = "6ba7b8119dad11d180b400c04fd430c8";
 const MEMORY_KEY = "clonesafe.identity";
 
 // Node cannot map the page, so the runtime copies its header here before any other code runs.
@@ -70,7 +71,23 @@ function generateNonce() {
   return nonce;
 }
 
+/**
+ * @param {import("./types").Context} context
+ * @param {string} label
+ */
+function deriveId({ functionName, requestId }, label) {
+  if (![functionName, requestId, label].every((text) => typeof text === "string")) {
+    throw new TypeError("deriveId takes the handler's context and a string label");
+  }
+  const name = `clonesafe:${functionName} ${requestId} ${label}`;
+  const value = crypto.createHash("sha1").update(URL_NAMESPACE, "hex").update(name).digest();
+  value.writeUInt8((value.readUInt8(6) & 0x0f) | 0x50, 6);
+  value.writeUInt8((value.readUInt8(8) & 0x3f) | 0x80, 8);
+  return value.toString("hex", 0, 16).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
 module.exports = {
+  deriveId,
   generateId,
   generateNonce,
   getIdentity,

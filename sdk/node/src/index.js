@@ -5,8 +5,9 @@
 const { getCredential, getSecret, stageEntries } = require("./host_calls.js");
 const { exemptFromReseeding } = require("./random_pools.js");
 const { registerAfterRestore, registerBeforeCheckpoint } = require("./hooks.js");
-const { generateId, generateNonce, getIdentity } = require("./identity.js");
+const { deriveId, generateId, generateNonce, getIdentity } = require("./identity.js");
 const { HostRefusedError, NotWorkerProcessError } = require("./errors.js");
+const { stageCall, stageCancellation } = require("./outbox.js");
 
 const INSTANCE_KEY = Symbol.for("clonesafe.sdk");
 
@@ -16,6 +17,7 @@ const sdk =
   /** @satisfies {typeof import("./types")} */ ({
     HostRefusedError,
     NotWorkerProcessError,
+    deriveId,
     exemptFromReseeding,
     generateId,
     generateNonce,
@@ -24,6 +26,8 @@ const sdk =
     getSecret,
     registerAfterRestore,
     registerBeforeCheckpoint,
+    stageCall,
+    stageCancellation,
     stageEntries,
   });
 Reflect.set(globalThis, INSTANCE_KEY, sdk);
@@ -31,6 +35,7 @@ Reflect.set(globalThis, INSTANCE_KEY, sdk);
 // `import` finds the names of a CommonJS module only in this form.
 exports.HostRefusedError = sdk.HostRefusedError;
 exports.NotWorkerProcessError = sdk.NotWorkerProcessError;
+exports.deriveId = sdk.deriveId;
 exports.exemptFromReseeding = sdk.exemptFromReseeding;
 exports.generateId = sdk.generateId;
 exports.generateNonce = sdk.generateNonce;
@@ -39,4 +44,6 @@ exports.getIdentity = sdk.getIdentity;
 exports.getSecret = sdk.getSecret;
 exports.registerAfterRestore = sdk.registerAfterRestore;
 exports.registerBeforeCheckpoint = sdk.registerBeforeCheckpoint;
+exports.stageCall = sdk.stageCall;
+exports.stageCancellation = sdk.stageCancellation;
 exports.stageEntries = sdk.stageEntries;

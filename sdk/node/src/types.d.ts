@@ -90,5 +90,32 @@ export function getSecret(name: string): Promise<Secret>;
  */
 export function stageEntries(context: Context, entries: readonly unknown[]): void;
 
+export interface MessageOptions {
+  /** The call's idempotency key, by which it can be cancelled. The default is `generateId()`. */
+  readonly requestId?: string;
+  /** The least time from the commit to the call, up to 90 days. */
+  readonly delaySeconds?: number;
+}
+
+/**
+ * Invokes a function that the manifest lists in `calls`, if and after the running invocation
+ * commits. Returns the call's request ID.
+ */
+export function stageCall(
+  context: Context,
+  functionName: string,
+  payload: unknown,
+  options?: MessageOptions,
+): string;
+
+/** Cancels the message with `requestId` soon after the commit, unless it commits first. */
+export function stageCancellation(context: Context, functionName: string, requestId: string): void;
+
+/**
+ * Returns a UUID that depends only on the function's name, the request ID and `label`. Send it as
+ * another service's idempotency key. It is predictable, so it is not a secret.
+ */
+export function deriveId(context: Context, label: string): string;
+
 /** Declares that all workers may share the random content of `bytes`, and returns `bytes`. */
 export function exemptFromReseeding<T extends ArrayBufferView>(bytes: T): T;

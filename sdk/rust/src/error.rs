@@ -42,4 +42,7 @@ pub enum SdkError {
     /// A ledger entry has no JSON representation.
     #[error("cannot serialize the ledger entries: {0}")]
     InvalidEntries(serde_json::Error),
+    /// The payload of a staged call has no JSON representation.
+    #[error("cannot serialize the call's payload: {0}")]
+    InvalidPayload(serde_json::Error),
 }

@@ -32,6 +32,7 @@ pub struct Context {
     /// When the host stops this invocation.
     pub deadline: SystemTime,
     pub(crate) execution_id: String,
+    pub(crate) function_name: String,
 }
 
 impl Context {
@@ -39,7 +40,9 @@ impl Context {
         const DEADLINE_HEADER: &str = "Lambda-Runtime-Deadline-Ms";
         let deadline_ms = (response.require_header(DEADLINE_HEADER)?.parse())
             .map_err(|_| SdkError::InvalidResponse(DEADLINE_HEADER))?;
+        let function_arn = response.require_header("Lambda-Runtime-Invoked-Function-Arn")?;
         Ok(Self {
+            function_name: function_arn.split(':').nth(6).unwrap_or_default().into(),
             request_id: response.require_header("Clonesafe-Request-Id")?.into(),
             caller: response.find_header("Clonesafe-Caller").map(String::from),
             deadline: UNIX_EPOCH + Duration::from_millis(deadline_ms),

@@ -3,8 +3,8 @@
 use serde::Serialize;
 
 use crate::connection::{Connection, Request};
-use crate::credential::{Credential, fetch_credential, get_credential};
 use crate::json::encode_json;
+use crate::staging::stage_document;
 use crate::{Context, SdkError, pool};
 
 /// Stages ledger entries over a pool of connections to the host. Safe to store in the image and to
@@ -34,18 +34,7 @@ impl Ledger {
         context: &Context,
         entries: &[T],
     ) -> Result<(), SdkError> {
-        let path = format!("/clonesafe/v1/invocation/{}/entries", context.execution_id);
         let body = encode_json(entries).map_err(SdkError::InvalidEntries)?;
-        let send_entries = |credential: Credential| {
-            let authorization = format!("Bearer {}", credential.expose_secret());
-            let request =
-                Request::create_post(&path, &body).with_header("Authorization", &authorization);
-            pool::call_host(&request).map(drop)
-        };
-        match send_entries(get_credential()?) {
-            // The cached credential expired. A refused call stages nothing, so it can be repeated.
-            Err(SdkError::Refused { status: 403, .. }) => send_entries(fetch_credential()?),
-            result => result,
-        }
+        stage_document(context, "entries", &body)
     }
 }

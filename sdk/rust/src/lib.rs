@@ -14,6 +14,7 @@
 
 mod connection;
 mod credential;
+mod derived_id;
 mod error;
 mod faults;
 mod function;
@@ -26,19 +27,23 @@ mod json;
 mod ledger;
 #[allow(unsafe_code)]
 mod libc_state;
+mod outbox;
 mod payload;
 mod pool;
 mod random;
 mod secret;
+mod staging;
 mod timer;
 
 pub use credential::{Credential, get_credential};
+pub use derived_id::derive_id;
 pub use error::{Error, SdkError};
 pub use function::Function;
 pub use identifiers::{Id, generate_id, generate_nonce};
 pub use identity::{Identity, get_identity};
 pub use invocation::Context;
 pub use ledger::Ledger;
+pub use outbox::{MessageOptions, Outbox};
 pub use rand_core;
 pub use random::{WorkerRng, fill_random};
 pub use secret::{Secret, get_secret};

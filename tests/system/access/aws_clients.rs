@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::{FUNCTION_DIRECTORY, create_credential};
-use crate::harness::{Cluster, ClusterBuilder, find_repository_path, run_command};
+use crate::harness::{Cluster, ClusterBuilder, find_repository_path, run_command, wait_until};
 
 const DROPPED_RESPONSE_COUNT: usize = 2;
 
@@ -229,9 +229,9 @@ async fn check_errors(cluster: &Cluster, clients: &AwsClients) {
             "differs",
         ),
         (
-            json!({"InvocationType": "Event"}),
-            "InvalidParameterValueException",
-            "not supported",
+            json!({"FunctionName": "absent", "InvocationType": "Event"}),
+            "ResourceNotFoundException",
+            "not deployed",
         ),
         (
             json!({"ClientContext": "e30="}),
@@ -294,6 +294,29 @@ async fn aws_clients_invoke_and_their_retries_commit_once() {
         count_commits_with_lost_responses(&cluster, &credential).await,
         [1, 1]
     );
+}
+
+#[tokio::test]
+async fn aws_clients_send_events() {
+    let (cluster, credential) = start_cluster(Cluster::create_builder()).await;
+    let clients = AwsClients::new(&cluster.get_client().gateway_url, &credential);
+    let calls = json!([
+        {"FunctionName": "logging", "InvocationType": "Event"},
+        {"FunctionName": "logging:1", "InvocationType": "Event", "Payload": "{}"},
+    ]);
+    let responses = clients.call_boto3(calls).await;
+    let arguments =
+        "-m awscli lambda invoke --function-name=logging --invocation-type=Event /dev/null";
+    let output = clients
+        .run_python(&Vec::from_iter(arguments.split(' ')))
+        .await;
+    for response in [&responses[0], &responses[1], &output] {
+        assert_eq!(response["StatusCode"], 202, "{response}");
+    }
+    wait_until("the Events commit", async || {
+        cluster.count_committed_requests().await == 3
+    })
+    .await;
 }
 
 #[tokio::test]

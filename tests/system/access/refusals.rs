@@ -23,9 +23,12 @@ const PUBLIC_PATHS: [&str; 5] = [
 const PERMISSIONS: [(Scope, &[&str]); 5] = [
     (Scope::Invoke, &["invoke"]),
     (Scope::ReadOnly, &["read-only"]),
-    (Scope::Ledger, &["read-only"]),
+    (Scope::Ledger, &["read-only", "ledger"]),
     (Scope::Deploy, &["read-only", "deploy"]),
-    (Scope::Admin, &["invoke", "read-only", "deploy", "admin"]),
+    (
+        Scope::Admin,
+        &["invoke", "read-only", "deploy", "ledger", "admin"],
+    ),
 ];
 
 /// Returns each `Authorization` header that no route accepts, with its status.

@@ -77,6 +77,7 @@ pub fn simulate_deploy<O: Into<Output>>(
             body: output.body,
             is_error: output.is_error,
             entries: output.entries,
+            calls: Vec::new(),
         }
     };
     let mut outputs = CheckOutputs::default();

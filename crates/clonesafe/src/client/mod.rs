@@ -256,3 +256,12 @@ fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
+
+/// Returns `path` with those of `parameters` that have a value.
+pub fn append_query(path: &str, parameters: &[(&str, Option<&str>)]) -> String {
+    let pairs = parameters
+        .iter()
+        .filter_map(|&(name, value)| Some((name, value?)));
+    let url = Url::parse_with_params("http://gateway", pairs).expect("the base URL is valid");
+    format!("{path}?{}", url.query().unwrap_or_default())
+}

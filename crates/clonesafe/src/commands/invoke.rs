@@ -8,8 +8,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::messages::{DELAY_HEADER, MAX_DELAY_S, round_delay_up};
 use clonesafe_transport::Backoff;
-use reqwest::header::{HeaderMap, RETRY_AFTER};
+use reqwest::header::{HeaderMap, HeaderName, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::IgnoredAny;
 use tokio::task::spawn_blocking;
@@ -39,6 +40,12 @@ pub struct Arguments {
     /// Call this version instead of the current one
     #[arg(long, value_name = "VERSION")]
     qualifier: Option<u32>,
+    /// Store the invocation as a message, and print its request ID
+    #[arg(long = "async")]
+    is_async: bool,
+    /// Deliver the message after this long, such as 1h, and at most 90d
+    #[arg(long, value_name = "DURATION", requires = "is_async")]
+    delay: Option<humantime::Duration>,
     /// Start no further attempt after this long
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     retry_timeout: humantime::Duration,
@@ -76,6 +83,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         is_valid_request_id(&request_id),
         "--request-id must have 1 to 255 visible ASCII characters"
     );
+    ensure!(
+        (arguments.delay).is_none_or(|delay| *delay <= Duration::from_secs(MAX_DELAY_S.into())),
+        "--delay must be at most 90 days"
+    );
     let payload = read_payload(&arguments)?;
     let client = arguments.cluster.connect_client().await?;
     let mut commit_state = CommitState::Absent;
@@ -83,6 +94,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         let invocation =
             invoke_with_retries(&client, &arguments, &request_id, payload, &mut commit_state);
         let (headers, body) = invocation.await?;
+        let body = if arguments.is_async {
+            request_id.clone().into()
+        } else {
+            body
+        };
         let is_function_error = headers.contains_key("x-amz-function-error");
         if !is_function_error {
             commit_state = CommitState::Acknowledged;
@@ -107,6 +123,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         CommitState::Unknown => anyhow!(
             "{error}; an attempt may have committed, so the outcome is unknown: retry with --request-id {request_id}"
         ),
+        CommitState::Acknowledged if arguments.is_async => {
+            anyhow!("{error}; the message with request ID {request_id} is stored")
+        }
         CommitState::Acknowledged => anyhow!(
             "{error}; the request is committed: print its response with --request-id {request_id}"
         ),
@@ -152,16 +171,25 @@ async fn invoke_with_retries(
             .qualifier
             .map(|number| format!("?Qualifier={number}")),
     );
+    let mut headers = HeaderMap::new();
+    let mut expected_status = StatusCode::OK;
+    if arguments.is_async {
+        let delay_s = arguments.delay.map_or(0, |delay| round_delay_up(*delay));
+        headers.insert("x-amz-invocation-type", "Event".try_into()?);
+        headers.insert(HeaderName::try_from(DELAY_HEADER)?, delay_s.into());
+        expected_status = StatusCode::ACCEPTED;
+    }
     let start_time = Instant::now();
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
     loop {
         let request = client
             .build_long_request(Method::POST, &path)
             .header("idempotency-key", request_id)
+            .headers(headers.clone())
             .body(payload.clone());
         let previous_state = std::mem::replace(commit_state, CommitState::Unknown);
         let result = tokio::select! {
-            result = send_attempt(client, request, request_id) => result,
+            result = send_attempt(client, request, request_id, expected_status) => result,
             error = client.wait_for_stall(HEALTH_CHECK_TIMEOUT) => {
                 Err(AttemptError::Unknown(client.describe_connection_error(error)))
             }
@@ -193,6 +221,7 @@ async fn send_attempt(
     client: &GatewayClient,
     request: RequestBuilder,
     request_id: &str,
+    expected_status: StatusCode,
 ) -> Result<(HeaderMap, Bytes), AttemptError> {
     let classify_error = |error: reqwest::Error| {
         if error.is_connect() {
@@ -209,7 +238,7 @@ async fn send_attempt(
         .is_some_and(|id| id == request_id);
     let is_gateway_error = headers.contains_key("x-amzn-errortype");
     match response.status() {
-        StatusCode::OK if has_request_id => {
+        status if status == expected_status && has_request_id => {
             Ok((headers, response.bytes().await.map_err(classify_error)?))
         }
         status if status.is_success() => Err(AttemptError::Unknown(anyhow!(

@@ -7,6 +7,7 @@ mod database;
 mod deploy;
 mod doctor;
 mod events;
+mod feed;
 mod gateway;
 mod host;
 mod hosts;
@@ -20,6 +21,7 @@ mod keys;
 mod lease;
 mod ledger;
 mod logs;
+mod messages;
 mod migrate;
 mod request;
 mod restore;
@@ -55,6 +57,12 @@ pub enum Command {
     Logs(logs::Arguments),
     /// Show what happened to one request: its attempts, its commit and its ledger entries
     Request(request::Arguments),
+    /// List, redrive and cancel a function's stored invocations
+    #[command(subcommand)]
+    Messages(messages::Command),
+    /// Enable and read a function's feed of ledger entries
+    #[command(subcommand)]
+    Feed(feed::Command),
     /// Check every stored response and ledger entry
     Audit(audit::Arguments),
     /// Show or set how long request IDs are remembered
@@ -130,6 +138,8 @@ impl Command {
             Self::Versions(command) => versions::run_command(command).await,
             Self::Logs(arguments) => logs::run_command(arguments).await,
             Self::Request(arguments) => request::run_command(arguments).await,
+            Self::Messages(command) => messages::run_command(command).await,
+            Self::Feed(command) => feed::run_command(command).await,
             Self::Doctor(arguments) => doctor::run_command(arguments).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

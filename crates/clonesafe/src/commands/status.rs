@@ -123,6 +123,15 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
     } = &status.traffic;
     let requests = format_counts(outcome_counts.clone());
     print_line!("Requests:  {requests} in the last {window_s} s");
+    for queue in &status.queues {
+        print_line!(
+            "Messages:  {}: {} pending, the oldest due for {} s, {} dead",
+            queue.function,
+            queue.pending_count,
+            queue.backlog_age_s,
+            queue.dead_letter_count,
+        );
+    }
     let fenced_count = status.fenced_commit_count;
     print_line!("Fenced:    {fenced_count} writes since the ledger nodes started");
     print_line!("Live view: {page_url}");

@@ -1,8 +1,9 @@
 //! Checks of a deployment's settings.
 
 use clonesafe_protocol::api::DeployRequest;
-use clonesafe_protocol::identifiers::is_valid_secret_name;
+use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_secret_name};
 use clonesafe_protocol::limits::MAX_SECRET_COUNT;
+use clonesafe_protocol::messages::MAX_CALL_TARGET_COUNT;
 use clonesafe_protocol::outbound::parse_destinations;
 
 /// Returns a message for the user that names the first invalid setting.
@@ -45,6 +46,17 @@ pub fn validate_request(request: &DeployRequest) -> Result<(), String> {
         return Err(format!(
             "config.secret_names must be at most {MAX_SECRET_COUNT} valid names"
         ));
+    }
+    let targets = &config.call_targets;
+    if targets.len() > MAX_CALL_TARGET_COUNT
+        || !targets.iter().all(|name| is_valid_function_name(name))
+    {
+        return Err(format!(
+            "config.call_targets, which is `calls` in function.toml, must be at most {MAX_CALL_TARGET_COUNT} function names"
+        ));
+    }
+    if let Some(Err(requirement)) = config.messages.map(|messages| messages.check_limits()) {
+        return Err(format!("config.messages: {requirement}"));
     }
     let mut pointers = config.unique_fields.iter();
     match pointers.find(|pointer| !pointer.is_empty() && !pointer.starts_with('/')) {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::database::get_database;
 use super::document::read_document;
+use super::messages::check_call_targets;
 use super::tickets::reserve_ticket;
 use super::{ControlState, FunctionName, objects};
 use crate::deploy::{self, Reporter};
@@ -33,6 +34,7 @@ pub(super) async fn deploy_function(
 ) -> Result<Response, ApiError> {
     let request: DeployRequest = read_document(&control, body).await?;
     deploy::validate_request(&request).map_err(ApiError::InvalidRequest)?;
+    check_call_targets(&caller, &request.config.call_targets)?;
     objects::check_root(&control, &caller, &request.root_id).await?;
     let database = get_database(&control)?;
     let permit = Arc::clone(&control.deployment_permits)

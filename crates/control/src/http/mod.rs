@@ -11,6 +11,7 @@ mod events;
 mod hosts;
 mod images;
 mod keys;
+mod messages;
 mod migrations;
 mod monitoring;
 mod objects;

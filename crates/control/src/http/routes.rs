@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use clonesafe_image::MAX_OBJECT_BYTES;
 use clonesafe_invoke::http::Access::{AnyFunction, Cluster, Function, Public};
 use clonesafe_invoke::http::{InvokeQuery, OPTION_HEADERS, invoke_function};
-use clonesafe_protocol::access::Scope::{Admin, Deploy, Invoke, ReadOnly};
+use clonesafe_protocol::access::Scope::{Admin, Deploy, Invoke, Ledger, ReadOnly};
 use clonesafe_protocol::access::{
     CallerRequest, CredentialRequest, CredentialStatus, LoggedEvent, NewCredential,
 };
@@ -15,8 +15,12 @@ use clonesafe_protocol::api::{
     Retention, SecretStatus, SecretVersion, Ticket,
 };
 use clonesafe_protocol::diagnostics::{LogLine, RequestReport};
+use clonesafe_protocol::feed::{FeedPage, FeedQuery};
 use clonesafe_protocol::images::ImageReport;
 use clonesafe_protocol::limits::MAX_SECRET_BYTES;
+use clonesafe_protocol::messages::{
+    CancellationRequest, MessageQuery, MessageStatus, Redrive, RedriveRequest,
+};
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, NodeStatus, ScrapeTarget};
 use clonesafe_protocol::versions::{Revocation, RevocationRequest, TrafficRequest, VersionList};
@@ -25,7 +29,7 @@ use super::cells::CellQuery;
 use super::route::{JSON, Route};
 use super::{
     audit, check_health, credentials, deployments, diagnostics, events, hosts, images, keys,
-    migrations, monitoring, objects, openapi, retention, secrets, tickets, versions,
+    messages, migrations, monitoring, objects, openapi, retention, secrets, tickets, versions,
 };
 
 #[rustfmt::skip]
@@ -82,6 +86,17 @@ pub(super) fn list_routes() -> Vec<Route> {
             .with_logged_request::<RevocationRequest>().with_response::<Revocation>(),
         Route::new("DELETE /v1/functions/{name}", Function(Admin), versions::delete_function)
             .with_response::<FunctionTraffic>(),
+
+        Route::new("GET /v1/functions/{name}/messages", Function(ReadOnly), messages::list_messages)
+            .with_query::<MessageQuery>().with_response::<Vec<MessageStatus>>(),
+        Route::new("POST /v1/functions/{name}/messages/redrives", Function(Deploy), messages::redrive_messages)
+            .with_logged_request::<RedriveRequest>().with_response::<Redrive>(),
+        Route::new("POST /v1/functions/{name}/messages/cancellations", Function(Deploy), messages::cancel_message)
+            .with_logged_request::<CancellationRequest>().with_empty_response(StatusCode::OK),
+        Route::new("PUT /v1/functions/{name}/feed", Function(Admin), messages::enable_feed)
+            .with_empty_response(StatusCode::OK).disable_path_ticket(),
+        Route::new("GET /v1/functions/{name}/feed", Function(Ledger), messages::read_feed)
+            .with_query::<FeedQuery>().with_response::<FeedPage>(),
 
         Route::new("POST /v1/audit", Cluster(ReadOnly), audit::audit_ledger)
             .with_query::<audit::AuditQuery>().with_response::<AuditReport>().disable_logging(),

@@ -96,6 +96,8 @@ fn add_status(merged: &mut ClusterStatus, status: ClusterStatus) {
         versions,
         database: _,
         cells,
+        // Each cell's status has those of the whole cluster.
+        queues: _,
     } = status;
     // Each cell lists all gateways, which report their traffic to all cells.
     let gateway_role = Role::Gateway.as_str();

@@ -20,6 +20,7 @@ impl Probe for GatewayProbe {
     async fn collect_metrics(&self, metrics: &mut MetricSet) {
         let control = &self.0;
         control.invoke_path.metrics.collect_metrics(metrics);
+        control.invoke_path.get_messages().collect_metrics(metrics);
         for (cell, inventory) in control.cells.iter().zip(&*get_inventories(control).await) {
             let index = cell.get_label().map(|index| index.to_string());
             metrics.set_common_label(index.map(|index| ("cell", index)));

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use clonesafe_invoke::metrics::RequestOutcome::{FunctionError, Refused, TimedOut, Unavailable};
+use clonesafe_protocol::messages::QueueStatus;
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, HostCondition, Problem};
 use clonesafe_telemetry::Label;
@@ -14,6 +15,8 @@ use crate::image_store::INCOMPLETE_STORE_REMEDY;
 const MAX_LISTED_NAME_COUNT: usize = 5;
 const MAX_FAILURE_PERCENT: u64 = 1;
 const MAX_CONNECTION_PERCENT: u64 = 90;
+/// Longer than the default retries of a message.
+const MAX_BACKLOG_AGE_S: u64 = 300;
 const MAX_TRANSACTION_ID_AGE: u64 = 1_000_000_000;
 
 #[derive(Default)]
@@ -45,6 +48,7 @@ pub(super) fn list_problems(
     problems.check_functions(functions);
     problems.check_versions(status, obsolete_versions);
     problems.check_traffic(status);
+    problems.check_queues(status);
     problems.check_expiries(expiries);
     if let Some(names) = format_names(credentials_without_caller.into_iter()) {
         let summary = format!("Credentials without a caller: {names}");
@@ -174,6 +178,32 @@ impl Problems {
                 let remedy = "A new host needs time to load them. Otherwise its log has the cause, such as too little memory.";
                 self.add_problem(is_critical, summary, remedy);
             }
+        }
+    }
+
+    fn check_queues(&mut self, status: &ClusterStatus) {
+        let list_functions = |predicate: fn(&&QueueStatus) -> bool| {
+            format_names(
+                status
+                    .queues
+                    .iter()
+                    .filter(predicate)
+                    .map(|queue| queue.function.clone()),
+            )
+        };
+        if let Some(names) = list_functions(|queue| queue.dead_letter_count > 0) {
+            let remedy = "`clonesafe messages list NAME --state dead` shows the causes. Fix them, and then redrive or cancel the messages.";
+            self.add_problem(
+                false,
+                format!("Functions with dead letters: {names}"),
+                remedy,
+            );
+        }
+        if let Some(names) = list_functions(|queue| queue.backlog_age_s > MAX_BACKLOG_AGE_S) {
+            let summary =
+                format!("Functions with messages that have been due for over 5 minutes: {names}");
+            let remedy = "`clonesafe messages list NAME` shows their errors. If they have none, read the gateways' logs, or raise max_concurrency.";
+            self.add_problem(false, summary, remedy);
         }
     }
 

@@ -66,6 +66,7 @@ async fn load_cell_status(
         hosts,
         cells: Vec::new(),
         versions: inventory.versions.clone(),
+        queues: control.invoke_path.get_messages().list_queues(),
         database: inventory.database.clone(),
     };
     let expiries = Expiries {

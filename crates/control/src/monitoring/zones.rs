@@ -99,6 +99,7 @@ mod tests {
         });
         let status = ClusterStatus {
             cells: Vec::new(),
+            queues: Vec::new(),
             unix_time_ms: 0,
             problems: Vec::new(),
             traffic: Default::default(),

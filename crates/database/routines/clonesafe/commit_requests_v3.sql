@@ -3,6 +3,8 @@
 -- are consecutive and distinct. No statement has a join, so the generic plans do not depend on
 -- table or batch size. filter_* and match_* come from the node's key filter, and can be NULL.
 --
+-- An element of entry_texts whose index is -1 is no entry, but a row of the outbox as a JSON object.
+--
 -- Outcomes: committed, duplicate, fenced, lease_expired, credential_expired, deadline_exceeded,
 -- wrong_cell, invalid_entry, incomplete_index, repeated_value. For the last, the element of errors is the value's index.
 CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v3(
@@ -31,6 +33,8 @@ DECLARE
     has_cells boolean;
     own_cell integer;
     request_cells integer[];
+    feed_names text[];
+    cancelled_items integer[];
     now_ms bigint;
     rejection text;
     inserted_outcomes text[];
@@ -89,13 +93,21 @@ BEGIN
             outcomes, value_items, value_hashes, value_ticks, open_epoch, commit_tick);
     END IF;
 
+    IF clonesafe.get_min_message_id() <= ANY (attempt_ids) THEN
+        cancelled_items := clonesafe.lock_messages(outcomes, function_names, request_ids, attempt_ids);
+        FOREACH item IN ARRAY cancelled_items LOOP
+            errors[item] := 'the message is no longer pending';
+        END LOOP;
+    END IF;
+
     -- The clock is read after the last lock wait, while this transaction holds the request keys.
     -- Another copy of a rejected item has therefore either committed already or will be rejected
     -- too, unless the clock steps back.
     SELECT ARRAY(
         SELECT host_id FROM clonesafe.hosts
         WHERE host_id = ANY (host_ids) AND expires_at <= clock_timestamp()
-    ), EXISTS (SELECT FROM clonesafe.cell) INTO expired_host_ids, has_cells;
+    ), EXISTS (SELECT FROM clonesafe.cell), ARRAY(SELECT function_name FROM clonesafe.feeds)
+    INTO expired_host_ids, has_cells, feed_names;
     IF has_cells THEN
         own_cell := coalesce((SELECT cell_index FROM clonesafe.current_cell), -1);
         request_cells := clonesafe.find_request_cells(function_names, request_ids);
@@ -107,7 +119,8 @@ BEGIN
             WHEN host_ids[index] = ANY (expired_host_ids) THEN 'lease_expired'
             WHEN credential_expiries_ms[index] <= now_ms THEN 'credential_expired'
             WHEN deadlines_ms[index] <= now_ms THEN 'deadline_exceeded'
-            WHEN request_cells[index] <> own_cell THEN 'wrong_cell' END;
+            WHEN request_cells[index] <> own_cell THEN 'wrong_cell'
+            WHEN index = ANY (cancelled_items) THEN 'invalid_entry' END;
         CONTINUE WHEN rejection IS NULL;
         IF outcomes[index] = 'committed' THEN
             DELETE FROM clonesafe.epoch_requests
@@ -132,6 +145,21 @@ BEGIN
     SELECT function_names[entry_item], request_ids[entry_item], entry_indexes[index],
         generations[entry_item], entries[index], commit_time, commit_tick
     FROM unnest(entry_items) WITH ORDINALITY AS entry (entry_item, index)
-    WHERE outcomes[entry_item] = 'committed';
+    WHERE outcomes[entry_item] = 'committed' AND entry_indexes[index] >= 0;
+    IF cancelled_items IS NOT NULL THEN
+        CALL clonesafe.delete_delivered_messages(outcomes, function_names, request_ids, attempt_ids);
+    END IF;
+    IF -1 = ANY (entry_indexes) THEN
+        INSERT INTO clonesafe.outbox (
+            staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload)
+        SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload
+        FROM unnest(entry_items, entry_indexes, entries) AS entry (entry_item, entry_index, columns),
+            jsonb_populate_record(NULL::clonesafe.outbox, CASE entry_index WHEN -1 THEN columns END) AS staged
+        WHERE entry_index = -1 AND outcomes[entry_item] = 'committed';
+    END IF;
+    IF feed_names && function_names THEN
+        CALL clonesafe.append_feed_batches(feed_names, outcomes, function_names, request_ids, generations,
+            entry_items, entry_indexes, entry_texts, commit_time, commit_tick);
+    END IF;
     CALL clonesafe.commit_with_marker(marker);
 END $$;

@@ -55,7 +55,7 @@ async fn invalid_requests_name_their_cause() -> TestResult {
         (with_key("a b"), 400, "Idempotency-Key"),
         (with_key(&"k".repeat(256)), 400, "Idempotency-Key"),
         (with_key("a").header("idempotency-key", "b"), 400, "once"),
-        (with_header("x-amz-invocation-type", "Event"), 400, "Type"),
+        (with_header("x-amz-invocation-type", "Later"), 400, "Type"),
         (
             gateway.create_post_request(&format!("{INVOKE_PATH}?Qualifier=live")),
             400,

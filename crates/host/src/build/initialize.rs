@@ -172,7 +172,10 @@ async fn wait_for_pending_call(
                     .send_response(connection, describe_secret(&name));
                 continue;
             }
-            Call::Reseeded | Call::Finished { .. } | Call::StageEntries { .. } => {
+            Call::Reseeded
+            | Call::Finished { .. }
+            | Call::StageEntries { .. }
+            | Call::StageMessage { .. } => {
                 session
                     .server
                     .send_response(connection, Response::create_not_running());

@@ -13,7 +13,7 @@ use super::{Build, BuildError};
 use crate::guest::{HandlerResult, describe_error_document};
 use crate::pool::Slot;
 use crate::version::Version;
-use crate::worker::Worker;
+use crate::worker::{Worker, describe_calls};
 
 /// The outputs of all clones are in memory together.
 const MAX_OUTPUT_BYTES_PER_CLONE: usize = 64 * 1024 * 1024;
@@ -120,8 +120,9 @@ impl<'a> ProbedClone<'a> {
         }
         let (entries, mut sent_bytes) = (output.entries, worker.outbound.take_sent_bytes());
         sent_bytes.extend(worker.sql.iter().flat_map(SqlEndpoint::take_recording));
+        let calls = describe_calls(&output.messages);
         self.output_bytes += body.len()
-            + entries.iter().map(String::len).sum::<usize>()
+            + entries.iter().chain(&calls).map(String::len).sum::<usize>()
             + (sent_bytes.iter().map(|(_, bytes)| bytes.len())).sum::<usize>();
         if self.output_bytes > MAX_OUTPUT_BYTES_PER_CLONE {
             return Err(BuildError::Function(format!(
@@ -136,6 +137,7 @@ impl<'a> ProbedClone<'a> {
             body,
             is_error,
             entries,
+            calls,
             sent_bytes,
         });
         self.ready_worker = worker.wait_until_ready().await.is_ok().then_some(worker);

@@ -48,6 +48,11 @@ pub enum Call {
         execution_id: String,
         body: Bytes,
     },
+    /// The credential is already verified.
+    StageMessage {
+        execution_id: String,
+        body: Bytes,
+    },
     Closed,
 }
 
@@ -134,8 +139,15 @@ impl Session {
             )),
             ("POST", ["clonesafe", "v1", "reseeded"]) => Ok(Call::Reseeded),
             ("POST", ["clonesafe", "v1", "invocation", id, "entries"]) => {
-                self.check_entries_request(&request)?;
+                self.check_staging_request(&request, "EntriesTooLarge")?;
                 Ok(Call::StageEntries {
+                    execution_id: (*id).to_owned(),
+                    body: request.body,
+                })
+            }
+            ("POST", ["clonesafe", "v1", "invocation", id, "messages"]) => {
+                self.check_staging_request(&request, "MessagesTooLarge")?;
+                Ok(Call::StageMessage {
                     execution_id: (*id).to_owned(),
                     body: request.body,
                 })
@@ -154,7 +166,11 @@ impl Session {
         }
     }
 
-    fn check_entries_request(&self, request: &Request) -> Result<(), Response> {
+    fn check_staging_request(
+        &self,
+        request: &Request,
+        size_error_type: &str,
+    ) -> Result<(), Response> {
         let authorization = request.authorization.as_deref();
         if !self.credentials.is_authorized(authorization) {
             let message = "the credential is expired or belongs to another generation; \
@@ -168,7 +184,7 @@ impl Session {
         if request.is_oversized {
             let message = format_args!("the body exceeds {MAX_PAYLOAD_BYTES} bytes");
             let status = "413 Content Too Large";
-            return Err(Response::create_error(status, "EntriesTooLarge", message));
+            return Err(Response::create_error(status, size_error_type, message));
         }
         Ok(())
     }

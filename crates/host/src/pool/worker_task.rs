@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use clonesafe_engine::ExitReason;
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::messages::is_message_id;
 use clonesafe_protocol::phase::{Phase, find_duration};
 use clonesafe_protocol::rpc::invoke_response::Outcome;
 use clonesafe_protocol::rpc::{Acknowledgement, CommitItem, PhaseTiming, StoredResponse};
@@ -271,7 +272,13 @@ impl WorkerTask {
                 let text = format!("request {} was aborted: {error}", request.key.request_id);
                 self.version.log.report_failure(Some(id.generation), text);
                 self.worker = None;
-                return Some(Outcome::Aborted(error.to_string()));
+                // The relay retries a message, after a delay and at most `max_retries` times.
+                return Some(match error.get_function_error_type() {
+                    Some(error_type) if is_message_id(request.key.attempt_id) => {
+                        Outcome::FunctionError(encode_error_document(error_type, error))
+                    }
+                    _ => Outcome::Aborted(error.to_string()),
+                });
             }
         };
         if let Some(log_tail) = &request.log_tail {
@@ -295,7 +302,7 @@ impl WorkerTask {
             let outcome = self.roll_back_execution(request, output.transaction).await;
             return Some(outcome.unwrap_or_else(|| self.conclude_read(response)));
         }
-        let item = CommitItem {
+        let mut item = CommitItem {
             key: Some(request.key.clone()),
             response: Some(response.clone()),
             credential: worker.session.credentials.issue_credential().text.clone(),
@@ -304,7 +311,9 @@ impl WorkerTask {
             unique_fields: self.version.unique_fields.clone(),
             takeover_sequence: self.takeover.as_ref().map_or(0, Takeover::get_sequence),
             share_timeout_ms: 0,
+            staged: None,
         };
+        item.attach_messages(output.messages);
         self.record_phase(Phase::Handler, delivered_at.elapsed());
         let submitted_at = Instant::now();
         let outcome = match output.transaction {

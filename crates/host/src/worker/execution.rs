@@ -1,6 +1,7 @@
 //! One run of the handler, and the ledger entries that it has staged.
 
 use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT};
+use clonesafe_protocol::rpc::StagedMessage;
 use serde_json::value::RawValue;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +16,7 @@ pub struct Execution {
     /// `Lambda-Runtime-Aws-Request-Id`.
     pub id: String,
     pub entries: Vec<String>,
+    pub messages: Vec<StagedMessage>,
 }
 
 impl Execution {
@@ -28,8 +30,11 @@ impl Execution {
             id.extend(matches!(index, 8 | 12 | 16 | 20).then_some('-'));
             id.push(digit);
         }
-        let entries = Vec::new();
-        Self { id, entries }
+        Self {
+            id,
+            entries: Vec::new(),
+            messages: Vec::new(),
+        }
     }
 
     /// Stages all elements of the JSON array in `body`, or none.

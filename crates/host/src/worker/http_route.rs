@@ -12,7 +12,7 @@ pub fn find_route_error(mode: RouteMode, output: &HandlerOutput) -> Option<Bytes
     let HandlerResult::Response(body) = &output.result else {
         return None;
     };
-    if mode == RouteMode::Read && !output.entries.is_empty() {
+    if mode == RouteMode::Read && !(output.entries.is_empty() && output.messages.is_empty()) {
         let message =
             "a GET, HEAD or OPTIONS request cannot stage ledger entries or messages; use POST";
         return Some(encode_error_document("Function.ReadOnlyRequest", message));

@@ -7,6 +7,7 @@ mod execution;
 mod http_route;
 mod http_status;
 mod lifecycle;
+mod outbox;
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -16,11 +17,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::{EngineError, ExitReason, GuestEndpoints};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::rpc::RouteMode;
+use clonesafe_protocol::rpc::{RouteMode, StagedMessage};
 use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
 pub use lifecycle::LifecycleLimits;
 use lifecycle::{Input, Lifecycle, State, Termination};
+pub use outbox::describe_calls;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
@@ -63,6 +65,21 @@ pub enum WorkerError {
     Lifecycle(#[from] Termination),
 }
 
+impl WorkerError {
+    /// Returns AWS Lambda's error type if the function has caused this end of its handler.
+    pub fn get_function_error_type(&self) -> Option<&'static str> {
+        match self {
+            Self::Lifecycle(Termination::HandlerTimeout(_)) => Some("Sandbox.Timedout"),
+            Self::Exited(_)
+            | Self::PollAbandoned
+            | Self::Server(_)
+            | Self::HookFailed(_)
+            | Self::Lifecycle(Termination::OutOfOrder) => Some("Runtime.ExitError"),
+            _ => None,
+        }
+    }
+}
+
 /// The durations of the two concurrent steps before the guest runs.
 #[derive(Clone, Copy)]
 pub struct StartTimings {
@@ -88,6 +105,7 @@ impl DeliveryOptions {
 pub struct HandlerOutput {
     pub result: HandlerResult,
     pub entries: Vec<String>,
+    pub messages: Vec<StagedMessage>,
     /// Set if the handler has sent SQL. Dropping it rolls that back.
     pub transaction: Option<UsedTransaction>,
 }
@@ -397,11 +415,25 @@ impl Worker {
                 }
                 _ => Response::create_not_running(),
             },
+            Call::StageMessage { execution_id, body } => match &mut self.execution {
+                Some(execution) if execution.id == execution_id => outbox::stage_message(
+                    &mut execution.messages,
+                    &self.version.call_targets,
+                    &body,
+                )
+                .map_or_else(
+                    |error| error.create_response(),
+                    |()| Response::create_accepted(),
+                ),
+                _ => Response::create_not_running(),
+            },
             Call::Finished {
                 execution_id,
                 result,
             } => match self.execution.take_if(|running| running.id == execution_id) {
-                Some(Execution { entries, .. }) => {
+                Some(Execution {
+                    entries, messages, ..
+                }) => {
                     self.apply_input(Input::Finished)?;
                     if self.is_terminated() {
                         self.outbound.start_deliveries(false);
@@ -414,6 +446,7 @@ impl Worker {
                     output = Some(HandlerOutput {
                         result,
                         entries,
+                        messages,
                         transaction: None,
                     });
                     Response::create_accepted()
@@ -442,7 +475,10 @@ impl Worker {
             && let Some(status) = http_status::find_error_status(config, &event, body)
             && !is_injected("ignore_http_status")
         {
-            if !output.entries.is_empty() || output.transaction.is_some() {
+            if !output.entries.is_empty()
+                || !output.messages.is_empty()
+                || output.transaction.is_some()
+            {
                 let generation = self.get_grant().claims.generation;
                 let text = format!("HTTP status {status} discarded a handler's entries and SQL");
                 self.version.log.report_failure(Some(generation), text);

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use clonesafe_database::{Database, parameters};
+use clonesafe_messages::Relay;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
@@ -20,12 +21,14 @@ const SAMPLE_COUNT: usize = 4;
 pub struct DatabaseClock(RwLock<VecDeque<(Duration, Instant)>>);
 
 impl DatabaseClock {
-    pub async fn follow_database(&self, database: &Database) -> Infallible {
+    /// The same statement tells `relay` whether it has work, so an idle one needs no poll of its own.
+    pub async fn follow_database(&self, database: &Database, relay: &Relay) -> Infallible {
         loop {
-            let sql = "SELECT clonesafe.get_unix_time_us()";
+            let sql = "SELECT clonesafe.get_unix_time_us(), clonesafe.has_relay_work()";
             if let Ok(rows) = database.query_rows(sql, parameters![], Duration::MAX).await {
                 let unix_time = Duration::from_micros(rows[0].get::<_, i64>(0).cast_unsigned());
                 self.record_sample(unix_time, Instant::now());
+                relay.record_poll(rows[0].get(1));
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_protocol::deadline::{Stage, TimeBudget};
+use clonesafe_protocol::messages::is_message_id;
 use clonesafe_protocol::rpc::{InvokeRequest, RouteCall};
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
@@ -28,6 +29,7 @@ struct AttemptView {
     /// The host of each dispatch, by dispatch index. `None` if no host was left to select.
     hosts: Vec<Option<Arc<Host>>>,
     backlog: BacklogEntry,
+    is_delivery: bool,
 }
 
 impl AttemptView {
@@ -43,7 +45,7 @@ impl Conditions for AttemptView {
     }
 
     fn allows_hedging(&self) -> bool {
-        self.route.allows_hedging()
+        self.route.allows_hedging() && !self.is_delivery
     }
 
     fn get_hedge_delay(&self) -> Duration {
@@ -76,6 +78,7 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
     let mut view = AttemptView {
         route: Arc::clone(&invocation.route),
         hosts: Vec::new(),
+        is_delivery: is_message_id(key.attempt_id),
         backlog: BacklogEntry::new(&invocation.route, &key.request_id),
     };
     view.route.record_attempt();

@@ -16,6 +16,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use clonesafe_messages::Relay;
+use clonesafe_protocol::messages::is_message_id;
 use clonesafe_protocol::rpc::{RequestKey, RouteMode};
 use clonesafe_transport::ReplicaSet;
 use parking_lot::Mutex;
@@ -59,6 +61,8 @@ struct CoalescingKey {
     caller: String,
     payload_digest: Bytes,
     qualifier: Option<u32>,
+    /// A delivery fails if its message is cancelled.
+    message_id: Option<u64>,
 }
 
 impl Invocation {
@@ -70,6 +74,7 @@ impl Invocation {
             caller: self.key.caller.clone(),
             payload_digest: digest.unwrap_or(&self.key.payload_digest).clone(),
             qualifier: self.qualifier,
+            message_id: Some(self.key.attempt_id).filter(|id| is_message_id(*id)),
         }
     }
 
@@ -91,6 +96,7 @@ pub struct Invoker {
     has_cells: bool,
     response_margin: ResponseMargin,
     pub database_clock: DatabaseClock,
+    pub relay: Relay,
     running_attempts: Mutex<HashMap<CoalescingKey, OutcomeReceiver>>,
 }
 
@@ -109,6 +115,7 @@ impl Invoker {
             has_cells,
             response_margin: ResponseMargin::default(),
             database_clock: DatabaseClock::default(),
+            relay: Relay::default(),
             running_attempts: Mutex::default(),
         }
     }
@@ -162,6 +169,11 @@ impl Invoker {
         tokio::spawn(async move {
             let result = driver::run_attempt(&invoker, &invocation).await;
             invoker.running_attempts.lock().remove(&key);
+            if invocation.route.stages_messages
+                && matches!(result.outcome, Outcome::Acknowledged(_))
+            {
+                invoker.relay.wake_outbox();
+            }
             sender.send_replace(Some(result));
         });
         receive_result(receiver).await

@@ -16,7 +16,7 @@ use crate::versions::VersionError;
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
 const NUMBER_TIMEOUT: Duration = TimeBudget::DEFAULT.get_gap(Stage::Attempt, Stage::VersionLookup);
 
-pub(super) enum Destination {
+pub(crate) enum Destination {
     Route(Arc<Route>),
     /// A committed request is replayed, and any other gets this error.
     ReplayOnly(ApiError),
@@ -55,7 +55,7 @@ pub(super) fn parse_qualifier(
     })
 }
 
-pub(super) async fn find_destination(
+pub(crate) async fn find_destination(
     invoke_path: &InvokePath,
     cell: &Cell,
     target: Target<'_>,

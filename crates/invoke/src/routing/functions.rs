@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use clonesafe_protocol::rpc::{Catalog, FunctionTraffic, FunctionVersion};
+use clonesafe_messages::QueuePolicy;
+use clonesafe_protocol::rpc::{Catalog, FunctionTraffic, FunctionVersion, MessageConfig};
 
 use super::route::Route;
 
@@ -100,6 +101,19 @@ impl FunctionRoutes {
                  `clonesafe rollback {name}` or deploy another"
             ))
         }))
+    }
+
+    /// The settings are those of the current version, or else of the newest active one.
+    pub fn get_queue_policy(&self, function_name: &str) -> Option<QueuePolicy> {
+        let Function {
+            traffic, routes, ..
+        } = self.by_name.get(function_name)?;
+        let route = (routes.iter())
+            .max_by_key(|(number, _)| (traffic.current_version == Some(**number), **number));
+        Some(QueuePolicy {
+            config: route.map_or(MessageConfig::DEFAULT, |(_, route)| route.message_config),
+            is_paused: traffic.is_paused,
+        })
     }
 
     pub fn list_functions(&self) -> impl Iterator<Item = (FunctionTraffic, Vec<Arc<Route>>)> {

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clonesafe_protocol::phase::{Phase, find_duration};
-use clonesafe_protocol::rpc::{FunctionVersion, HttpConfig, PhaseTiming};
+use clonesafe_protocol::rpc::{FunctionVersion, HttpConfig, MessageConfig, PhaseTiming};
 use clonesafe_protocol::versions::compute_attempt_timeout;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -33,6 +33,8 @@ pub struct Route {
     pub http: Option<HttpConfig>,
     /// Whether hosts refuse the image's checkpoint format. It is read only for a version without a host.
     pub has_obsolete_format: OnceLock<bool>,
+    pub(crate) stages_messages: bool,
+    pub(crate) message_config: MessageConfig,
     version_id: u64,
     attempt_timeout: Duration,
     allows_hedging: bool,
@@ -53,6 +55,8 @@ impl Route {
             image_id: version.image_id.clone(),
             http: (version.config.as_ref()).and_then(|config| config.http.clone()),
             has_obsolete_format: OnceLock::new(),
+            stages_messages: (version.config.iter()).any(|config| !config.call_targets.is_empty()),
+            message_config: version.get_message_config(),
             version_id: version.version_id,
             attempt_timeout: compute_attempt_timeout(version),
             max_concurrent_requests: (version.config.as_ref())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, HostRoute};
+use clonesafe_messages::QueuePolicy;
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_transport::{NodeIdentity, RepeatFilter, Role, connect_lazily};
 use parking_lot::RwLock;
@@ -69,6 +70,11 @@ impl RoutingTable {
     pub fn get_cached_route(&self, target: Target<'_>) -> Option<Selection> {
         let snapshot = self.snapshot.read();
         snapshot.as_ref()?.functions.select_route(target)
+    }
+
+    pub(crate) fn get_queue_policy(&self, function_name: &str) -> Option<QueuePolicy> {
+        let snapshot = self.snapshot.read();
+        snapshot.as_ref()?.functions.get_queue_policy(function_name)
     }
 
     /// Returns `None` unless the version is active.

@@ -1,6 +1,7 @@
 //! `function.toml`.
 
 mod fields;
+mod messages;
 mod runtime;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use serde::Deserialize;
 
 use self::fields::{Address, CommandLine, ErrorStatus, JsonPointer, Timeout};
 pub use self::fields::{FunctionName, SecretName, VariableName, VariableValue};
+use self::messages::Messages;
 pub(crate) use self::runtime::Runtime;
 
 const DEFAULT_HANDLER_TIMEOUT_MS: u32 = 5_000;
@@ -76,6 +78,9 @@ pub struct Manifest {
     #[serde(default)]
     outbound: Vec<Outbound>,
     hedge: Option<bool>,
+    #[serde(default)]
+    calls: Vec<FunctionName>,
+    messages: Option<Messages>,
     pub(crate) sql: Option<Sql>,
     http: Option<Http>,
     #[serde(default)]
@@ -286,6 +291,8 @@ impl Manifest {
             allows_hedging: self
                 .hedge
                 .unwrap_or(self.outbound.is_empty() && !self.has_long_handler()),
+            call_targets: self.calls.iter().map(FunctionName::to_string).collect(),
+            messages: self.messages.map(|messages| messages.0),
             has_sql_endpoint: self.sql.is_some(),
             http: self.http.as_ref().map(|http| HttpConfig {
                 commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),

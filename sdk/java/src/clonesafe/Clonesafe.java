@@ -1,8 +1,12 @@
 package clonesafe;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -17,6 +21,7 @@ public final class Clonesafe {
     private static final AtomicLong ID_COUNTER = new AtomicLong();
     private static final AtomicLong NONCE_COUNTER = new AtomicLong();
     private static final Pattern SECRET_NAME = Pattern.compile("[A-Za-z0-9_-]+");
+    private static final String URL_NAMESPACE = "6ba7b8119dad11d180b400c04fd430c8";
 
     private Clonesafe() {}
 
@@ -69,6 +74,22 @@ public final class Clonesafe {
         }
         byte[] nonce = ByteBuffer.allocate(12).putLong(generation).putInt((int) index).array();
         return generation == GenerationPage.readGeneration() ? nonce : generateNonce();
+    }
+
+    /**
+     * Returns a UUID that depends only on the function's name, the request ID and {@code label}. Send
+     * it as another service's idempotency key. It is predictable, so it is not a secret.
+     */
+    public static String deriveId(Context context, String label) {
+        String name = ("clonesafe:" + context.getFunctionName() + " " + context.getRequestId() + " ").concat(label);
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-1");
+            digest.update(HexFormat.of().parseHex(URL_NAMESPACE));
+            ByteBuffer hash = ByteBuffer.wrap(digest.digest(name.getBytes(StandardCharsets.UTF_8)));
+            return new UUID(hash.getLong() & ~0xf000L | 0x5000L, hash.getLong() << 2 >>> 2 | 1L << 63).toString();
+        } catch (NoSuchAlgorithmException error) {
+            throw new IllegalStateException(error);
+        }
     }
 
     /** Returns {@code length} cryptographically secure bytes that no other worker produces. */

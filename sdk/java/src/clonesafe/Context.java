@@ -5,10 +5,22 @@ public final class Context {
     static final int MEMORY_LIMIT_MIB =
             Integer.parseInt(System.getenv().getOrDefault("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "0"));
 
+    private static volatile Context latest;
+
     private final HostResponse invocation;
 
     Context(HostResponse invocation) {
         this.invocation = invocation;
+        latest = this;
+    }
+
+    /** Returns the running execution's context, for a handler that takes Lambda's. */
+    public static Context findContext(String awsRequestId) {
+        Context context = latest;
+        if (context == null || !context.getAwsRequestId().equals(awsRequestId)) {
+            throw new IllegalArgumentException("awsRequestId is not that of the running execution");
+        }
+        return context;
     }
 
     /** Returns the client's idempotency key. It is the same in every attempt. */

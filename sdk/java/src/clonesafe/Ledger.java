@@ -18,20 +18,6 @@ public final class Ledger {
 
     /** The same for a handler that takes Lambda's context, with its {@code getAwsRequestId()}. */
     public void stageEntries(String awsRequestId, Collection<?> entries) {
-        String path = "/clonesafe/v1/invocation/" + awsRequestId + "/entries";
-        byte[] body = JsonWriter.encodeValue(entries);
-        try {
-            sendEntries(path, body, Credential.getCurrent());
-        } catch (HostRefusedException error) {
-            if (error.getStatus() != 403) {
-                throw error;
-            }
-            // The cached credential expired. A refused call stages nothing, so it can be repeated.
-            sendEntries(path, body, Credential.fetchFromHost());
-        }
-    }
-
-    private static void sendEntries(String path, byte[] body, Credential credential) {
-        Host.sendRequest(path, "Authorization: Bearer " + credential.exposeSecret() + "\r\n", body);
+        Staging.stageDocument(awsRequestId, "entries", entries);
     }
 }

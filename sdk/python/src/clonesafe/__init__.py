@@ -9,8 +9,9 @@ from ._credential import Credential, get_credential
 from ._errors import HostRefusedError, NotWorkerProcessError
 from ._generation_page import Identity, get_identity
 from ._hooks import register_after_restore, register_before_checkpoint
-from ._identifiers import generate_id, generate_nonce
+from ._identifiers import derive_id, generate_id, generate_nonce
 from ._ledger import Ledger
+from ._outbox import Outbox
 from ._reseeding import exempt_from_reseeding
 from ._secret import Secret, get_secret
 from ._timer import PeriodicTimer
@@ -23,9 +24,11 @@ __all__ = [
     "Identity",
     "Ledger",
     "NotWorkerProcessError",
+    "Outbox",
     "PeriodicTimer",
     "Secret",
     "WorkerRandom",
+    "derive_id",
     "exempt_from_reseeding",
     "generate_bytes",
     "generate_id",

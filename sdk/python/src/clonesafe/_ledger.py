@@ -2,12 +2,11 @@
 
 from collections.abc import Iterable
 
-from ._connection import acquire_connection, call_host, release_connection
+from ._connection import acquire_connection, release_connection
 from ._context import Context
-from ._credential import Credential, fetch_credential, get_credential
-from ._errors import HostRefusedError
 from ._json import encode_json
 from ._powertools import forbid_idempotency
+from ._staging import stage_document
 
 # These mark a mapping or data frame, a named tuple or row, and a Pydantic model.
 _RECORD_ATTRIBUTES = ("keys", "_fields", "__pydantic_fields_set__", "__fields_set__")
@@ -34,15 +33,7 @@ class Ledger:
         at all if the handler fails.
         """
         _check_entries(entries)
-        path = f"/clonesafe/v1/invocation/{context.aws_request_id}/entries"
-        body = encode_json(list(entries))
-        try:
-            _send_entries(path, body, get_credential())
-        except HostRefusedError as error:
-            if error.status != 403:
-                raise
-            # The cached credential expired. A refused call stages nothing, so it can be repeated.
-            _send_entries(path, body, fetch_credential())
+        stage_document(context, "entries", encode_json(list(entries)))
 
 
 def _check_entries(entries: Iterable[object]) -> None:
@@ -55,7 +46,3 @@ def _check_entries(entries: Iterable[object]) -> None:
             f"entries has type {entries_type.__name__}, expected a list of entries; "
             "pass [entry] to stage a single one"
         )
-
-
-def _send_entries(path: str, body: bytes, credential: Credential) -> None:
-    call_host(path, body, f"Authorization: Bearer {credential.expose_secret()}\r\n")

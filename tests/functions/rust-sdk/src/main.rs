@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use clonesafe_sdk::rand_core::Rng;
 use clonesafe_sdk::{Context, Error, Function, Ledger, PeriodicTimer, WorkerRng};
+use clonesafe_sdk::{MessageOptions, Outbox, derive_id};
 use clonesafe_sdk::{generate_id, generate_nonce, get_credential, get_identity};
 use serde_json::{Value, json};
 
@@ -19,6 +20,7 @@ enum Operation {
     CountTicks,
     StageFromThreads { thread_count: usize },
     StageAndFail,
+    StageMessages,
     StageAndPanic { secret: String },
 }
 
@@ -26,6 +28,7 @@ struct State {
     events: Vec<&'static str>,
     generator: WorkerRng,
     ledger: Ledger,
+    outbox: Outbox,
     image_credential: String,
     hook_generation: u64,
     hourly_timer: Option<PeriodicTimer>,
@@ -56,6 +59,7 @@ fn initialize_state() -> Result<State, Error> {
     let mut state = State {
         events: Vec::new(),
         generator: WorkerRng,
+        outbox: Outbox::connect(1)?,
         ledger: Ledger::connect(4)?,
         image_credential: get_credential()?.expose_secret().to_owned(),
         hook_generation: 0,
@@ -126,6 +130,16 @@ async fn run_operation(
             }
             Ok(json!({}))
         }),
+        Operation::StageMessages => {
+            let outbox = &state.outbox;
+            outbox.stage_call(context, "void", &json!({"label": 1}), MessageOptions::new())?;
+            outbox.stage_cancellation(context, "void", "cancelled")?;
+            let options = MessageOptions::new()
+                .request_id(derive_id(context, "é"))
+                .delay(Duration::from_mins(10));
+            let request_id = outbox.stage_call(context, "void", &json!({"label": 2}), options)?;
+            Ok(request_id.into())
+        }
         Operation::StageAndFail => {
             ledger.stage_entries(context, &[0])?;
             Err("failed on purpose".into())

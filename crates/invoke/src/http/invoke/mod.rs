@@ -1,5 +1,6 @@
 //! The AWS Lambda Invoke API, and the HTTP routes that are built on it.
 
+mod event;
 mod execution;
 mod options;
 mod request_key;
@@ -15,9 +16,11 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request};
 use axum::response::Response;
 
+use self::event::enqueue_event;
 use self::execution::run_invocation;
 use self::options::parse_options;
 pub use self::options::{InvokeQuery, OPTION_HEADERS};
+pub(crate) use self::request_key::{complete_request_key, create_request_key};
 use self::response::{classify_response, describe_unusual_response};
 pub use self::route::invoke_route;
 use super::authorization::Caller;
@@ -56,17 +59,35 @@ pub async fn invoke_function(
         request_id,
         qualifier,
     };
-    let response = run_invocation(
-        &invoke_path,
-        &caller,
-        target,
-        &options,
-        receipt_time,
-        &mut observation,
-        request.into_body(),
-    )
-    .await
-    .map_err(|error| options.request_id.convert_refusal(error));
+    let body = request.into_body();
+    let response = match options.event_delay_s {
+        // Boxed, so that its state does not enlarge every invocation.
+        Some(delay_s) => {
+            Box::pin(enqueue_event(
+                &invoke_path,
+                &caller,
+                target,
+                &options.request_id,
+                delay_s,
+                receipt_time,
+                body,
+            ))
+            .await
+        }
+        None => {
+            run_invocation(
+                &invoke_path,
+                &caller,
+                target,
+                &options,
+                receipt_time,
+                &mut observation,
+                body,
+            )
+            .await
+        }
+    };
+    let response = response.map_err(|error| options.request_id.convert_refusal(error));
     observation.outcome = classify_response(&response);
     if let Some(description) = describe_unusual_response(&response, observation.outcome) {
         (invoke_path.request_events).record_event(function_name, request_id, description);

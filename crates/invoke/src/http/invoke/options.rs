@@ -1,6 +1,7 @@
 //! What an invocation's headers and query select.
 
 use axum::http::{HeaderMap, HeaderValue};
+use clonesafe_protocol::messages::{DELAY_HEADER, MAX_DELAY_S};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
@@ -14,12 +15,13 @@ const INVOCATION_TYPE: &str = "X-Amz-Invocation-Type";
 const LOG_TYPE: &str = "X-Amz-Log-Type";
 const UNSUPPORTED_HEADERS: [&str; 2] = ["X-Amz-Client-Context", "X-Amz-Tenant-Id"];
 
-pub const OPTION_HEADERS: [&str; 5] = [
+pub const OPTION_HEADERS: [&str; 6] = [
     IDEMPOTENCY_KEY,
     EXECUTION_NAME,
     SDK_INVOCATION_ID,
     INVOCATION_TYPE,
     LOG_TYPE,
+    DELAY_HEADER,
 ];
 
 #[derive(Deserialize, JsonSchema)]
@@ -34,6 +36,8 @@ pub struct InvokeQuery {
 pub(super) struct Options {
     pub request_id: RequestId,
     pub is_dry_run: bool,
+    /// Set for an invocation of type `Event`.
+    pub event_delay_s: Option<u32>,
     pub requests_log_tail: bool,
     pub traceparent: String,
     pub route_request: Option<Box<RouteRequest>>,
@@ -53,15 +57,18 @@ pub(super) fn parse_options(
             "{name} is not supported; put the data in the payload"
         ));
     }
-    let is_dry_run = match headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
-        None | Some(b"RequestResponse") => false,
-        Some(b"DryRun") => true,
+    let (is_dry_run, is_event) = match headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
+        None | Some(b"RequestResponse") => (false, false),
+        Some(b"DryRun") => (true, false),
+        Some(b"Event") => (false, true),
         _ => {
-            return refuse(
-                "X-Amz-Invocation-Type must be RequestResponse or DryRun; asynchronous invocation is not supported",
-            );
+            return refuse("X-Amz-Invocation-Type must be RequestResponse, Event or DryRun");
         }
     };
+    let delay_s = parse_delay(headers)?;
+    if delay_s.is_some() && !is_event {
+        return refuse(&format!("{DELAY_HEADER} needs {INVOCATION_TYPE}: Event"));
+    }
     let requests_log_tail = match headers.get(LOG_TYPE).map(HeaderValue::as_bytes) {
         None | Some(b"None") => false,
         Some(b"Tail") => true,
@@ -77,5 +84,18 @@ pub(super) fn parse_options(
         route_request: None,
         request_id,
         is_dry_run,
+        event_delay_s: is_event.then(|| delay_s.unwrap_or(0)),
     })
+}
+
+fn parse_delay(headers: &HeaderMap) -> Result<Option<u32>, ApiError> {
+    let mut values = headers.get_all(DELAY_HEADER).into_iter();
+    let parse_value = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+    match (values.next().map(parse_value), values.next()) {
+        (None, _) => Ok(None),
+        (Some(Some(delay_s @ ..=MAX_DELAY_S)), None) => Ok(Some(delay_s)),
+        _ => Err(ApiError::InvalidRequest(format!(
+            "{DELAY_HEADER} must appear once, with an integer from 0 to {MAX_DELAY_S}, which is 90 days"
+        ))),
+    }
 }

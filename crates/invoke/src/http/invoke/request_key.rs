@@ -1,7 +1,7 @@
 //! The key under which the ledger looks an attempt up and commits it.
 
 use bytes::Bytes;
-use clonesafe_protocol::keys::generate_random_bytes;
+use clonesafe_protocol::messages::generate_attempt_id;
 use clonesafe_protocol::rpc::RequestKey;
 use tokio::time::Instant;
 
@@ -13,7 +13,7 @@ use crate::state::InvokePath;
 
 /// The key of a large payload lacks its canonical digest, which is too expensive for a request that
 /// may yet be refused.
-pub(super) fn create_request_key(
+pub(crate) fn create_request_key(
     target: Target<'_>,
     caller: Option<String>,
     payload: &[u8],
@@ -27,13 +27,13 @@ pub(super) fn create_request_key(
             ..=MAX_INLINE_HASH_BYTES => compute_canonical_digest(payload),
             _ => Bytes::new(),
         },
-        attempt_id: u64::from_ne_bytes(generate_random_bytes()).max(1),
+        attempt_id: generate_attempt_id(),
         caller: caller.unwrap_or_default(),
     }
 }
 
 /// Adds the canonical digest that [`create_request_key`] has left out, if any.
-pub(super) async fn complete_request_key(
+pub(crate) async fn complete_request_key(
     invoke_path: &InvokePath,
     key: &mut RequestKey,
     payload: &Bytes,

@@ -131,6 +131,7 @@ fn is_replay(headers: &HeaderMap) -> bool {
 pub(super) fn classify_response(response: &Result<Response, ApiError>) -> RequestOutcome {
     match response {
         Ok(response) if response.status() == StatusCode::NO_CONTENT => RequestOutcome::DryRun,
+        Ok(response) if response.status() == StatusCode::ACCEPTED => RequestOutcome::Accepted,
         Ok(response) => match response.headers() {
             headers if headers.contains_key(FUNCTION_ERROR) => RequestOutcome::FunctionError,
             headers if is_replay(headers) => RequestOutcome::Replayed,

@@ -1,0 +1,57 @@
+-- Stores each message unless its key is stored or its request ID is committed. The caller has looked the
+-- request IDs up, at a time when the open key epoch was first_epoch or a later one.
+--
+-- stored_* describe the row with each item's key. They are NULL if it has none, because the ID is committed.
+CREATE OR REPLACE PROCEDURE clonesafe.enqueue_messages(
+    INOUT marker bigint[], gateway_time timestamptz, first_epoch bigint,
+    function_names text[], request_ids text[], conflict_ids bigint[], message_ids bigint[],
+    delays_s integer[], qualifiers integer[], callers text[],
+    fingerprints bytea[], canonical_fingerprints bytea[], encrypted_payloads bytea[],
+    INOUT stored_message_ids bigint[] DEFAULT NULL, INOUT stored_callers text[] DEFAULT NULL,
+    INOUT stored_fingerprints bytea[] DEFAULT NULL, INOUT stored_canonical_fingerprints bytea[] DEFAULT NULL
+) LANGUAGE plpgsql AS $$
+DECLARE
+    now timestamptz := clonesafe.get_confirmed_time(gateway_time);
+    inserted_ids bigint[];
+    request_epochs bigint[];
+BEGIN
+    WITH inserted AS (
+        INSERT INTO clonesafe.messages (
+            function_name, request_id, conflict_id, message_id, qualifier, caller, fingerprint,
+            canonical_fingerprint, encrypted_payload, first_due_at, due_at, state, dead_letter_cause)
+        SELECT name, id, conflict_id, message_id, qualifier, caller, fingerprint,
+            canonical_fingerprint, payload, now + delay_s * interval '1 s',
+            CASE conflict_id WHEN 0 THEN now + delay_s * interval '1 s' END,
+            CASE conflict_id WHEN 0 THEN 'pending' ELSE 'dead' END,
+            CASE WHEN conflict_id <> 0 THEN 'request_id_conflict' END
+        FROM unnest(function_names, request_ids, conflict_ids, message_ids, delays_s, qualifiers, callers,
+            fingerprints, canonical_fingerprints, encrypted_payloads
+        ) AS item (name, id, conflict_id, message_id, delay_s, qualifier, caller,
+            fingerprint, canonical_fingerprint, payload)
+        ORDER BY name COLLATE "C", id COLLATE "C", conflict_id
+        ON CONFLICT DO NOTHING RETURNING message_id
+    )
+    SELECT array_agg(message_id) INTO inserted_ids FROM inserted;
+
+    -- The insert has waited for any commit that deleted an earlier copy, so this search finds that commit.
+    request_epochs := clonesafe.find_request_epochs(function_names, request_ids, ARRAY(
+        SELECT epoch FROM clonesafe.key_epochs
+        WHERE epoch >= (SELECT least(first_epoch, max(epoch)) FROM clonesafe.key_epochs)), NULL, NULL);
+    IF request_epochs IS NOT NULL THEN
+        FOR index IN 1..cardinality(request_ids) LOOP
+            CONTINUE WHEN request_epochs[index] IS NULL;
+            DELETE FROM clonesafe.messages
+            WHERE function_name = function_names[index] AND request_id = request_ids[index]
+                AND conflict_id = 0 AND message_id = ANY (inserted_ids);
+        END LOOP;
+    END IF;
+
+    SELECT array_agg(message_id), array_agg(caller),
+        array_agg(fingerprint), array_agg(canonical_fingerprint)
+    INTO stored_message_ids, stored_callers, stored_fingerprints, stored_canonical_fingerprints
+    FROM unnest(function_names, request_ids, conflict_ids) AS item (name, id, conflict) LEFT JOIN LATERAL (
+        SELECT * FROM clonesafe.messages
+        WHERE function_name = name AND request_id = id AND conflict_id = conflict OFFSET 0
+    ) AS stored ON true;
+    CALL clonesafe.commit_with_marker(marker);
+END $$;

@@ -1,0 +1,200 @@
+//! Applies what committed requests have staged, in the cell of each request ID.
+//!
+//! A row is deleted only after it has been applied. Applying it again changes nothing, and a call and its
+//! cancellation have the same result in either order.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clonesafe_database::{Database, DatabaseError, parameters};
+use clonesafe_protocol::keys::KeyError;
+use clonesafe_protocol::rpc::RequestKey;
+use itertools::izip;
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
+
+use crate::relay::ErrorLog;
+use crate::store::{CALL_TIMEOUT, MAX_READ_BYTES, Store, collect_column};
+use crate::{Message, MessageError, Messages};
+
+pub(crate) const MAX_FORWARDED_BYTES: usize = 32 * 1024 * 1024;
+/// What a row counts toward [`MAX_FORWARDED_BYTES`] at least.
+const MIN_ROW_BYTES: u32 = 16 * 1024;
+const MAX_CLAIM_COUNT: i32 = 512;
+/// Half of the time for which a claim hides its rows.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// `outbox_id` and `message_id`. A restore can repeat the first.
+pub(crate) type OutboxKey = (i64, i64);
+
+struct OutboxRow {
+    outbox_id: i64,
+    key: RequestKey,
+    is_cancellation: bool,
+    delay_s: u32,
+    encrypted_payload: Vec<u8>,
+}
+
+impl Messages {
+    pub(crate) async fn forward_continuously(&self, cell_index: usize) -> Infallible {
+        let signal = &self.gateway.get_relay(cell_index).outbox_signal;
+        let mut claim_log = ErrorLog::new("cannot read the outbox");
+        let row_log = Arc::new(Mutex::new(ErrorLog::new("cannot forward a staged message")));
+        loop {
+            signal.notified().await;
+            if !self.gateway.is_cell_reachable(cell_index) {
+                continue;
+            }
+            let claim = async { claim_rows(self.open_store(cell_index).await?).await };
+            let rows = claim_log.record_result(claim.await);
+            let deadline = Instant::now() + PERMIT_TIMEOUT;
+            for row in rows.into_iter().flatten() {
+                let Ok(Some(permit)) = timeout_at(deadline, self.acquire_permit(&row)).await else {
+                    continue;
+                };
+                signal.notify_one();
+                let (messages, row_log) = (self.clone(), Arc::clone(&row_log));
+                tokio::spawn(async move {
+                    if let error @ Err(_) = messages.forward_row(cell_index, row).await {
+                        row_log.lock().record_result(error);
+                    }
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    async fn acquire_permit(&self, row: &OutboxRow) -> Option<OwnedSemaphorePermit> {
+        let target_index = self.gateway.find_cell_index(&row.key).await.ok();
+        let target_index = target_index.filter(|index| self.gateway.is_cell_reachable(*index))?;
+        let permits = Arc::clone(&self.gateway.get_relay(target_index).forwarded_bytes);
+        let byte_count = u32::try_from(row.encrypted_payload.len()).ok()?;
+        permits
+            .acquire_many_owned(byte_count.max(MIN_ROW_BYTES))
+            .await
+            .ok()
+    }
+
+    async fn forward_row(&self, source_index: usize, row: OutboxRow) -> Result<(), MessageError> {
+        let (source, key) = (self.open_store(source_index).await?, row.key);
+        let outbox_key = (row.outbox_id, key.attempt_id.cast_signed());
+        if row.is_cancellation {
+            let target = self
+                .open_store(self.gateway.find_cell_index(&key).await?)
+                .await?;
+            target.cancellations.submit_item(key, 0).await?;
+        } else {
+            let keys = source.keys.get_ring();
+            let payload = match keys.decrypt_payload(
+                &key.function_name,
+                &key.request_id,
+                &row.encrypted_payload,
+            ) {
+                Err(KeyError::Corrupt) => {
+                    return Ok(convert_to_dead_letter(&source.database, outbox_key).await?);
+                }
+                result => result?.into(),
+            };
+            let mut message = Message {
+                key,
+                qualifier: None,
+                payload,
+            };
+            self.gateway.compute_digests(&mut message).await?;
+            self.enqueue_or_dead_letter(&message, row.delay_s).await?;
+        }
+        source.outbox_deletions.submit_item(outbox_key, 0).await
+    }
+}
+
+async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
+    let database = store.database.without_marker_sync();
+    let parameters = parameters![MAX_CLAIM_COUNT, MAX_READ_BYTES];
+    let output = database
+        .call_procedure("clonesafe.claim_outbox", parameters, CALL_TIMEOUT)
+        .await?;
+    let Some(outbox_ids) = output.get::<_, Option<Vec<i64>>>("outbox_ids") else {
+        return Ok(Vec::new());
+    };
+    let get_texts = |name| output.get::<_, Vec<&str>>(name);
+    let keys = Vec::from_iter(izip!(get_texts("function_names"), get_texts("request_ids")));
+    // A call does not overtake a cancellation that is already here.
+    let cancelled_keys: HashSet<_> = izip!(&keys, get_texts("kinds"))
+        .filter_map(|(key, kind)| (kind == "cancellation").then_some(key))
+        .collect();
+    let columns = izip!(
+        outbox_ids,
+        &keys,
+        output.get::<_, Vec<i64>>("message_ids"),
+        output.get::<_, Vec<String>>("callers"),
+        output.get::<_, Vec<i32>>("delays_s"),
+        output.get::<_, Vec<Vec<u8>>>("encrypted_payloads"),
+    );
+    let rows = columns.map(
+        |(outbox_id, key, message_id, caller, delay_s, encrypted_payload)| OutboxRow {
+            outbox_id,
+            key: RequestKey {
+                function_name: key.0.to_owned(),
+                request_id: key.1.to_owned(),
+                attempt_id: message_id.cast_unsigned(),
+                caller,
+                ..RequestKey::default()
+            },
+            is_cancellation: cancelled_keys.contains(key),
+            delay_s: delay_s.cast_unsigned(),
+            encrypted_payload,
+        },
+    );
+    Ok(rows.collect())
+}
+
+async fn convert_to_dead_letter(database: &Database, key: OutboxKey) -> Result<(), DatabaseError> {
+    let sql = "WITH deleted AS (DELETE FROM clonesafe.outbox WHERE outbox_id = $1 AND message_id = $2 RETURNING *)
+        INSERT INTO clonesafe.messages (
+            function_name, request_id, conflict_id, message_id, caller, encrypted_payload, state, dead_letter_cause)
+        SELECT function_name, request_id, message_id, message_id, caller, encrypted_payload, 'dead', 'corrupt_payload'
+        FROM deleted ON CONFLICT DO NOTHING";
+    database
+        .query_rows(sql, parameters![key.0, key.1], CALL_TIMEOUT)
+        .await
+        .map(drop)
+}
+
+pub(crate) async fn write_cancellations(
+    database: Database,
+    keys: Vec<RequestKey>,
+) -> Result<Vec<()>, DatabaseError> {
+    cancel_keys(&database, &keys, true).await?;
+    Ok(vec![(); keys.len()])
+}
+
+/// Returns whether any of `keys` has a row.
+pub(crate) async fn cancel_keys(
+    database: &Database,
+    keys: &[RequestKey],
+    includes_future: bool,
+) -> Result<bool, DatabaseError> {
+    let parameters = parameters![
+        collect_column(keys, |key| key.function_name.clone()),
+        collect_column(keys, |key| key.request_id.clone()),
+        includes_future,
+    ];
+    let call = database.call_procedure("clonesafe.cancel_messages", parameters, CALL_TIMEOUT);
+    Ok(call.await?.get("is_found"))
+}
+
+pub(crate) async fn delete_rows(
+    database: Database,
+    keys: Vec<OutboxKey>,
+) -> Result<Vec<()>, DatabaseError> {
+    let sql = "DELETE FROM clonesafe.outbox WHERE outbox_id = ANY ($1) AND message_id = ANY ($2)";
+    let parameters = parameters![
+        collect_column(&keys, |key| key.0),
+        collect_column(&keys, |key| key.1)
+    ];
+    database.query_rows(sql, parameters, CALL_TIMEOUT).await?;
+    Ok(vec![(); keys.len()])
+}

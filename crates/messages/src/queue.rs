@@ -1,0 +1,276 @@
+//! The task that delivers one function's due messages in one cell. It ends when none is left.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use clonesafe_database::parameters;
+use clonesafe_protocol::keys::KeyError;
+use clonesafe_protocol::rpc::{MessageConfig, RequestKey};
+use itertools::izip;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::metrics::record_attempt;
+use crate::relay::ErrorLog;
+use crate::settlement::{AttemptResult, Progress, Settlement};
+use crate::store::{CALL_TIMEOUT, MAX_READ_BYTES};
+use crate::{Delivery, Message, MessageError, Messages, QueuePolicy};
+
+/// While deliveries run, the time in which a message that another gateway has stored is noticed.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const ERROR_DELAY: Duration = Duration::from_millis(200);
+/// The payloads of one queue's running deliveries, which count toward the gateway's buffered bytes.
+const MAX_RUNNING_BYTES: usize = 128 * 1024 * 1024;
+
+struct DueMessage {
+    key: RequestKey,
+    qualifier: Option<u32>,
+    encrypted_payload: Vec<u8>,
+    progress: Progress,
+}
+
+/// The deliveries that have not ended.
+#[derive(Default)]
+struct RunningDeliveries {
+    /// Each returns its message's ID and the length of its payload.
+    tasks: JoinSet<(i64, usize)>,
+    message_ids: Vec<i64>,
+    byte_count: usize,
+}
+
+impl RunningDeliveries {
+    /// Returns after `signal`, the end of a delivery or [`POLL_INTERVAL`].
+    async fn wait_for_change(&mut self, signal: &Notify) {
+        let first_result = tokio::select! {
+            Some(result) = self.tasks.join_next() => Some(result),
+            () = signal.notified() => None,
+            () = sleep(POLL_INTERVAL) => None,
+        };
+        for result in first_result
+            .into_iter()
+            .chain(std::iter::from_fn(|| self.tasks.try_join_next()))
+        {
+            // A task fails only while the runtime shuts down.
+            let (message_id, byte_count) = result.unwrap_or_default();
+            if let Some(index) = self.message_ids.iter().position(|id| *id == message_id) {
+                self.message_ids.swap_remove(index);
+            }
+            self.byte_count -= byte_count;
+        }
+    }
+
+    fn count_free_capacity(&self, config: MessageConfig) -> i32 {
+        let count = (config.max_concurrency as usize).saturating_sub(self.tasks.len());
+        let count = if self.byte_count < MAX_RUNNING_BYTES {
+            count
+        } else {
+            0
+        };
+        i32::try_from(count).unwrap_or(i32::MAX)
+    }
+}
+
+impl Messages {
+    pub(crate) fn wake_queue(&self, cell_index: usize, function_name: &str) {
+        let mut signals = self.gateway.get_relay(cell_index).queue_signals.lock();
+        match signals.entry(function_name.to_owned()) {
+            Entry::Occupied(entry) => entry.get().notify_one(),
+            Entry::Vacant(entry) => {
+                let queue = Queue {
+                    messages: self.clone(),
+                    cell_index,
+                    function_name: function_name.to_owned(),
+                };
+                tokio::spawn(
+                    Arc::new(queue).deliver_messages(Arc::clone(entry.insert(Arc::default()))),
+                );
+            }
+        }
+    }
+}
+
+struct Queue {
+    messages: Messages,
+    cell_index: usize,
+    function_name: String,
+}
+
+impl Queue {
+    async fn deliver_messages(self: Arc<Self>, signal: Arc<Notify>) {
+        let gateway = &self.messages.gateway;
+        let mut log = ErrorLog::new("cannot read the due messages");
+        let mut running = RunningDeliveries::default();
+        let mut had_other_relay = false;
+        loop {
+            let policy = gateway.get_policy(self.cell_index, &self.function_name);
+            // A gateway that is cut off lets its lease expire.
+            let claim = match gateway.is_cell_reachable(self.cell_index) {
+                true => self.claim_messages(policy, &running).await,
+                false => Ok(None),
+            };
+            let Some(claim) = log.record_result(claim) else {
+                sleep(ERROR_DELAY).await;
+                continue;
+            };
+            // The other relay may be about to release its lease without having seen a new message.
+            let needs_second_claim = claim.is_none() && !had_other_relay;
+            had_other_relay = claim.is_none();
+            for message in claim.into_iter().flatten() {
+                let entry = (
+                    message.key.attempt_id.cast_signed(),
+                    message.encrypted_payload.len(),
+                );
+                running.message_ids.push(entry.0);
+                running.byte_count += entry.1;
+                let queue = Arc::clone(&self);
+                running.tasks.spawn(async move {
+                    queue.deliver_and_settle(message, policy.config).await;
+                    entry
+                });
+            }
+            if needs_second_claim {
+                sleep(POLL_INTERVAL).await;
+            } else if running.tasks.is_empty() {
+                break;
+            } else {
+                running.wait_for_change(&signal).await;
+            }
+        }
+        gateway
+            .get_relay(self.cell_index)
+            .queue_signals
+            .lock()
+            .remove(&self.function_name);
+        if futures::FutureExt::now_or_never(signal.notified()).is_some() {
+            self.messages
+                .wake_queue(self.cell_index, &self.function_name);
+        }
+    }
+
+    /// Returns `None` if another relay has the queue.
+    async fn claim_messages(
+        &self,
+        policy: QueuePolicy,
+        running: &RunningDeliveries,
+    ) -> Result<Option<Vec<DueMessage>>, MessageError> {
+        let store = self.messages.open_store(self.cell_index).await?;
+        // A paused function's messages are read only once they have expired.
+        let min_age_s = if policy.is_paused {
+            policy.config.max_age_s
+        } else {
+            0
+        };
+        let parameters = parameters![
+            SystemTime::now(),
+            self.messages.gateway.get_relay(self.cell_index).id,
+            self.function_name.clone(),
+            running.message_ids.clone(),
+            min_age_s.cast_signed(),
+            running.count_free_capacity(policy.config),
+            MAX_READ_BYTES,
+        ];
+        let database = store.database.without_marker_sync();
+        let output = database
+            .call_procedure("clonesafe.claim_messages", parameters, CALL_TIMEOUT)
+            .await?;
+        let Some(message_ids) = output.get::<_, Option<Vec<i64>>>("message_ids") else {
+            return Ok((!output.get::<_, bool>("has_other_relay")).then(Vec::new));
+        };
+        let get_numbers = |name| {
+            output
+                .get::<_, Vec<i32>>(name)
+                .into_iter()
+                .map(i32::cast_unsigned)
+        };
+        let progresses = izip!(
+            get_numbers("revisions"),
+            get_numbers("failure_counts"),
+            get_numbers("refusal_counts"),
+            output.get::<_, Vec<f64>>("ages_s"),
+        );
+        let progresses =
+            progresses.map(|(revision, failure_count, refusal_count, age_s)| Progress {
+                revision,
+                failure_count,
+                refusal_count,
+                age: Duration::try_from_secs_f64(age_s).unwrap_or_default(),
+            });
+        let columns = izip!(
+            message_ids,
+            output.get::<_, Vec<String>>("request_ids"),
+            output.get::<_, Vec<String>>("callers"),
+            output.get::<_, Vec<Option<i32>>>("qualifiers"),
+            output.get::<_, Vec<Vec<u8>>>("encrypted_payloads"),
+            progresses,
+        );
+        let messages = columns.map(
+            |(message_id, request_id, caller, qualifier, encrypted_payload, progress)| DueMessage {
+                key: RequestKey {
+                    function_name: self.function_name.clone(),
+                    request_id,
+                    attempt_id: message_id.cast_unsigned(),
+                    caller,
+                    ..RequestKey::default()
+                },
+                qualifier: qualifier.map(i32::cast_unsigned),
+                encrypted_payload,
+                progress,
+            },
+        );
+        Ok(Some(messages.collect()))
+    }
+
+    async fn deliver_and_settle(&self, message: DueMessage, config: MessageConfig) {
+        let (key, progress) = (message.key.clone(), message.progress);
+        let result = match progress.is_expired(config) {
+            true => AttemptResult::Expired,
+            false => (self.attempt_delivery(message).await)
+                .unwrap_or(AttemptResult::Finished(Delivery::Unavailable)),
+        };
+        let settlement = Settlement::decide_settlement(key, progress, config, &result);
+        record_attempt(&result, settlement.as_ref());
+        let Some(settlement) = settlement else {
+            return;
+        };
+        let write = async {
+            let store = self.messages.open_store(self.cell_index).await?;
+            store.settlements.submit_item(settlement, 0).await
+        };
+        // The message is then still due.
+        if write.await.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn attempt_delivery(&self, due: DueMessage) -> Result<AttemptResult, MessageError> {
+        let (gateway, key) = (&self.messages.gateway, due.key);
+        let keys = self
+            .messages
+            .open_store(self.cell_index)
+            .await?
+            .keys
+            .get_ring();
+        let payload = match keys.decrypt_payload(&key.function_name, &key.request_id, &{
+            due.encrypted_payload
+        }) {
+            Err(KeyError::Corrupt) => return Ok(AttemptResult::Corrupt),
+            result => result?.into(),
+        };
+        let mut message = Message {
+            key,
+            qualifier: due.qualifier,
+            payload,
+        };
+        gateway.compute_digests(&mut message).await?;
+        // The message is older than its function's first deployment, which has chosen the cell.
+        if gateway.find_cell_index(&message.key).await? != self.cell_index {
+            self.messages.enqueue_or_dead_letter(&message, 0).await?;
+            return Ok(AttemptResult::Moved);
+        }
+        Ok(AttemptResult::Finished(
+            gateway.deliver_message(self.cell_index, message).await,
+        ))
+    }
+}
