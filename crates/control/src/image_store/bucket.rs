@@ -13,9 +13,12 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 
+use super::credentials::CredentialFile;
+use super::s3_client::S3Connector;
+
 const OBJECT_DIRECTORY: &str = "objects";
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// Hosts and uploads retry too, so this covers only a dropped connection or a brief throttling.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// Hosts and uploads retry too, so this covers only a dropped connection or an internal error.
 const MAX_RETRY_COUNT: usize = 2;
 
 /// Where a cluster's images are stored. All of its gateways need the same location.
@@ -25,12 +28,26 @@ pub enum StoreLocation {
 }
 
 /// Nothing is taken from the environment or from an instance metadata service.
+#[derive(Debug)]
 pub struct S3Location {
-    /// `https://HOST[:PORT]/BUCKET[/PREFIX]`, or the same with `http`.
-    pub url: String,
-    pub region: String,
-    pub access_key_id: String,
-    pub secret_access_key: String,
+    url: String,
+    pub(super) region: String,
+    pub(super) credentials: CredentialFile,
+}
+
+impl S3Location {
+    /// `url` is `https://HOST[:PORT]/BUCKET[/PREFIX]`, or the same with `http`.
+    pub fn new(
+        url: &str,
+        region: &str,
+        credentials_path: &std::path::Path,
+    ) -> Result<Self, BucketError> {
+        Ok(Self {
+            url: url.to_owned(),
+            region: region.to_owned(),
+            credentials: CredentialFile::open_path(credentials_path)?,
+        })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +62,17 @@ pub enum BucketError {
          without a user name or a query"
     )]
     InvalidUrl,
+    #[error("cannot read --store-s3-credentials {}: {error}", path.display())]
+    UnreadableCredentials {
+        path: PathBuf,
+        error: std::io::Error,
+    },
+    #[error(
+        "{} must have exactly the lines access_key_id = \"...\" and secret_access_key = \"...\", \
+         and optionally session_token = \"...\"",
+        .0.display()
+    )]
+    InvalidCredentials(PathBuf),
     #[error("cannot open the image store: {0}")]
     Open(#[from] object_store::Error),
 }
@@ -88,9 +116,11 @@ impl Bucket {
             .with_client_options(options)
             .with_endpoint(endpoint)
             .with_bucket_name(bucket_name)
-            .with_region(location.region)
-            .with_access_key_id(location.access_key_id)
-            .with_secret_access_key(location.secret_access_key)
+            .with_region(&location.region)
+            // The connector replaces each signature.
+            .with_access_key_id("unused")
+            .with_secret_access_key("unused")
+            .with_http_connector(S3Connector(Arc::new(location)))
             // Every S3-compatible store has the single deletion.
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig {

@@ -3,10 +3,14 @@
 mod bucket;
 mod cipher;
 mod collector;
+mod credentials;
 mod identity;
 mod index;
 mod peers;
 mod restore_check;
+mod s3_client;
+#[cfg(test)]
+mod s3_tests;
 mod tombstones;
 
 use std::collections::BTreeSet;

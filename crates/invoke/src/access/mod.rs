@@ -8,4 +8,4 @@ pub use self::credentials::{
     API_TOKEN_NAME, Credential, CredentialDirectory, PROPAGATION_DELAY, generate_key_pair,
 };
 pub use self::failed_logins::{FailedLogins, LoginFailure};
-pub use self::signature::{SIGNATURE_SCHEME, Signature};
+pub use self::signature::{SIGNATURE_SCHEME, Signature, format_timestamp, sign_s3_request};

@@ -1,5 +1,6 @@
-//! Verifies AWS Signature Version 4 in the `Authorization` header.
+//! Verifies and creates AWS Signature Version 4 in the `Authorization` header.
 
+use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::digest::{Digest, SHA256, digest};
@@ -27,13 +28,17 @@ const PROTECTED_HEADERS: [&str; 6] = [
 
 pub struct Signature<'a> {
     pub access_key_id: &'a str,
+    content: SignedContent<'a>,
+    signed_at: SystemTime,
+    tag: [u8; 32],
+}
+
+struct SignedContent<'a> {
     request: &'a Parts,
-    /// `DATE/REGION/lambda/aws4_request`, with any region.
+    /// `DATE/REGION/SERVICE/aws4_request`, with any region.
     scope: &'a str,
     signed_headers: &'a str,
     timestamp: &'a str,
-    signed_at: SystemTime,
-    tag: [u8; 32],
 }
 
 impl<'a> Signature<'a> {
@@ -82,10 +87,12 @@ impl<'a> Signature<'a> {
         }
         Ok(Self {
             access_key_id,
-            request,
-            scope,
-            signed_headers,
-            timestamp,
+            content: SignedContent {
+                request,
+                scope,
+                signed_headers,
+                timestamp,
+            },
             signed_at,
             tag: tag.map_err(|_| "Signature must be 64 hexadecimal digits")?,
         })
@@ -98,6 +105,56 @@ impl<'a> Signature<'a> {
 
     /// Compares in constant time. `payload_hash` is the SHA-256 hash of the received body.
     pub fn matches_request(&self, secret: &[u8], payload_hash: Digest) -> bool {
+        // Every service but S3 encodes the encoded path again.
+        let path = percent_encode(self.content.request.uri.path().as_bytes(), PATH_ESCAPES);
+        let (key, text) = self
+            .content
+            .prepare_signing(secret, path, &hex::encode(payload_hash));
+        hmac::verify(&key, text.as_bytes(), &self.tag).is_ok()
+    }
+}
+
+/// Returns the `Authorization` header for `request`, which has `Host`, `X-Amz-Content-Sha256`, and
+/// `timestamp` as `X-Amz-Date`.
+pub fn sign_s3_request(
+    request: &Parts,
+    access_key_id: &str,
+    secret: &str,
+    region: &str,
+    timestamp: &str,
+) -> String {
+    let mut names = Vec::from_iter(request.headers.keys().map(|name| name.as_str()));
+    names.retain(|name| *name == "host" || name.starts_with("x-amz-"));
+    names.sort_unstable();
+    let (scope, signed_headers) = (
+        &format!("{timestamp:.8}/{region}/s3/aws4_request"),
+        &names.join(";"),
+    );
+    let payload_hash = request.headers.get("x-amz-content-sha256");
+    let payload_hash = payload_hash
+        .and_then(|value| value.to_str().ok())
+        .unwrap_or_default();
+    let content = SignedContent {
+        request,
+        scope,
+        signed_headers,
+        timestamp,
+    };
+    let (key, text) = content.prepare_signing(secret.as_bytes(), request.uri.path(), payload_hash);
+    format!(
+        "{SIGNATURE_SCHEME} Credential={access_key_id}/{scope}, SignedHeaders={signed_headers}, Signature={}",
+        hex::encode(hmac::sign(&key, text.as_bytes()))
+    )
+}
+
+impl SignedContent<'_> {
+    /// Returns the signing key and the text to sign.
+    fn prepare_signing(
+        &self,
+        secret: &[u8],
+        path: impl Display,
+        payload_hash: &str,
+    ) -> (hmac::Key, String) {
         let mut key = hmac::Key::new(hmac::HMAC_SHA256, &[b"AWS4", secret].concat());
         for field in self.scope.split('/') {
             key = hmac::Key::new(
@@ -105,21 +162,21 @@ impl<'a> Signature<'a> {
                 hmac::sign(&key, field.as_bytes()).as_ref(),
             );
         }
-        let request_hash =
-            hex::encode(digest(&SHA256, &self.build_canonical_request(payload_hash)));
+        let request_hash = hex::encode(digest(
+            &SHA256,
+            &self.build_canonical_request(path, payload_hash),
+        ));
         let text = [SIGNATURE_SCHEME, self.timestamp, self.scope, &request_hash].join("\n");
-        hmac::verify(&key, text.as_bytes(), &self.tag).is_ok()
+        (key, text)
     }
 
-    fn build_canonical_request(&self, payload_hash: Digest) -> Vec<u8> {
+    fn build_canonical_request(&self, path: impl Display, payload_hash: &str) -> Vec<u8> {
         let Parts {
             method,
             uri,
             headers,
             ..
         } = self.request;
-        // Every service but S3 encodes the encoded path again.
-        let path = percent_encode(uri.path().as_bytes(), PATH_ESCAPES);
         let query = normalize_query(uri.query().unwrap_or_default());
         let mut text = format!("{method}\n{path}\n{query}\n").into_bytes();
         for name in self.signed_headers.split(';') {
@@ -137,7 +194,7 @@ impl<'a> Signature<'a> {
                 .concat(),
             );
         }
-        text.extend(format!("\n{}\n{}", self.signed_headers, hex::encode(payload_hash)).bytes());
+        text.extend(format!("\n{}\n{payload_hash}", self.signed_headers).bytes());
         text
     }
 }
@@ -155,6 +212,13 @@ fn normalize_query(query: &str) -> String {
     let mut pairs = Vec::from_iter(pairs);
     pairs.sort();
     Vec::from_iter(pairs.iter().map(|pair| pair.join("="))).join("&")
+}
+
+/// Returns `time` in the format of `X-Amz-Date`.
+pub fn format_timestamp(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time)
+        .to_string()
+        .replace(['-', ':'], "")
 }
 
 /// Inserts the separators that make ISO 8601's basic format RFC 3339.
