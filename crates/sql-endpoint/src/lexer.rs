@@ -6,7 +6,7 @@ use std::ops::Range;
 const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Token<'a> {
+pub enum Token<'a> {
     /// A keyword, an unquoted identifier or a number.
     Word(&'a [u8]),
     /// Without its outer quotes.
@@ -17,18 +17,18 @@ pub(crate) enum Token<'a> {
 }
 
 impl Token<'_> {
-    pub(crate) fn is_keyword(self, keyword: &str) -> bool {
+    pub fn is_keyword(self, keyword: &str) -> bool {
         matches!(self, Self::Word(word) if word.eq_ignore_ascii_case(keyword.as_bytes()))
     }
 
     /// `name` is in lower case.
-    pub(crate) fn is_name(self, name: &str) -> bool {
+    pub fn is_name(self, name: &str) -> bool {
         self.is_keyword(name) || self == Token::QuotedIdentifier(name.as_bytes())
     }
 }
 
 /// Folds case as the server does.
-pub(crate) fn convert_token(token: Token) -> String {
+pub fn convert_token(token: Token) -> String {
     let decode = |bytes: &[u8]| {
         String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_BYTES)]).into_owned()
     };
@@ -42,18 +42,18 @@ pub(crate) fn convert_token(token: Token) -> String {
 
 /// An unterminated comment or quotation extends to the end of the text.
 #[derive(Clone)]
-pub(crate) struct Lexer<'a> {
+pub struct Lexer<'a> {
     text: &'a [u8],
     offset: usize,
 }
 
 impl<'a> Lexer<'a> {
-    pub(crate) fn new(text: &'a [u8]) -> Self {
+    pub fn new(text: &'a [u8]) -> Self {
         Self { text, offset: 0 }
     }
 
     /// Returns the end of the last token.
-    pub(crate) fn get_offset(&self) -> usize {
+    pub fn get_offset(&self) -> usize {
         self.offset
     }
 
@@ -172,7 +172,7 @@ fn is_word_byte(byte: u8) -> bool {
 }
 
 /// Returns the ranges of the statements in `text` that have a token, without their semicolons.
-pub(crate) fn split_statements(text: &[u8]) -> impl Iterator<Item = Range<usize>> {
+pub fn split_statements(text: &[u8]) -> impl Iterator<Item = Range<usize>> {
     let mut lexer = Lexer::new(text);
     std::iter::from_fn(move || {
         let (mut start, mut previous) = (lexer.offset, None::<Token>);

@@ -15,7 +15,7 @@ mod error;
 mod held_cursor;
 mod image_sessions;
 mod invocation_boundary;
-mod lexer;
+pub mod lexer;
 mod literals;
 mod parser;
 mod portal;

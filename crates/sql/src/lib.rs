@@ -9,6 +9,7 @@ mod error;
 mod migrate;
 mod migration_order;
 mod permits;
+mod pg_dump;
 mod pool;
 mod queue;
 mod server_error;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::backend::Backend;
 use crate::migration_order::{Script, list_new_scripts};
+use crate::pg_dump::{DUMP_REMEDY, adapt_dump, is_dump};
 use crate::{ServerError, SqlError};
 
 const MAX_IDENTIFIER_BYTES: usize = 63;
@@ -147,14 +148,18 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
     applied_names: &mut Vec<String>,
 ) -> Result<(), MigrationError> {
     let mut history = backend.run_query(HISTORY_SQL).await?;
-    for script in list_new_scripts(migrations, &history)? {
+    for mut script in list_new_scripts(migrations, &history)? {
+        let is_dump = is_dump(&script.text);
+        if is_dump {
+            script.text = adapt_dump(&script.text, &backend.login.role_name);
+        }
         let retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
         while !history.contains(&script.format_record()) {
             if !is_permitted().await {
                 return Err(MigrationError::NotPermitted);
             }
             backend.run_query(TRIGGER_CREATION_SQL).await?;
-            let error = match backend.run_query(&format_transaction(&script)).await {
+            let mut error = match backend.run_query(&format_transaction(&script)).await {
                 Ok(_) => {
                     applied_names.push(script.name.to_owned());
                     backend.run_query("RESET ALL").await?;
@@ -172,6 +177,9 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
                 break;
             }
             if error.code != RETRY_CODE || Instant::now() > retry_deadline {
+                if is_dump {
+                    error.message += DUMP_REMEDY;
+                }
                 return Err(describe_script_error(script.name.to_owned(), error));
             }
             sleep(LOCK_RETRY_DELAY).await;

@@ -1,0 +1,172 @@
+//! Adapts the output of `pg_dump` to a function's role, which owns only the schema of its name.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use clonesafe_sql_endpoint::lexer::{Lexer, Token, convert_token, split_statements};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+
+pub(crate) const DUMP_REMEDY: &str = "; create the file with `pg_dump --schema-only --no-privileges \
+    --schema=public`, and let an administrator create any extensions first";
+
+/// The migration's own values must stay, and servers before version 17 lack `transaction_timeout`.
+const IGNORED_SETTINGS: [&str; 4] = [
+    "idle_in_transaction_session_timeout",
+    "lock_timeout",
+    "row_security",
+    "transaction_timeout",
+];
+
+pub(crate) fn is_dump(text: &str) -> bool {
+    text.lines()
+        .take_while(|line| line.is_empty() || line.starts_with("--"))
+        .any(|line| line.trim_end() == "-- PostgreSQL database dump")
+}
+
+/// Moves the objects that the dump `text` creates in `public` to `schema_name`, and removes the
+/// statements that concern only `psql` or the original server.
+pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> String {
+    let text = remove_restrict_commands(text);
+    let statements = split_statements(text.as_bytes()).map(|range| &text[range]);
+    let statements =
+        Vec::from_iter(statements.filter(|statement| !is_ignored(statement, schema_name)));
+    let object_names = HashSet::from_iter(statements.iter().copied().filter_map(find_created_name));
+    let mut output = String::new();
+    for statement in statements {
+        output += &replace_schema(statement, &object_names, schema_name, false);
+        output += "\n;";
+    }
+    output
+}
+
+/// Each range starts at the end of the previous token.
+fn list_tokens(text: &str) -> (Vec<Token<'_>>, Vec<Range<usize>>) {
+    let mut lexer = Lexer::new(text.as_bytes());
+    let read_token = || {
+        let start = lexer.get_offset();
+        lexer.next().map(|token| (token, start..lexer.get_offset()))
+    };
+    std::iter::from_fn(read_token).unzip()
+}
+
+fn remove_restrict_commands(text: &str) -> String {
+    match text
+        .lines()
+        .find_map(|line| line.strip_prefix("\\restrict "))
+    {
+        // The key is random, so no literal contains it.
+        Some(key) => text
+            .replacen(&format!("\n\\restrict {key}"), "", 1)
+            .replace(&format!("\n\\unrestrict {key}"), ""),
+        None => text.to_owned(),
+    }
+}
+
+fn is_ignored(statement: &str, schema_name: &str) -> bool {
+    let words = Vec::from_iter(Lexer::new(statement.as_bytes()).map(convert_token));
+    match Vec::from_iter(words.iter().map(String::as_str))[..] {
+        ["set", name, ..] => IGNORED_SETTINGS.contains(&name),
+        ["create", "schema", name] | ["comment", "on", "schema", name, ..] => {
+            name == "public" || name == schema_name
+        }
+        ["alter", ref middle @ .., "owner", "to", _] => !middle.contains(&"rename"),
+        [
+            "select",
+            "pg_catalog",
+            ".",
+            "set_config",
+            "(",
+            "'search_path'",
+            ..,
+        ]
+        | ["grant" | "revoke", .., "on", "schema", "public", _, _]
+        | ["comment", "on", "extension", ..] => true,
+        _ => false,
+    }
+}
+
+/// Returns `NAME` for a statement such as `CREATE TABLE public.NAME`.
+fn find_created_name(statement: &str) -> Option<String> {
+    let mut tokens = Lexer::new(statement.as_bytes());
+    if !tokens.next()?.is_keyword("create") {
+        // An identity column has the option `SEQUENCE NAME`.
+        tokens.find(|token| token.is_keyword("identity"))?;
+        tokens.find(|token| token.is_keyword("sequence"))?;
+    }
+    let is_object_type = |token: &Token| {
+        matches!(token, Token::Word(_)) && !token.is_keyword("on") && !token.is_name("public")
+    };
+    match Vec::from_iter(tokens.skip_while(is_object_type).take(3))[..] {
+        [schema, Token::Symbol(b'.'), name] if schema.is_name("public") => {
+            Some(convert_token(name))
+        }
+        _ => None,
+    }
+}
+
+/// Other objects in `public`, such as an extension's types, stay there. Literals that are data are unchanged.
+fn replace_schema(
+    text: &str,
+    object_names: &HashSet<String>,
+    schema_name: &str,
+    is_literal: bool,
+) -> String {
+    let (tokens, ranges) = list_tokens(text);
+    let is_routine = !is_literal
+        && (tokens.iter().take(4))
+            .any(|token| token.is_keyword("function") || token.is_keyword("procedure"));
+    let mut output = String::new();
+    for (index, range) in ranges.iter().enumerate() {
+        let source = &text[range.clone()];
+        let (before, token, after) = (&tokens[..index], tokens[index], &tokens[index + 1..]);
+        let replacement = match (token, after) {
+            (_, [Token::Symbol(b'.'), name, ..])
+                if token.is_name("public") && object_names.contains(&convert_token(*name)) =>
+            {
+                let original = if token.is_keyword("public") {
+                    "public"
+                } else {
+                    "\"public\""
+                };
+                Some((
+                    &source[source.len() - original.len()..],
+                    escape_identifier(schema_name),
+                ))
+            }
+            (Token::Literal(b"public"), _) if is_routine && is_in_search_path(before) => Some((
+                "'public'",
+                format!("{}, 'public'", escape_literal(schema_name)),
+            )),
+            (Token::Literal(content), _)
+                if is_object_reference(before, after)
+                    || is_routine && before.last().is_some_and(|token| token.is_keyword("as")) =>
+            {
+                let content = std::str::from_utf8(content).unwrap_or_default();
+                Some((
+                    content,
+                    replace_schema(content, object_names, schema_name, true),
+                ))
+            }
+            _ => None,
+        };
+        match replacement.and_then(|(original, text)| Some((source.rsplit_once(original)?, text))) {
+            Some(((prefix, suffix), text)) => output.extend([prefix, &text, suffix]),
+            None => output += source,
+        }
+    }
+    output + &text[ranges.last().map_or(0, |range| range.end)..]
+}
+
+fn is_in_search_path(before: &[Token]) -> bool {
+    let mut words = (before.iter().rev())
+        .skip_while(|token| matches!(token, Token::Literal(_) | Token::Symbol(b',')));
+    words.nth(1).is_some_and(|word| word.is_name("search_path"))
+}
+
+/// Returns whether the literal between the tokens `before` and `after` is the name of an object.
+fn is_object_reference(before: &[Token], after: &[Token]) -> bool {
+    let is_any = |token: &Token, names: &[&str]| names.iter().any(|name| token.is_name(name));
+    matches!(after, [Token::Symbol(b':'), Token::Symbol(b':'), name, ..]
+        if is_any(name, &["regclass", "regconfig", "regproc", "regprocedure", "regtype"]))
+        || matches!(before, [.., name, Token::Symbol(b'(')] if is_any(name, &["currval", "nextval", "setval"]))
+}

@@ -1,0 +1,90 @@
+//! The output of the real `pg_dump` is a function's first migration.
+
+#![allow(clippy::unwrap_used)]
+
+use std::path::Path;
+use std::process::Command;
+
+use clonesafe_database::{Database, Keys};
+use clonesafe_postgres::{TemporaryServer, find_postgres_directory};
+use clonesafe_protocol::api::Migration;
+use clonesafe_protocol::keys::RootKeys;
+use clonesafe_sql::apply_migrations;
+
+const SCHEMA: &str = r#"
+    SET search_path = public;
+    CREATE TYPE state AS ENUM ('open', 'public');
+    CREATE TABLE customers (id serial PRIMARY KEY, note text DEFAULT 'public.customers', public boolean);
+    CREATE TABLE "Orders" (id integer GENERATED ALWAYS AS IDENTITY, customer_id integer REFERENCES customers,
+        state state DEFAULT 'public');
+    CREATE INDEX ON "Orders" (state);
+    CREATE VIEW summary AS SELECT note, state FROM customers JOIN "Orders" ON customer_id = customers.id;
+    CREATE FUNCTION open_order() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN
+        INSERT INTO public."Orders" (customer_id) SELECT currval('public.customers_id_seq') FROM customers;
+        RETURN NEW;
+    END $$;
+    CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW EXECUTE FUNCTION open_order()"#;
+
+fn run_client(program: &str, server: &TemporaryServer, arguments: &[&str]) -> String {
+    let directory = find_postgres_directory(Path::new("")).unwrap();
+    let output = Command::new(directory.join(program))
+        .args(arguments)
+        .arg(server.get_url())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn dump_of_the_public_schema_is_created_in_that_of_the_function() {
+    let (source, server) =
+        tokio::try_join!(TemporaryServer::start(), TemporaryServer::start()).unwrap();
+    run_client("psql", &source, &["-Xc", SCHEMA]);
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let keys = Keys::follow(database.clone(), RootKeys::generate())
+        .await
+        .unwrap();
+    let apply_dump = async |function_name, options: &[&str]| {
+        let dump = run_client(
+            "pg_dump",
+            &source,
+            &[&["--schema=public"], options].concat(),
+        );
+        let scripts = [
+            ("1.sql", dump.replace('\n', "\r\n")),
+            ("2.sql", "INSERT INTO customers DEFAULT VALUES".into()),
+        ];
+        let migrations = scripts.map(|(name, script)| Migration {
+            name: name.into(),
+            script,
+        });
+        apply_migrations(
+            &database,
+            &keys.get_ring(),
+            function_name,
+            &migrations,
+            || async { true },
+        )
+        .await
+    };
+    for (function_name, option) in [
+        ("plain", "--no-comments"),
+        ("quoted", "--quote-all-identifiers"),
+    ] {
+        apply_dump(function_name, &["--schema-only", option])
+            .await
+            .unwrap();
+        let query = format!("SET ROLE fn_{function_name}; TABLE fn_{function_name}.summary");
+        assert_eq!(
+            run_client("psql", &server, &["-XAqtc", &query]),
+            "public.customers|public\n"
+        );
+    }
+    let error = apply_dump("with-rows", &[])
+        .await
+        .err()
+        .unwrap()
+        .to_string();
+    assert!(error.contains("pg_dump --schema-only"), "{error}");
+}
