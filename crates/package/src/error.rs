@@ -55,8 +55,18 @@ pub enum PackageError {
         path: PathBuf,
         error: serde_json::Error,
     },
-    #[error("{} has no pip to install requirements.txt with; install pip (Debian: python3-pip)", .0.display())]
+    #[error("{} has no pip to install the dependencies with; install pip (Debian: python3-pip)", .0.display())]
     PipNotFound(PathBuf),
+    #[error(
+        "uv.lock needs `uv` on PATH; install it, or export the dependencies to requirements.txt, which takes precedence"
+    )]
+    UvNotFound,
+    #[error(
+        "cannot install a pyproject.toml with {0}; create uv.lock, or export the dependencies to requirements.txt. An empty requirements.txt installs nothing"
+    )]
+    UnsupportedPythonProject(&'static str),
+    #[error("{} is invalid: {message}", path.display())]
+    InvalidProjectFile { path: PathBuf, message: String },
     #[error(
         "`runtime = \"java\"` needs a JDK 17 or later with `javac`, in JAVA_HOME or else on PATH (Debian: default-jdk-headless)"
     )]

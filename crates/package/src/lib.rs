@@ -8,6 +8,7 @@ mod elf_file;
 mod error;
 mod idempotency_check;
 mod java;
+mod lambda_variables;
 mod libraries;
 mod manifest;
 mod migrations;

@@ -10,6 +10,7 @@ use tempfile::TempDir;
 
 use crate::bundle::{Bundle, MOUNT_POINTS};
 use crate::idempotency_check::check_idempotency;
+use crate::lambda_variables::add_lambda_variables;
 use crate::libraries::add_libraries;
 use crate::manifest::Runtime;
 use crate::process::run_command;
@@ -57,6 +58,8 @@ pub(crate) struct Launch {
     pub environment: Vec<(&'static str, &'static str)>,
     /// The canonical disk paths of the ELF files whose shared libraries are required.
     pub executables: Vec<PathBuf>,
+    /// Lambda's name of the bundled runtime, such as `java17`.
+    pub runtime_name: Option<String>,
 }
 
 /// Runs the manifest's `build` in `directory`, and assembles the root filesystem.
@@ -125,6 +128,11 @@ fn assemble_root(bundle: &mut Bundle, manifest: &Manifest) -> Result<BuildConfig
     };
     environment.extend(launch.environment);
     let mut config = manifest.create_build_config(launch.command, &environment);
+    add_lambda_variables(
+        &mut config.environment,
+        manifest,
+        launch.runtime_name.as_deref(),
+    );
     if is_pinned {
         config.command =
             pinned::resolve_command(bundle, config.command, &config.environment["PATH"])?;
@@ -150,6 +158,7 @@ fn add_local_command(bundle: &mut Bundle, manifest: &Manifest) -> Result<Launch,
         command,
         environment,
         executables: programs.executables,
+        runtime_name: programs.python.map(|python| python.format_runtime_name()),
     })
 }
 
@@ -178,5 +187,6 @@ fn add_pinned_command(bundle: &mut Bundle, manifest: &Manifest) -> Result<Launch
         command,
         environment,
         executables: Vec::new(),
+        runtime_name: None,
     })
 }

@@ -39,6 +39,10 @@ impl Jdk {
             .ok_or(PackageError::JdkNotFound)
     }
 
+    pub fn format_runtime_name(&self) -> Option<String> {
+        read_version(&self.home).map(|version| format!("java{version}"))
+    }
+
     /// Adds what runs a program, and returns the ELF files whose libraries are required.
     pub fn add_runtime(&self, bundle: &mut Bundle) -> Result<Vec<PathBuf>, PackageError> {
         bundle.add_file(EXECUTABLE_PATH, &self.home.join("bin/java"))?;

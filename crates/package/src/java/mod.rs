@@ -79,6 +79,7 @@ pub(crate) fn add_function(
         command: command.map(String::from).into(),
         environment,
         executables,
+        runtime_name: jdk.format_runtime_name(),
     })
 }
 

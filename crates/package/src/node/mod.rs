@@ -57,6 +57,7 @@ pub(crate) fn add_function(
     Ok(Launch {
         command: words.map(String::from).collect(),
         environment: Vec::new(),
+        runtime_name: installation.as_ref().map(Installation::format_runtime_name),
         executables: Vec::from_iter(installation.map(|installation| installation.executable)),
     })
 }
@@ -72,6 +73,11 @@ struct Installation {
 }
 
 impl Installation {
+    fn format_runtime_name(&self) -> String {
+        let major_version = self.version.trim_start_matches('v').split('.').next();
+        format!("nodejs{}.x", major_version.unwrap_or_default())
+    }
+
     fn add_to_bundle(bundle: &mut Bundle) -> Result<Self, PackageError> {
         let launcher = find_program(bundle, "node")?;
         let mut command = Command::new(&launcher);

@@ -4,6 +4,9 @@
 //! so it works there without `PYTHONHOME`.
 
 mod bytecode;
+mod editable;
+mod packages;
+mod project;
 mod requirements;
 
 use std::env;
@@ -14,7 +17,7 @@ use serde::Deserialize;
 use walkdir::DirEntry;
 
 pub(crate) use self::requirements::REQUIREMENTS_FILE_NAME;
-use crate::bundle::Bundle;
+use crate::bundle::{Bundle, TASK_DIRECTORY};
 use crate::process::capture_output;
 use crate::system_files::add_time_zones;
 use crate::{PackageError, embedded};
@@ -22,7 +25,6 @@ use crate::{PackageError, embedded};
 pub(crate) const EXECUTABLE_PATH: &str = "/var/lang/bin/python3";
 pub(crate) const SDK_DIRECTORY: &str = "/var/runtime";
 const PREFIX_DIRECTORY: &str = "/var/lang";
-const PACKAGE_DIRECTORY: &str = "/opt/python";
 
 /// Tests, graphical tools, installers, and whatever is installed on the deploying machine.
 const EXCLUDED_STANDARD_NAMES: [&str; 10] = [
@@ -71,6 +73,8 @@ pub(crate) struct Interpreter {
     standard_library: PathBuf,
     /// The standard library's path relative to the installation prefix.
     standard_library_suffix: PathBuf,
+    /// A directory whose `.pth` files run at startup, relative to the installation prefix.
+    site_directory_suffix: PathBuf,
     extension_modules: PathBuf,
     virtual_environment_packages: Option<PathBuf>,
     time_zone_search_path: String,
@@ -113,6 +117,12 @@ impl Interpreter {
         Ok(interpreter)
     }
 
+    /// Returns Lambda's name of this runtime, such as `python3.11`.
+    pub fn format_runtime_name(&self) -> String {
+        let numbers = Vec::from_iter(self.version.split('.').take(2));
+        format!("python{}", numbers.join("."))
+    }
+
     /// Adds everything but the executable. The function's own files must already be in `bundle`.
     pub fn add_libraries(&self, bundle: &mut Bundle) -> Result<(), PackageError> {
         let library_directory = Path::new(PREFIX_DIRECTORY).join(&self.standard_library_suffix);
@@ -128,24 +138,41 @@ impl Interpreter {
                 is_excluded_from_standard_library,
             )?;
         }
-        // Unlike `PYTHONPATH`, this processes `.pth` files and leaves the variable to the user.
-        let customization = format!(
-            "import site\nsite.addsitedir({SDK_DIRECTORY:?})\nsite.addsitedir({PACKAGE_DIRECTORY:?})\n"
-        ) + include_str!("register_aws_hooks.py");
-        bundle.add_text_file(library_directory.join("sitecustomize.py"), customization)?;
         add_sdk(bundle)?;
-
-        let installed_packages = requirements::install_requirements(bundle, self)?;
-        if let Some(disk_path) = installed_packages
-            .as_ref()
-            .or(self.virtual_environment_packages.as_ref())
-        {
-            bundle.add_recursively(PACKAGE_DIRECTORY, disk_path, |entry| {
-                entry.file_name() == "__pycache__"
-            })?;
+        let mut site_directories = vec![PathBuf::from(SDK_DIRECTORY)];
+        let disk_paths = self.install_dependencies(bundle)?;
+        site_directories.extend(packages::add_packages(bundle, &disk_paths)?);
+        let source_directory = Path::new(TASK_DIRECTORY).join("src");
+        if project::has_project_file(bundle) && bundle.contains_path(&source_directory) {
+            site_directories.push(source_directory);
         }
+        // Unlike `PYTHONPATH`, this processes `.pth` files and leaves the variable to the user.
+        let startup_code =
+            format!("import site\nfor path in {site_directories:?}: site.addsitedir(path)\n")
+                + include_str!("register_aws_hooks.py");
+        bundle.add_text_file(library_directory.join("_clonesafe_site.py"), startup_code)?;
+        // A wrapper such as `opentelemetry-instrument` would shadow a `sitecustomize` module.
+        let site_directory = Path::new(PREFIX_DIRECTORY).join(&self.site_directory_suffix);
+        bundle.add_text_file(
+            site_directory.join("clonesafe.pth"),
+            "import _clonesafe_site\n",
+        )?;
         add_time_zones(bundle, env::split_paths(&self.time_zone_search_path))?;
         bytecode::add_bytecode(bundle, self)
+    }
+
+    /// Returns the disk paths of the site directories that hold the function's dependencies.
+    fn install_dependencies(&self, bundle: &Bundle) -> Result<Vec<PathBuf>, PackageError> {
+        let requirements_path = bundle.function_directory.join(REQUIREMENTS_FILE_NAME);
+        let prefix = if requirements_path.exists() {
+            let purpose = "install requirements.txt with pip";
+            requirements::install_requirements(bundle, self, &requirements_path, purpose)?
+        } else if let Some(disk_path) = &self.virtual_environment_packages {
+            return Ok(vec![disk_path.clone()]);
+        } else {
+            project::install_dependencies(bundle, self)?
+        };
+        Ok(prefix.map_or_else(Vec::new, |prefix| packages::find_site_directories(&prefix)))
     }
 }
 

@@ -1,4 +1,4 @@
-"""The end of `sitecustomize`: gives a function under `awslambdaric` the SDK's protections."""
+"""The end of `_clonesafe_site`: gives a function under `awslambdaric` the SDK's protections."""
 
 import os
 

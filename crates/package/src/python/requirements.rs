@@ -1,7 +1,6 @@
-//! Installs `requirements.txt` with pip.
+//! Installs a requirements file with pip.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,6 +8,7 @@ use std::process::Command;
 use clonesafe_image::FileContext;
 
 use super::Interpreter;
+use super::editable::remove_editable_options;
 use crate::PackageError;
 use crate::bundle::Bundle;
 use crate::cache::Cache;
@@ -16,16 +16,14 @@ use crate::process::run_command;
 
 pub(crate) const REQUIREMENTS_FILE_NAME: &str = "requirements.txt";
 
-/// Returns the disk path of the installed packages, or `None` if the function has no requirements.
+/// Returns the prefix under which the packages are installed, or `None` if `path` lists none.
 pub(super) fn install_requirements(
     bundle: &Bundle,
     interpreter: &Interpreter,
+    path: &Path,
+    purpose: &'static str,
 ) -> Result<Option<PathBuf>, PackageError> {
-    let path = bundle.function_directory.join(REQUIREMENTS_FILE_NAME);
-    let content = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(PackageError::from_read(&path))?,
-    };
+    let content = fs::read(path).map_err(PackageError::from_read(path))?;
     let text = String::from_utf8_lossy(&content);
     let requirements = list_requirements(&text);
     if requirements.is_empty() {
@@ -33,11 +31,14 @@ pub(super) fn install_requirements(
     }
     let is_cacheable = (requirements.iter())
         .all(|requirement| is_self_contained(requirement, &bundle.function_directory));
-    let install = |target_directory: &Path| {
+    let install = |prefix: &Path| {
         if !interpreter.has_pip {
             return Err(PackageError::PipNotFound(interpreter.launcher.clone()));
         }
-        bundle.report_step("Installing requirements.txt");
+        bundle.report_step(format!(
+            "Installing {}",
+            path.file_name().unwrap_or_default().display()
+        ));
         let mut command = Command::new(&interpreter.launcher);
         command
             .current_dir(&bundle.function_directory)
@@ -56,14 +57,17 @@ pub(super) fn install_requirements(
             .args([
                 "--no-user",
                 "--no-warn-conflicts",
+                "--no-warn-script-location",
+                "--ignore-installed",
                 "--requirement",
-                REQUIREMENTS_FILE_NAME,
-                "--target",
             ])
-            .arg(target_directory)
+            .arg(remove_editable_options(path, bundle.scratch_directory)?)
+            // `--target` would discard the libraries in a wheel's data directory.
+            .arg("--prefix")
+            .arg(prefix)
             // pip's own cache of built wheels is keyed by an archive's URL, not by its content.
             .args((!is_cacheable).then_some("--no-cache-dir"));
-        run_command(&mut command, "install requirements.txt with pip")
+        run_command(&mut command, purpose)
     };
     if is_cacheable {
         let inputs = [
@@ -71,12 +75,12 @@ pub(super) fn install_requirements(
             interpreter.version.as_bytes(),
             &content,
         ];
-        Cache::open_directory(&bundle.options.cache_directory, "requirements")?
+        Cache::open_directory(&bundle.options.cache_directory, "python-packages")?
             .get_or_create_directory(&inputs, install)
             .map(Some)
     } else {
-        let target_directory = bundle.scratch_directory.join("requirements");
-        install(&target_directory).map(|()| Some(target_directory))
+        let prefix = bundle.scratch_directory.join("requirements");
+        install(&prefix).map(|()| Some(prefix))
     }
 }
 

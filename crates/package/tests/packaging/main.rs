@@ -6,5 +6,6 @@ mod node;
 mod pinned_root;
 mod programs;
 mod python;
+mod python_projects;
 mod task_files;
 mod template;
