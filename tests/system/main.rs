@@ -36,6 +36,7 @@ mod interrupted_discards;
 mod introspecting_libraries;
 mod invoke_api;
 mod keys;
+mod lambda_environment;
 mod loaded_libraries;
 mod log_failures;
 mod long_handlers;

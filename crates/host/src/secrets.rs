@@ -155,7 +155,9 @@ impl FunctionSecrets {
         }
         let current_values = (values.iter().map(|secret| &secret.value)).chain(&self.image_values);
         let current_lines = HashSet::<Bytes>::from_iter(current_values.flat_map(|value| {
-            let lines = value.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii);
+            let lines = value
+                .split(|byte| b"\n\r".contains(byte))
+                .map(<[u8]>::trim_ascii);
             let lines = lines.filter(|line| line.len() >= MIN_REDACTED_BYTES);
             lines.map(|line| value.slice_ref(line))
         }));

@@ -13,6 +13,7 @@ const {
   AWS_LAMBDA_FUNCTION_VERSION: functionVersion = "",
   AWS_LAMBDA_FUNCTION_MEMORY_SIZE: memoryLimitInMB = "",
 } = process.env;
+let hasTraceHeader = false;
 
 /** @type {(() => void) | undefined} */
 let handleEmptyEventLoop;
@@ -57,6 +58,10 @@ async function loadHandler(handlerName) {
  * @returns {Promise<unknown>}
  */
 function callHandler(handler, { headers, body }) {
+  const traceHeader = headers.get("lambda-runtime-trace-id");
+  if (traceHeader) process.env._X_AMZN_TRACE_ID = traceHeader;
+  else if (hasTraceHeader) delete process.env._X_AMZN_TRACE_ID;
+  hasTraceHeader = Boolean(traceHeader);
   return new Promise((resolve, reject) => {
     const deadline = Number(headers.get("lambda-runtime-deadline-ms"));
     /** @type {import("./types").Context} */

@@ -107,7 +107,8 @@ impl GuestOutput {
     }
 
     fn append_bytes(&mut self, bytes: &[u8]) {
-        for (index, segment) in bytes.split(|byte| *byte == b'\n').enumerate() {
+        // AWS's runtimes separate the lines of a traceback by carriage returns.
+        for (index, segment) in bytes.split(|byte| b"\n\r".contains(byte)).enumerate() {
             if index > 0 {
                 self.finish_line();
             }

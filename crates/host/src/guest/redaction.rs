@@ -63,6 +63,8 @@ fn escape_text(text: &str) -> String {
         follows_backslash = character == '\\' && !follows_backslash;
         match character {
             ' '..='~' => escaped.push(character),
+            // These indent tracebacks.
+            '\t' | '\u{a0}' if !is_in_string => escaped.push(' '),
             _ if is_in_string && character.escape_debug().len() > 2 => {
                 for unit in character.encode_utf16(&mut [0; 2]) {
                     // Writing to a `String` cannot fail.

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 
 /** The runtime: initializes the function, waits for the checkpoint, and serves requests in each worker. */
 final class Bootstrap {
+    private static final String TRACE_PROPERTY = "com.amazonaws.xray.traceHeader";
     private static final String RUNTIME_PATH = "/2018-06-01/runtime/";
     private static final String POOL_DEFAULTS_PATH = "/var/runtime/hikari.properties";
 
@@ -108,6 +109,12 @@ final class Bootstrap {
     private static void serveInvocation(Handler handler, HostResponse invocation) {
         Credential.acceptHeader(invocation);
         Context context = new Context(invocation);
+        String traceHeader = invocation.findHeader("lambda-runtime-trace-id");
+        if (traceHeader == null) {
+            System.clearProperty(TRACE_PROPERTY);
+        } else {
+            System.setProperty(TRACE_PROPERTY, traceHeader);
+        }
         String outcome = "/response";
         byte[] body;
         try {

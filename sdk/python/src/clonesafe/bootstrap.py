@@ -19,6 +19,7 @@ from ._context import Context
 from ._credential import accept_credential
 from ._errors import HostRefusedError
 from ._generation_page import map_page, read_epoch
+from ._import_hook import call_after_import
 from ._json import encode_json, encode_response
 from ._powertools import forbid_idempotency
 
@@ -27,6 +28,33 @@ Handler = Callable[[Any, Context], object]
 _RUNTIME_PATH = "/2018-06-01/runtime"
 _NEXT_INVOCATION_PATH = f"{_RUNTIME_PATH}/invocation/next"
 _DEFAULT_THREAD_EXCEPTHOOK = threading.excepthook
+_TRACE_VARIABLE = "_X_AMZN_TRACE_ID"
+
+
+class LambdaRuntimeClient:
+    """Sends outcomes to the host.
+
+    Monitoring libraries such as Sentry's look in `__main__` for this class of `awslambdaric` and
+    for `handle_event_request`, and wrap them.
+    """
+
+    execution_id = ""
+    trace_header: str | None = None
+
+    def post_init_error(self, body: bytes, headers: str) -> None:
+        call_host(f"{_RUNTIME_PATH}/init/error", body, headers)
+
+    def post_restore_error(self, body: bytes, headers: str) -> None:
+        call_host(f"{_RUNTIME_PATH}/restore/error", body, headers)
+
+    def post_invocation_result(self, execution_id: str, body: bytes) -> None:
+        call_host(f"{_RUNTIME_PATH}/invocation/{execution_id}/response", body)
+
+    def post_invocation_error(self, execution_id: str, body: bytes) -> None:
+        call_host(f"{_RUNTIME_PATH}/invocation/{execution_id}/error", body)
+
+
+_client = LambdaRuntimeClient()
 
 
 def run_function(handler_name: str) -> NoReturn:
@@ -37,6 +65,7 @@ def run_function(handler_name: str) -> NoReturn:
     with _exit_on_failure("init", "Runtime.InitError"):
         map_page()
         _hooks.declare_sdk_runtime()
+        call_after_import("logging", _configure_logging)
         # A host of an earlier release sets only the second.
         has_sql = "_CLONESAFE_SQL" in os.environ or os.environ.get("PGUSER") == "function"
         serve = _create_sql_loop(handler_name) if has_sql else _serve_invocations
@@ -53,9 +82,15 @@ def run_function(handler_name: str) -> NoReturn:
     serve(handler)
 
 
+def _configure_logging() -> None:
+    from ._logging import install_root_handler
+
+    install_root_handler(lambda: _client.execution_id)
+
+
 def _serve_invocations(handler: Handler) -> NoReturn:
     while True:
-        _serve_invocation(handler, call_host(_NEXT_INVOCATION_PATH))
+        handle_event_request(_client, handler, call_host(_NEXT_INVOCATION_PATH))
 
 
 def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
@@ -72,7 +107,7 @@ def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
             request = call_host(_NEXT_INVOCATION_PATH, None, report)
             earlier_work = _background.list_work(package_name)
             consumers = _consumers.list_idle_consumers(earlier_work)
-            _serve_invocation(handler, request)
+            handle_event_request(_client, handler, request)
             report = _background.create_report(package_name, earlier_work, consumers)
 
     forbid_idempotency()
@@ -133,25 +168,34 @@ def _wait_for_restore(connection: Connection) -> Response:
     return response
 
 
-def _serve_invocation(handler: Handler, request: Response) -> None:
+def handle_event_request(client: LambdaRuntimeClient, handler: Handler, request: Response) -> None:
+    """Call `handler` for `request`, and send its outcome."""
     accept_credential(request)
     context = Context(request.headers)
+    client.execution_id = context.aws_request_id
+    trace_header = request.headers.get("lambda-runtime-trace-id")
+    if trace_header:
+        os.environ[_TRACE_VARIABLE] = trace_header
+    elif client.trace_header:
+        os.environ.pop(_TRACE_VARIABLE, None)
+    client.trace_header = trace_header
     request_epoch = read_epoch()
     try:
         result = handler(json.loads(request.body or b"{}"), context)
-        outcome, body = "response", encode_response(result)
+        post_outcome, body = client.post_invocation_result, encode_response(result)
     except BaseException as error:
         # A forked child that calls `sys.exit` must not answer in its parent's place.
         if request_epoch != read_epoch():
             raise
         stack_trace = _log_exception("The handler", error)
-        outcome, body = "error", _encode_error(type(error).__name__, str(error), stack_trace)
+        post_outcome = client.post_invocation_error
+        body = _encode_error(type(error).__name__, str(error), stack_trace)
     _flush_output()
     # Nor must one that returns from the handler.
     if request_epoch != read_epoch():
         os._exit(0)
     try:
-        call_host(f"{_RUNTIME_PATH}/invocation/{context.aws_request_id}/{outcome}", body)
+        post_outcome(context.aws_request_id, body)
     except HostRefusedError as error:
         print(error, file=sys.stderr)
 
@@ -173,8 +217,7 @@ def _exit_on_failure(resource: str, error_type: str) -> Iterator[None]:
         message = "\n".join([f"{type(error).__name__}: {error}", *stack_trace])
         _flush_output()
         try:
-            call_host(
-                f"{_RUNTIME_PATH}/{resource}/error",
+            getattr(_client, f"post_{resource}_error")(
                 _encode_error(error_type, message, stack_trace),
                 f"Lambda-Runtime-Function-Error-Type: {error_type}\r\n",
             )
