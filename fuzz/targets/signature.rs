@@ -14,6 +14,8 @@ fn verify_request(text: &str) -> Option<()> {
         builder = builder.header(name, value);
     }
     let (request, ()) = builder.body(()).ok()?.into_parts();
+    let timestamp = signature::format_timestamp(std::time::UNIX_EPOCH);
+    signature::sign_s3_request(&request, "ID", "secret", "region", &timestamp);
     let signature = signature::Signature::parse_request(parameters, &request).ok()?;
     assert!(parameters.contains(signature.access_key_id));
     signature.is_current(std::time::UNIX_EPOCH);
