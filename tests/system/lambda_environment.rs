@@ -150,3 +150,118 @@ async fn sentry_and_opentelemetry_instrument_the_runtime_of_the_sdk() {
         assert_eq!(response.body, "[1,true]");
     }
 }
+
+const PYTHON_SOURCE: &str = "import os
+def handler(event, context): return [context.invoked_function_arn, *map(os.environ.get, ['_X_AMZN_TRACE_ID', *event])]";
+const NODE_SOURCE: &str = "exports.handler = async (event, context) =>
+    [context.invokedFunctionArn, ...['_X_AMZN_TRACE_ID', ...Object.keys(event)].map((name) => process.env[name])];";
+const JAVA_SOURCE: &str = r#"public final class App {
+    public Object handler(java.util.Map<String, Object> event, clonesafe.Context context) {
+        var values = new java.util.ArrayList<String>();
+        values.add(context.getInvokedFunctionArn());
+        values.add(System.getProperty("com.amazonaws.xray.traceHeader"));
+        event.keySet().stream().sorted().forEach(name -> values.add(System.getenv(name)));
+        return values;
+    }
+}"#;
+
+#[tokio::test]
+async fn each_runtime_has_the_variables_the_arn_and_the_trace_header() {
+    const TRACE_HEADER: &str = "Root=1-6a3f1c2d-0a1b2c3d4e5f6a7b8c9d0e1f;Sampled=1";
+    const PAYLOAD: &str =
+        r#"{"AWS_DEFAULT_REGION": 0, "AWS_EXECUTION_ENV": 0, "AWS_REGION": 0, "_HANDLER": 0}"#;
+    let builder = Cluster::create_builder().add_arguments(&["--region", "eu-west-1"]);
+    let cluster = builder.start_cluster().await;
+    for (runtime, handler, file_name, source, own_region) in [
+        ("python", "app.handler", "app.py", PYTHON_SOURCE, None),
+        (
+            "node",
+            "app.handler",
+            "app.js",
+            NODE_SOURCE,
+            Some("sa-east-1"),
+        ),
+        (
+            "java",
+            "App::handler",
+            "src/main/java/App.java",
+            JAVA_SOURCE,
+            None,
+        ),
+    ] {
+        let directory = cluster.create_directory(runtime);
+        let mut manifest =
+            format!("name = '{runtime}'\nruntime = '{runtime}'\nhandler = '{handler}'\n{SETTINGS}");
+        manifest.extend(own_region.map(|region| format!("env.AWS_DEFAULT_REGION = '{region}'")));
+        fs::write(directory.join("function.toml"), manifest).unwrap();
+        fs::create_dir_all(directory.join(file_name).parent().unwrap()).unwrap();
+        fs::write(directory.join(file_name), source).unwrap();
+        cluster.deploy_directory(directory, &[]).await;
+        let region = own_region.unwrap_or("eu-west-1");
+        for (suffix, trace_header) in [(":1", Some(TRACE_HEADER)), ("", None)] {
+            let reference = format!("{runtime}{suffix}");
+            let headers = Vec::from_iter(trace_header.map(|value| ("x-amzn-trace-id", value)));
+            let response =
+                invoke_function(&cluster, &reference, &reference, PAYLOAD, &headers).await;
+            let mut values = response.parse_json();
+            let execution_environment = values[3].take().to_string();
+            assert!(
+                execution_environment.contains(&format!("AWS_Lambda_{runtime}")),
+                "{execution_environment}"
+            );
+            let arn = format!("arn:aws:lambda:{region}:000000000000:function:{reference}");
+            assert_eq!(
+                values,
+                json!([arn, trace_header, region, null, region, handler])
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn invalid_json_and_large_responses_get_the_errors_of_lambda() {
+    let cluster = Cluster::start_default().await;
+    let source = "def handler(event, context): return 'a' * event.get('length', 0)";
+    cluster
+        .deploy_directory(cluster.write_python_function("text", source, SETTINGS), &[])
+        .await;
+    let invoke = async |request_id, payload| {
+        let headers = [("content-type", "application/json; charset=utf-8")];
+        invoke_function(&cluster, "text", request_id, payload, &headers).await
+    };
+    let response = invoke("invalid", "{length: 1}").await;
+    assert_eq!(response.status, 400);
+    assert_eq!(
+        response.get_header("x-amzn-errortype"),
+        "InvalidRequestContentException"
+    );
+    assert!(
+        invoke_function(&cluster, "text", "invalid", "{length: 1}", &[])
+            .await
+            .is_function_error()
+    );
+    assert!(
+        invoke("duplicate", r#"{"length": 1, "length": null}"#)
+            .await
+            .is_function_error()
+    );
+
+    // Python accepts this payload, and release 0.2.0 committed it.
+    assert!(
+        invoke("lenient", r#"{"rate": NaN}"#)
+            .await
+            .is_acknowledged()
+    );
+    assert!(invoke("lenient", r#"{"rate": NaN}"#).await.is_replayed());
+    assert_eq!(invoke("lenient", "{length: 1}").await.status, 422);
+
+    assert_eq!(
+        invoke("largest", r#"{"length": 6291554}"#).await.body.len(),
+        6_291_556
+    );
+    let response = invoke("larger", r#"{"length": 6291555}"#).await;
+    assert_eq!(
+        response.parse_json()["errorType"],
+        "Function.ResponseSizeTooLarge"
+    );
+}

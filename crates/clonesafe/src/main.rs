@@ -6,6 +6,7 @@ mod cluster_file;
 mod commands;
 mod config_file;
 mod json_lines;
+mod lambda_options;
 mod local;
 mod logging;
 #[cfg(test)]

@@ -45,6 +45,7 @@ pub struct ControlConfig {
     /// In the order of the cells.
     pub cell_peers: Vec<CellPeers>,
     pub store_location: StoreLocation,
+    pub region: String,
     pub shutdown: CancellationToken,
     pub find_certificate_expiry: FindCertificateExpiry,
 }
@@ -54,6 +55,7 @@ pub struct ControlPlane {
     invoke_path: Arc<InvokePath>,
     cells: Vec<ControlCell>,
     store: ImageStore,
+    region: String,
     deployment_permits: Arc<Semaphore>,
     /// Audits run one at a time, since each needs memory in proportion to the ledger.
     audit_lock: Arc<Mutex<()>>,
@@ -74,6 +76,7 @@ impl ControlPlane {
             })),
             invoke_path,
             store: ImageStore::open_location(config.store_location)?,
+            region: config.region,
             deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
             audit_lock: Arc::default(),
             monitoring: Monitoring::new(),

@@ -55,6 +55,8 @@ pub struct GatewayConfig {
     pub root_keys: RootKeys,
     /// The image store, which all gateways of a cluster share.
     pub store_location: StoreLocation,
+    /// The region of functions that set none.
+    pub region: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -94,6 +96,7 @@ pub async fn run_gateway(
     let control_config = ControlConfig {
         cell_peers: Vec::from_iter(config.cells.iter().map(|cell| cell.peers.clone())),
         store_location: config.store_location,
+        region: config.region,
         shutdown: shutdown.clone(),
         find_certificate_expiry: Box::new(move || certificate.as_ref()?.find_imminent_expiry()),
     };

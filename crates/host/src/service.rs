@@ -88,6 +88,10 @@ impl HostService {
                     options: DeliveryOptions {
                         is_probe: false,
                         traceparent: message.traceparent,
+                        aws_trace_header: message.aws_trace_header,
+                        arn_suffix: message
+                            .qualifier
+                            .map_or_else(String::new, |number| format!(":{number}")),
                         route_mode: message.route_call.map(|call| call.mode()),
                     },
                     requires_new_worker: message.requires_new_worker,

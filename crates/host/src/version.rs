@@ -44,6 +44,8 @@ pub struct GuestState {
     pub secret_values: Vec<String>,
     #[serde(default)]
     pub sql_sessions: ImageSessions,
+    /// The region of the function's ARN. An image of release 0.2.0 has none.
+    pub region: Option<String>,
 }
 
 impl GuestState {

@@ -16,6 +16,10 @@ pub(crate) const COMMITTED: &str = "clonesafe-committed";
 pub enum ApiError {
     #[error("{0}")]
     InvalidRequest(String),
+    #[error(
+        "the request body is not JSON at line {line}, column {column}; the function failed, and this attempt committed nothing"
+    )]
+    InvalidJson { line: usize, column: usize },
     #[error("{message}")]
     Unauthenticated {
         message: &'static str,
@@ -73,6 +77,7 @@ impl ApiError {
     pub fn get_status_and_type(&self) -> (StatusCode, &'static str) {
         match self {
             Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "InvalidParameterValueException"),
+            Self::InvalidJson { .. } => (StatusCode::BAD_REQUEST, "InvalidRequestContentException"),
             // AWS answers a signed request with 403, and has no challenge to offer.
             Self::Unauthenticated {
                 is_signed: true, ..

@@ -47,6 +47,7 @@ impl InvokePath {
             payload,
             requests_log_tail: false,
             traceparent: String::new(),
+            aws_trace_header: String::new(),
             route_mode: None,
             _admission_permit: admission_permit,
             deadline: Instant::now() + route.get_attempt_timeout(),

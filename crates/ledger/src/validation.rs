@@ -8,7 +8,7 @@ use clonesafe_protocol::credential::{
 };
 use clonesafe_protocol::identifiers::{is_valid_function_name, is_valid_request_id};
 use clonesafe_protocol::keys::KeyRing;
-use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_PAYLOAD_BYTES};
+use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_RESPONSE_BYTES};
 use clonesafe_protocol::messages::FUNCTION_CALLER_PREFIX;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
@@ -151,8 +151,8 @@ fn check_content(
     if !key.caller.is_empty() && !is_valid_function_name(caller_name.unwrap_or(&key.caller)) {
         return Err("the caller is malformed".into());
     }
-    if response.body.len() > MAX_PAYLOAD_BYTES {
-        return Err(format!("the response exceeds {MAX_PAYLOAD_BYTES} bytes"));
+    if response.body.len() > MAX_RESPONSE_BYTES {
+        return Err(format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"));
     }
     let entry_byte_count: usize = entries.iter().map(String::len).sum();
     if entries.len() > MAX_ENTRY_COUNT || entry_byte_count > MAX_ENTRIES_BYTES {

@@ -140,7 +140,7 @@ impl Gateway {
         };
         connection.ready().await.ok()?;
         let (head, body) = connection.send_request(request).await.ok()?.into_parts();
-        let body = Limited::new(body, clonesafe_protocol::limits::MAX_PAYLOAD_BYTES);
+        let body = Limited::new(body, clonesafe_protocol::limits::MAX_RESPONSE_BYTES);
         let body = body.collect().await.ok()?.to_bytes();
         if is_pooled {
             self.idle_connections.lock().push(connection);

@@ -13,6 +13,7 @@ pub mod http_response;
 pub mod identifiers;
 pub mod images;
 pub mod keys;
+pub mod lambda;
 pub mod limits;
 pub mod messages;
 pub mod outbound;

@@ -3,8 +3,11 @@
 use crate::messages::count_payload_bytes;
 use crate::rpc::CommitItem;
 
-/// The largest request payload, and the largest response.
+/// The largest request payload.
 pub const MAX_PAYLOAD_BYTES: usize = 6 * 1024 * 1024;
+
+/// The largest response, as in Lambda.
+pub const MAX_RESPONSE_BYTES: usize = MAX_PAYLOAD_BYTES + 100;
 
 /// The most ledger entries that one invocation can stage.
 pub const MAX_ENTRY_COUNT: usize = 1000;

@@ -10,6 +10,7 @@ use clonesafe_protocol::rpc::Service;
 use clonesafe_transport::Role;
 use futures::future::select_all;
 
+use crate::lambda_options::LambdaOptions;
 use crate::node::{ServiceOptions, bind_listener, listen_for_shutdown, run_with_membership};
 use crate::store_options::S3Options;
 use crate::telemetry_options::TraceOptions;
@@ -47,6 +48,8 @@ pub struct Arguments {
     store_dir: Option<PathBuf>,
     #[command(flatten)]
     s3: S3Options,
+    #[command(flatten)]
+    lambda: LambdaOptions,
     #[command(flatten)]
     traces: TraceOptions,
     /// Use only these ledger nodes [default: all that announce themselves]
@@ -126,6 +129,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         drain_delay: arguments.drain_delay,
         max_starved_attempt_count: clonesafe_gateway::DEFAULT_MAX_STARVED_ATTEMPT_COUNT,
         store_location,
+        region: arguments.lambda.region,
     };
     let role = clonesafe_gateway::run_gateway(config, listen_for_shutdown()?);
     run_with_membership(role, async { select_all(memberships).await.0 }).await

@@ -8,6 +8,7 @@ use clonesafe_postgres::ServerSize;
 use clonesafe_protocol::cells::MAX_CELL_COUNT;
 
 use super::WorkerOptions;
+use crate::lambda_options::LambdaOptions;
 use crate::local::cells::choose_cells;
 use crate::local::cluster::LocalCluster;
 use crate::local::data_directory::DataDirectory;
@@ -58,6 +59,8 @@ pub struct Arguments {
     workers: WorkerOptions,
     #[command(flatten)]
     s3: S3Options,
+    #[command(flatten)]
+    lambda: LambdaOptions,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
@@ -111,6 +114,7 @@ fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
         arguments.workers,
         arguments.certificates,
         arguments.s3,
+        arguments.lambda,
     )?;
     let size = if arguments.small_database {
         ServerSize::Small

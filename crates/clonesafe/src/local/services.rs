@@ -14,6 +14,7 @@ use super::host_share::HostShare;
 use super::ports::PortTable;
 use super::supervisor::{NodeSpec, Tier};
 use crate::commands::WorkerOptions;
+use crate::lambda_options::LambdaOptions;
 use crate::node::CertificateOptions;
 use crate::secrets::{DATABASE_URL_VARIABLE, JOIN_TOKEN_VARIABLE};
 use crate::state_directory::STATE_DIRECTORY_VARIABLE;
@@ -51,6 +52,7 @@ pub struct Services {
     worker_options: WorkerOptions,
     certificate_options: CertificateOptions,
     s3_options: S3Options,
+    lambda_options: LambdaOptions,
 }
 
 impl Services {
@@ -62,6 +64,7 @@ impl Services {
         mut worker_options: WorkerOptions,
         certificate_options: CertificateOptions,
         s3_options: S3Options,
+        lambda_options: LambdaOptions,
     ) -> Result<Self> {
         let mut nodes = Vec::new();
         for role in Role::ALL {
@@ -123,6 +126,7 @@ impl Services {
             worker_options,
             certificate_options,
             s3_options,
+            lambda_options,
         })
     }
 
@@ -226,6 +230,7 @@ impl Services {
                     let addresses = node.cell_addresses.iter().map(|addresses| addresses[index]);
                     arguments.push(format_address_list(option_name, addresses));
                 }
+                arguments.push(format!("--region={}", self.lambda_options.region).into());
                 match self.s3_options.format_arguments()? {
                     Some(s3_arguments) => arguments.extend(s3_arguments),
                     None => arguments.extend([

@@ -9,6 +9,7 @@ use axum::response::Response;
 use clonesafe_invoke::ApiError;
 use clonesafe_invoke::http::{Caller, CommandStart, stream_events};
 use clonesafe_protocol::api::DeployRequest;
+use clonesafe_protocol::lambda::REGION_VARIABLES;
 use serde::{Deserialize, Serialize};
 
 use super::database::get_database;
@@ -32,9 +33,16 @@ pub(super) async fn deploy_function(
     FunctionName(function_name): FunctionName,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let request: DeployRequest = read_document(&control, body).await?;
+    let mut request: DeployRequest = read_document(&control, body).await?;
     deploy::validate_request(&request).map_err(ApiError::InvalidRequest)?;
     check_call_targets(&caller, &request.config.call_targets)?;
+    let environment = &mut request.build.environment;
+    if !REGION_VARIABLES
+        .iter()
+        .any(|name| environment.contains_key(*name))
+    {
+        environment.extend(REGION_VARIABLES.map(|name| (name.to_owned(), control.region.clone())));
+    }
     objects::check_root(&control, &caller, &request.root_id).await?;
     let database = get_database(&control)?;
     let permit = Arc::clone(&control.deployment_permits)

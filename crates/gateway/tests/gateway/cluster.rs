@@ -171,6 +171,7 @@ impl Gateway {
             max_starved_attempt_count,
             api_token: API_TOKEN.to_owned(),
             root_keys: clonesafe_protocol::keys::RootKeys::parse(&"7".repeat(64))?,
+            region: "eu-west-1".to_owned(),
             store_location: clonesafe_gateway::StoreLocation::Directory(
                 store_directory.path().to_owned(),
             ),

@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::lambda::{DEFAULT_REGION, REGION_VARIABLES};
 
 use super::Build;
 
 /// The user's variables replace these.
-const DEFAULT_ENVIRONMENT: [(&str, &str); 4] = [
+const DEFAULT_ENVIRONMENT: [(&str, &str); 6] = [
     ("PATH", "/usr/local/bin:/usr/bin:/bin"),
     ("HOME", "/tmp"),
     ("LANG", "C.UTF-8"),
+    ("LAMBDA_RUNTIME_DIR", "/var/runtime"),
+    ("AWS_XRAY_CONTEXT_MISSING", "LOG_ERROR"),
     // LLVM's and Intel's OpenMP would bind the threads of all workers to initialization's CPUs.
     ("KMP_AFFINITY", "disabled"),
 ];
@@ -37,6 +40,13 @@ impl Build {
         self.config.cpu_millicores.div_ceil(1000)
     }
 
+    /// The gateway has added the cluster's region unless the function has its own.
+    pub(super) fn get_region(&self) -> &str {
+        let mut names = REGION_VARIABLES.into_iter();
+        let region = names.find_map(|name| self.settings.environment.get(name));
+        region.map_or(DEFAULT_REGION, String::as_str)
+    }
+
     pub(super) fn create_environment(&self) -> Vec<(String, String)> {
         let (version, memory_size) = (
             self.version_number.to_string(),
@@ -55,6 +65,7 @@ impl Build {
             ("LAMBDA_TASK_ROOT", "/var/task"),
         ];
         let mut environment = BTreeMap::from(DEFAULT_ENVIRONMENT);
+        environment.extend(REGION_VARIABLES.map(|name| (name, self.get_region())));
         let cpu_count = self.get_cpu_count().to_string();
         if !is_injected("show_all_cpus") {
             environment.extend(THREAD_COUNT_VARIABLES.map(|name| (name, cpu_count.as_str())));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use clonesafe_engine::{
     CacheDirectory, CheckpointReport, ExitReason, Initializer, InitializerSpec, Limits, PendingCall,
 };
+use clonesafe_protocol::lambda::parse_region;
 use clonesafe_sql_endpoint::{ImageSessions, SqlEndpoint};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -103,6 +104,7 @@ impl Build {
         grants
             .revoke_grant(&session.credentials.grant, compute_grant_deadline())
             .await?;
+        guest.region = parse_region(self.get_region()).ok();
         let saved = guest.save_to_image(&directory);
         saved.map_err(VersionError::GuestState)?;
         Ok((directory, report))
@@ -190,6 +192,7 @@ async fn wait_for_pending_call(
                     reports_reseeding: reseed_thread_id.is_some(),
                     secret_values: Vec::new(),
                     sql_sessions: ImageSessions::default(),
+                    region: None,
                 },
                 PendingCall {
                     client_port,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clonesafe_engine::GuestEndpoints;
-use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::limits::MAX_RESPONSE_BYTES;
 use clonesafe_protocol::time::convert_from_unix_ms;
 use serde_json::json;
 
@@ -182,7 +182,7 @@ impl Session {
             ));
         }
         if request.is_oversized {
-            let message = format_args!("the body exceeds {MAX_PAYLOAD_BYTES} bytes");
+            let message = format_args!("the body exceeds {MAX_RESPONSE_BYTES} bytes");
             let status = "413 Content Too Large";
             return Err(Response::create_error(status, size_error_type, message));
         }
@@ -238,7 +238,7 @@ pub fn describe_error_document(log: &FunctionLog, body: &[u8]) -> String {
 
 fn read_handler_result(request: &Request, is_error: bool) -> HandlerResult {
     if request.is_oversized {
-        let message = format_args!("the response exceeds the limit of {MAX_PAYLOAD_BYTES} bytes");
+        let message = format_args!("the response exceeds the limit of {MAX_RESPONSE_BYTES} bytes");
         HandlerResult::Error(encode_error_document(
             "Function.ResponseSizeTooLarge",
             message,

@@ -1,7 +1,7 @@
 //! An incremental parser for the HTTP/1.1 requests of one connection.
 
 use bytes::{Buf, Bytes, BytesMut};
-use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::limits::MAX_RESPONSE_BYTES;
 use httparse::{EMPTY_HEADER, Status};
 
 /// The limit for a request's head, a chunk's size line, and the trailers.
@@ -22,7 +22,7 @@ pub struct Request {
     /// The runtime has found work that the last handler left running.
     pub has_background_work: bool,
     pub body: Bytes,
-    /// The body exceeds `MAX_PAYLOAD_BYTES` and was not read.
+    /// The body exceeds `MAX_RESPONSE_BYTES` and was not read.
     pub is_oversized: bool,
     /// A streamed response ended with Lambda's error trailer.
     pub has_error_trailer: bool,
@@ -67,7 +67,7 @@ impl RequestParser {
         loop {
             let window = &input[..input.len().min(MAX_HEAD_BYTES)];
             let consumed = match self.expected {
-                Expected::Body(length) if length > MAX_PAYLOAD_BYTES => {
+                Expected::Body(length) if length > MAX_RESPONSE_BYTES => {
                     self.request.is_oversized = true;
                     self.request.is_last = true;
                     return Ok(Some(std::mem::take(self).request));
@@ -163,7 +163,7 @@ impl RequestParser {
         };
         self.expected = match usize::try_from(length).unwrap_or(usize::MAX) {
             0 => Expected::Trailers,
-            length if length > MAX_PAYLOAD_BYTES - self.chunks.len() => Expected::Body(usize::MAX),
+            length if length > MAX_RESPONSE_BYTES - self.chunks.len() => Expected::Body(usize::MAX),
             length => Expected::Chunk(length),
         };
         Ok(Some(byte_count))
@@ -272,10 +272,10 @@ mod tests {
     #[test]
     fn body_limit_is_exact_for_both_framings() {
         for chunk_size in [None, Some(1 << 20)] {
-            for length in [MAX_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES + 1] {
+            for length in [MAX_RESPONSE_BYTES, MAX_RESPONSE_BYTES + 1] {
                 let stream = encode_request(&vec![b'x'; length], chunk_size);
                 let request = parse_stream(&stream, 1 << 16).unwrap().remove(0);
-                assert_eq!(request.is_oversized, length > MAX_PAYLOAD_BYTES);
+                assert_eq!(request.is_oversized, length > MAX_RESPONSE_BYTES);
                 assert_eq!(request.body.len() == length, !request.is_oversized);
             }
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes, BytesMut};
-use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::limits::MAX_RESPONSE_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::io::{poll_read_buf, poll_write_buf};
@@ -22,14 +22,14 @@ use super::response::Response;
 
 const MAX_CONNECTION_COUNT: usize = 128;
 /// The limit for incomplete requests on all of a guest's connections.
-const MAX_BUFFERED_BYTES: usize = 3 * MAX_PAYLOAD_BYTES;
+const MAX_BUFFERED_BYTES: usize = 3 * MAX_RESPONSE_BYTES;
 const MIN_READ_BYTES: usize = 2048;
 
 /// A guest that causes more events (calls, connections, reads of its output) than this in one
 /// window is not served until the window ends. Each invocation starts with a full budget.
 const EVENT_BUDGET: usize = 500;
 /// So many received bytes count as one event. The largest response takes half of the budget.
-const BYTES_PER_EVENT: usize = 2 * MAX_PAYLOAD_BYTES / EVENT_BUDGET;
+const BYTES_PER_EVENT: usize = 2 * MAX_RESPONSE_BYTES / EVENT_BUDGET;
 const EVENT_WINDOW: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -306,7 +306,7 @@ mod tests {
 
     #[tokio::test]
     async fn large_response_is_complete_while_another_connection_stalls() {
-        let body = "x".repeat(MAX_PAYLOAD_BYTES);
+        let body = "x".repeat(MAX_RESPONSE_BYTES);
         let request = format!(
             "POST / HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}",
             body.len()
@@ -357,8 +357,8 @@ mod tests {
 
     #[tokio::test]
     async fn incomplete_requests_are_bounded() {
-        let head = format!("POST / HTTP/1.1\r\nContent-Length: {MAX_PAYLOAD_BYTES}\r\n\r\n");
-        let request = head + &"x".repeat(MAX_PAYLOAD_BYTES - 1);
+        let head = format!("POST / HTTP/1.1\r\nContent-Length: {MAX_RESPONSE_BYTES}\r\n\r\n");
+        let request = head + &"x".repeat(MAX_RESPONSE_BYTES - 1);
         let result = run_echo_server(async |address| {
             let mut streams = Vec::new();
             for _ in 0..MAX_CONNECTION_COUNT {

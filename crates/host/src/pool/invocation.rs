@@ -61,7 +61,7 @@ impl Request {
 pub(super) enum Reply {
     Finished(Outcome),
     /// The worker terminated before it delivered the request, which another worker can serve.
-    Declined(Request),
+    Declined(Box<Request>),
 }
 
 pub(super) struct Invocation {
@@ -76,6 +76,6 @@ impl Invocation {
     }
 
     pub fn decline_request(self) {
-        let _ = self.reply.send(Reply::Declined(self.request));
+        let _ = self.reply.send(Reply::Declined(Box::new(self.request)));
     }
 }

@@ -72,7 +72,7 @@ impl Pool {
             }
             match self.submit_request(request).await? {
                 Reply::Finished(outcome) => return Ok(outcome),
-                Reply::Declined(declined) => request = declined,
+                Reply::Declined(declined) => request = *declined,
             }
         }
     }

@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clonesafe_engine::{EngineError, ExitReason, GuestEndpoints};
 use clonesafe_faults::is_injected;
+use clonesafe_protocol::lambda::is_valid_trace_header;
 use clonesafe_protocol::rpc::{RouteMode, StagedMessage};
 use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
@@ -93,6 +94,8 @@ pub struct StartTimings {
 pub struct DeliveryOptions {
     pub is_probe: bool,
     pub traceparent: String,
+    pub aws_trace_header: String,
+    pub arn_suffix: String,
     pub route_mode: Option<RouteMode>,
 }
 
@@ -229,6 +232,7 @@ impl Worker {
         let execution = Execution::new(generation, self.lifecycle.get_invocation_count());
         let deadline_unix_ms = convert_to_unix_ms(self.lifecycle.get_deadline());
         let name = &self.version.function_name;
+        let region = self.version.guest.region.as_deref().unwrap_or("local");
         // AWS's runtimes parse every payload as JSON.
         let payload = if payload.is_empty() {
             "{}".into()
@@ -241,11 +245,17 @@ impl Worker {
             .add_header("Lambda-Runtime-Deadline-Ms", deadline_unix_ms)
             .add_header(
                 "Lambda-Runtime-Invoked-Function-Arn",
-                format_args!("arn:aws:lambda:local:000000000000:function:{name}"),
+                format_args!(
+                    "arn:aws:lambda:{region}:000000000000:function:{name}{}",
+                    options.arn_suffix
+                ),
             )
             .add_header("Clonesafe-Request-Id", request_id);
         if !caller.is_empty() {
             response = response.add_header("Clonesafe-Caller", caller);
+        }
+        if is_valid_trace_header(&options.aws_trace_header) {
+            response = response.add_header("Lambda-Runtime-Trace-Id", &options.aws_trace_header);
         }
         if options.is_probe {
             response = response.add_header("Clonesafe-Probe", true);

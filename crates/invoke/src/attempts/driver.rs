@@ -98,6 +98,8 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
             version_id,
             route_call,
             traceparent: invocation.traceparent.clone(),
+            aws_trace_header: invocation.aws_trace_header.clone(),
+            qualifier: invocation.qualifier,
             payload: invocation.payload.clone(),
             timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
             deadline_unix_ms: database_clock.convert_to_unix_ms(dispatch_deadline),

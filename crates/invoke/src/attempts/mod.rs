@@ -44,6 +44,7 @@ pub struct Invocation {
     pub payload: Bytes,
     pub requests_log_tail: bool,
     pub traceparent: String,
+    pub aws_trace_header: String,
     /// Set for the request of an HTTP route.
     pub route_mode: Option<RouteMode>,
     /// Held while the attempt runs, also after its client has disconnected.

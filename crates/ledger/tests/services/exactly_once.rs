@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use clonesafe_database::Database;
-use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
+use clonesafe_protocol::limits::MAX_RESPONSE_BYTES;
 use clonesafe_protocol::rpc::{CommitStatus, LookupResult, ScanRequestsRequest, StoredResponse};
 use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_transport::Role;
@@ -216,7 +216,7 @@ async fn lookup_defers_responses_that_do_not_fit_into_one_message() {
     let (_server, services, _) = start_all().await;
     let host = services.start_host("host").await;
     let mut item = host.build_item(&host.start_worker(0, 1).await, "r");
-    item.response.as_mut().unwrap().body = vec![1; MAX_PAYLOAD_BYTES].into();
+    item.response.as_mut().unwrap().body = vec![1; MAX_RESPONSE_BYTES].into();
     assert_eq!(host.commit_item(&item).await, CommitStatus::Committed);
     let results = services.look_up(&vec![item.clone(); 20]).await.unwrap();
     assert!(!results[0].is_deferred && results[19].is_deferred);

@@ -66,7 +66,7 @@ fn run_action(invocation: &Response) -> Result<String, &'static str> {
                 env::vars().map(|pair| pair.0).collect::<Vec<_>>()
             ));
         }
-        "exceed-response-limit" => return Ok("x".repeat(6 * 1024 * 1024 + 1)),
+        "exceed-response-limit" => return Ok("x".repeat(6 * 1024 * 1024 + 101)),
         "poll-while-busy" => drop(Connection::open().get(&format!("{RUNTIME}/invocation/next"))),
         "send-garbage" => {
             return Ok(Connection::open()

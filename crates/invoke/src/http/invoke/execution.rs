@@ -13,6 +13,7 @@ use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::RequestKey;
 use tokio::time::{Instant, timeout};
 
+use super::json_payload::check_json_syntax;
 use super::options::Options;
 use super::request_key::{complete_request_key, create_request_key};
 use super::response::encode_outcome;
@@ -162,6 +163,10 @@ pub(super) async fn run_invocation(
             match admission.await {
                 Ok(()) => {
                     deadline = receipt_time + route.get_attempt_timeout();
+                    // Only valid JSON has a canonical digest.
+                    let unchecked_json = (options.is_declared_json
+                        && key.canonical_digest.is_empty())
+                    .then(|| payload.clone());
                     let invocation = Invocation {
                         key,
                         is_request_id_new,
@@ -175,12 +180,19 @@ pub(super) async fn run_invocation(
                         },
                         route_mode: route_request.map(RouteRequest::get_mode),
                         traceparent: options.traceparent.clone(),
+                        aws_trace_header: options.aws_trace_header.clone(),
                         requests_log_tail: options.requests_log_tail,
                         _admission_permit: admission_permit,
                         deadline,
                         route,
                     };
-                    cell.invoker.run_invocation(invocation).await
+                    let outcome = cell.invoker.run_invocation(invocation).await;
+                    if let (Outcome::FunctionError { .. }, Some(payload)) =
+                        (&outcome, unchecked_json)
+                    {
+                        check_json_syntax(&payload)?;
+                    }
+                    outcome
                 }
                 Err(refusal) if is_request_id_new => return Err(refusal),
                 // A replay needs no worker.

@@ -2,6 +2,7 @@
 
 mod event;
 mod execution;
+mod json_payload;
 mod options;
 mod request_key;
 mod response;

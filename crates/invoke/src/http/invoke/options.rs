@@ -1,10 +1,12 @@
 //! What an invocation's headers and query select.
 
 use axum::http::{HeaderMap, HeaderValue};
+use clonesafe_protocol::lambda::is_valid_trace_header;
 use clonesafe_protocol::messages::{DELAY_HEADER, MAX_DELAY_S};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
+use super::json_payload::is_declared_json;
 use super::route_request::RouteRequest;
 use crate::error::ApiError;
 use crate::http::request_id::{
@@ -40,7 +42,20 @@ pub(super) struct Options {
     pub event_delay_s: Option<u32>,
     pub requests_log_tail: bool,
     pub traceparent: String,
+    pub aws_trace_header: String,
+    pub is_declared_json: bool,
     pub route_request: Option<Box<RouteRequest>>,
+}
+
+/// Returns an empty string for a missing or invalid header, which is no reason to fail a request.
+pub(super) fn get_aws_trace_header(headers: &HeaderMap) -> String {
+    let value = headers
+        .get("x-amzn-trace-id")
+        .and_then(|value| value.to_str().ok());
+    value
+        .filter(|value| is_valid_trace_header(value))
+        .unwrap_or_default()
+        .to_owned()
 }
 
 /// Refuses the options of Lambda's API that are not supported, since ignoring one could do harm.
@@ -81,6 +96,8 @@ pub(super) fn parse_options(
     Ok(Options {
         requests_log_tail,
         traceparent: String::new(),
+        aws_trace_header: get_aws_trace_header(headers),
+        is_declared_json: is_declared_json(headers),
         route_request: None,
         request_id,
         is_dry_run,

@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 
 use super::execution::run_invocation;
-use super::options::parse_options;
+use super::options::{get_aws_trace_header, parse_options};
 use super::response::{classify_response, describe_unusual_response};
 use super::route_request::RouteRequest;
 use super::route_response::convert_response;
@@ -43,6 +43,7 @@ pub async fn invoke_route(
     let method = head.method.clone();
     let mut observation = (invoke_path.metrics).observe_request(&head.headers, caller.arrival_time);
     options.traceparent = observation.format_traceparent(&head.headers);
+    options.aws_trace_header = get_aws_trace_header(&head.headers);
     options.route_request = Some(Box::new(RouteRequest(head)));
     let request_id = &options.request_id.text;
     let target = Target {
