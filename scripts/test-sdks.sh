@@ -11,6 +11,7 @@ cd "$work_directory"
 
 javac --release 17 -classpath clonesafe.jar -d classes "$checkout"/sdk/java/tests/clonesafe/*.java
 java -classpath clonesafe.jar:classes clonesafe.SdkTest
+java -classpath clonesafe.jar:classes clonesafe.TestWorkerTest
 
 npm install --prefix . --offline --no-audit --no-fund --loglevel=error ./clonesafe-*.tgz
 cp "$checkout"/sdk/node/tests/*.js .

@@ -16,6 +16,7 @@ mod clone_check;
 mod cluster;
 mod coincidences;
 mod command_order;
+mod contexts;
 mod cpu_count;
 mod database_directory;
 mod deploy;

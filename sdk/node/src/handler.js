@@ -68,6 +68,8 @@ function callHandler(handler, { headers, body }) {
     const context = {
       requestId: headers.get("clonesafe-request-id") ?? "",
       caller: headers.get("clonesafe-caller"),
+      isProbe: headers.has("clonesafe-probe"),
+      traceparent: headers.get("traceparent"),
       awsRequestId: headers.get("lambda-runtime-aws-request-id") ?? "",
       invokedFunctionArn: headers.get("lambda-runtime-invoked-function-arn") ?? "",
       functionName,

@@ -4,6 +4,10 @@ export interface Context {
   readonly requestId: string;
   /** The caller of the client's credential. The API token and a probe have none. */
   readonly caller: string | undefined;
+  /** Whether `deploy` has sent the request. A probe commits nothing. */
+  readonly isProbe: boolean;
+  /** The W3C trace context for the handler's spans, if the request has a trace. */
+  readonly traceparent: string | undefined;
   /** The ID of this one execution. */
   readonly awsRequestId: string;
   readonly functionName: string;

@@ -12,8 +12,7 @@ CONTEXT = types.SimpleNamespace(aws_request_id="1")
 @pytest.fixture
 def sent_bodies(monkeypatch):
     bodies = []
-    monkeypatch.setattr(_ledger, "get_credential", lambda: None)
-    monkeypatch.setattr(_ledger, "_send_entries", lambda _path, body, _: bodies.append(body))
+    monkeypatch.setattr(_ledger, "stage_document", lambda _context, _, body: bodies.append(body))
     return bodies
 
 

@@ -4,7 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
 
-use crate::SdkError;
+use crate::identity::has_test_page;
+use crate::{SdkError, testing};
 
 /// Holds a typical response, and keeps the pages that a new worker touches few.
 const INITIAL_BUFFER_BYTES: usize = 2048;
@@ -65,7 +66,7 @@ pub(crate) struct Response {
 }
 
 impl Response {
-    fn read_from(stream: &mut impl Read) -> Result<Self, SdkError> {
+    pub(crate) fn read_from(stream: &mut impl Read) -> Result<Self, SdkError> {
         let mut bytes = vec![0; INITIAL_BUFFER_BYTES];
         let mut length = 0;
         let mut response = loop {
@@ -149,6 +150,9 @@ pub(crate) struct Connection {
 impl Connection {
     /// Sends `request` once. A status outside 2xx is [`SdkError::Refused`].
     pub(crate) fn send_request(&mut self, request: &Request<'_>) -> Result<Response, SdkError> {
+        if has_test_page() {
+            return testing::answer_call(request.path, request.body);
+        }
         let mut stream = self.write_request(request)?;
         let response = Response::read_from(&mut stream)?;
         if response.find_header("Connection") != Some("close") {

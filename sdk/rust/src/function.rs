@@ -22,7 +22,7 @@ type Hook<State> = Box<dyn FnOnce(&mut State) -> Result<(), Error> + Send>;
 /// An initialized function. Its `State` is in the image, and each worker gets a private copy.
 #[must_use = "call `run` to serve requests"]
 pub struct Function<State> {
-    state: State,
+    pub(crate) state: State,
     before_checkpoint_hooks: Vec<Hook<State>>,
     /// Each hook with its name.
     after_restore_hooks: Vec<(String, Hook<State>)>,
@@ -106,10 +106,7 @@ impl<State: Send> Function<State> {
         mut self,
         serve: impl FnOnce(Self) -> Result<(), Error> + Send,
     ) -> Result<(), Error> {
-        run_phase("init", "Runtime.BeforeSnapshotError", || {
-            (self.before_checkpoint_hooks.drain(..).rev())
-                .try_for_each(|hook| hook(&mut self.state))
-        })?;
+        self.run_before_checkpoint_hooks()?;
         install_panic_hook(std::env::var_os("RUST_BACKTRACE").is_none());
         // The C library keeps this thread's stack and heap arena for the next thread, so no worker
         // has to map its own. It initializes the thread-local storage again.
@@ -124,7 +121,14 @@ impl<State: Send> Function<State> {
         run_on_new_thread(|| serve(self))
     }
 
-    fn run_after_restore_hooks(&mut self) -> Result<(), Error> {
+    pub(crate) fn run_before_checkpoint_hooks(&mut self) -> Result<(), Error> {
+        run_phase("init", "Runtime.BeforeSnapshotError", || {
+            (self.before_checkpoint_hooks.drain(..).rev())
+                .try_for_each(|hook| hook(&mut self.state))
+        })
+    }
+
+    pub(crate) fn run_after_restore_hooks(&mut self) -> Result<(), Error> {
         run_phase("restore", "Runtime.AfterRestoreError", || {
             for (name, hook) in self.after_restore_hooks.drain(..) {
                 if self.reports_hooks {

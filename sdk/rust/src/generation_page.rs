@@ -21,6 +21,36 @@ pub(crate) struct GenerationPage {
     worker_id: [AtomicU8; 64],
 }
 
+/// The page of `testing::Worker`, and the only one that may be written.
+pub(crate) static TEST_PAGE: GenerationPage = GenerationPage {
+    restore_marker: AtomicU32::new(0),
+    layout_version: AtomicU32::new(0),
+    generation: AtomicU64::new(0),
+    entropy: [const { AtomicU8::new(0) }; _],
+    worker_id_length: AtomicU32::new(0),
+    reserved: [const { AtomicU8::new(0) }; _],
+    worker_id: [const { AtomicU8::new(0) }; _],
+};
+
+fn write_bytes(destination: &[AtomicU8], bytes: &[u8]) {
+    for (element, byte) in destination.iter().zip(bytes) {
+        element.store(*byte, Ordering::Relaxed);
+    }
+}
+
+pub(crate) fn write_test_entropy(entropy: [u8; 32]) {
+    write_bytes(&TEST_PAGE.entropy, &entropy);
+}
+
+pub(crate) fn write_test_generation(generation: u64) {
+    let worker_id = format!("w-{generation:016x}");
+    write_bytes(&TEST_PAGE.worker_id, worker_id.as_bytes());
+    TEST_PAGE
+        .worker_id_length
+        .store(worker_id.len() as u32, Ordering::Relaxed);
+    TEST_PAGE.generation.store(generation, Ordering::Relaxed);
+}
+
 impl GenerationPage {
     /// Maps `/dev/sysgenid` for the life of the process.
     pub(crate) fn map() -> io::Result<&'static Self> {

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use crate::SdkError;
-use crate::generation_page::GenerationPage;
+use crate::generation_page::{GenerationPage, TEST_PAGE, write_test_entropy};
 
 static PAGE: OnceLock<&GenerationPage> = OnceLock::new();
 /// The process that may use the current generation: the initializer, and then each worker.
@@ -58,10 +58,28 @@ impl Epoch {
 
 /// Maps the generation page and makes this process the owner of its generation.
 pub(crate) fn attach_to_host() -> Result<(), SdkError> {
+    if has_test_page() {
+        return Ok(());
+    }
     let page = GenerationPage::map().map_err(SdkError::GenerationPage)?;
     PAGE.get_or_init(|| page);
     claim_generation();
     Ok(())
+}
+
+/// Returns false if this process has a host's page.
+pub(crate) fn attach_to_test_page() -> bool {
+    PAGE.get_or_init(|| {
+        write_test_entropy(crate::random::generate_bytes());
+        claim_generation();
+        &TEST_PAGE
+    });
+    has_test_page()
+}
+
+pub(crate) fn has_test_page() -> bool {
+    PAGE.get()
+        .is_some_and(|page| std::ptr::eq(*page, &TEST_PAGE))
 }
 
 /// Makes this process the owner. After a restore, call this before any other thread runs.

@@ -29,6 +29,10 @@ pub struct Context {
     pub request_id: String,
     /// The caller of the client's credential. `None` for the API token and for a probe.
     pub caller: Option<String>,
+    /// Whether `deploy` has sent the request. A probe commits nothing.
+    pub is_probe: bool,
+    /// The W3C trace context for the handler's spans, if the request has a trace.
+    pub traceparent: Option<String>,
     /// When the host stops this invocation.
     pub deadline: SystemTime,
     pub(crate) execution_id: String,
@@ -36,7 +40,7 @@ pub struct Context {
 }
 
 impl Context {
-    fn parse(response: &Response) -> Result<Self, SdkError> {
+    pub(crate) fn parse(response: &Response) -> Result<Self, SdkError> {
         const DEADLINE_HEADER: &str = "Lambda-Runtime-Deadline-Ms";
         let deadline_ms = (response.require_header(DEADLINE_HEADER)?.parse())
             .map_err(|_| SdkError::InvalidResponse(DEADLINE_HEADER))?;
@@ -45,6 +49,8 @@ impl Context {
             function_name: function_arn.split(':').nth(6).unwrap_or_default().into(),
             request_id: response.require_header("Clonesafe-Request-Id")?.into(),
             caller: response.find_header("Clonesafe-Caller").map(String::from),
+            is_probe: response.find_header("Clonesafe-Probe").is_some(),
+            traceparent: response.find_header("traceparent").map(String::from),
             deadline: UNIX_EPOCH + Duration::from_millis(deadline_ms),
             execution_id: (response.require_header("Lambda-Runtime-Aws-Request-Id")?).into(),
         })
@@ -106,6 +112,15 @@ pub(crate) fn install_panic_hook(hide_values: bool) {
     }));
 }
 
+/// Returns the body of the response.
+pub(crate) fn call_handler<Input: DeserializeOwned, Output: Serialize>(
+    payload: &[u8],
+    handler: impl FnOnce(Input) -> Result<Output, Error>,
+) -> Result<Vec<u8>, Failure> {
+    let input = catch_failure("Function.InvalidPayload", || Ok(parse_payload(payload)?))?;
+    catch_failure("Function.Error", || Ok(encode_json(&handler(input)?)?))
+}
+
 /// Answers requests until the worker must be replaced.
 pub(crate) fn serve_invocations<Input: DeserializeOwned, Output: Serialize>(
     mut handler: impl FnMut(Input, &Context) -> Result<Output, Error>,
@@ -114,14 +129,7 @@ pub(crate) fn serve_invocations<Input: DeserializeOwned, Output: Serialize>(
         let event = call_host(&Request::create_get("/2018-06-01/runtime/invocation/next"))?;
         accept_credential(&event);
         let context = Context::parse(&event)?;
-        let outcome = catch_failure("Function.InvalidPayload", || {
-            Ok(parse_payload(event.get_body())?)
-        })
-        .and_then(|input| {
-            catch_failure("Function.Error", || {
-                Ok(encode_json(&handler(input, &context)?)?)
-            })
-        });
+        let outcome = call_handler(event.get_body(), |input| handler(input, &context));
         let resource = format!("invocation/{}", context.execution_id);
         let delivery = match &outcome {
             Ok(body) => {

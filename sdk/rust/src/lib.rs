@@ -33,6 +33,7 @@ mod pool;
 mod random;
 mod secret;
 mod staging;
+pub mod testing;
 mod timer;
 
 pub use credential::{Credential, get_credential};

@@ -37,6 +37,12 @@ def stage_entry() -> str:
     return "staged"
 
 
+@app.route("/messages", methods=METHODS)
+def stage_message() -> str:
+    context = request.environ["apig_wsgi.context"]
+    return clonesafe.Outbox().stage_call(context, "flask", {}, delay_seconds=3600)
+
+
 def run_statements(statements: list[str]) -> str:
     """Return the last statement's SQLSTATE."""
     with psycopg.connect(autocommit=True) as connection:

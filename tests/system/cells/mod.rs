@@ -2,6 +2,7 @@
 
 mod commands;
 mod formation;
+mod http_routes;
 mod outages;
 mod requests;
 

@@ -46,7 +46,7 @@ async fn send_attempt(request: RequestBuilder) -> Option<Response> {
         .then_some(response)
 }
 
-async fn send_until_answered(request: RequestBuilder) -> Response {
+pub async fn send_until_answered(request: RequestBuilder) -> Response {
     let send_copy = async || send_attempt(request.try_clone().unwrap()).await;
     wait_for_value("the request has a final response", send_copy).await
 }

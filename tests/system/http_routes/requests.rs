@@ -63,6 +63,9 @@ async fn read_methods_store_nothing_and_cannot_write() {
         );
         assert_outcome(&insert, 200, false);
         assert_eq!(insert.get_header("sqlstate"), "25006");
+        let route = format!("{method} /http/flask/messages");
+        let message = send_until_answered(build_request(cluster.get_client(), &route, "")).await;
+        assert_eq!((message.status, message.body), (500, entry.body));
     }
     for statements in [
         "NOTIFY channel",

@@ -19,7 +19,12 @@ const TRACE_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
 const PARENT_ID: &str = "00f067aa0ba902b7";
 
 /// Returns the spans of two requests without `traceparent`, and of one for each of `traceparents`.
-async fn collect_spans(cluster: &Cluster, sample_ratio: &str, traceparents: &[&str]) -> Vec<Span> {
+/// The second element has the latter's response bodies.
+async fn collect_spans(
+    cluster: &Cluster,
+    sample_ratio: &str,
+    traceparents: &[&str],
+) -> (Vec<Span>, Vec<String>) {
     let spans = Arc::new(Mutex::new(Vec::new()));
     let received_spans = Arc::clone(&spans);
     let receive_spans = move |body: Bytes| async move {
@@ -49,21 +54,24 @@ async fn collect_spans(cluster: &Cluster, sample_ratio: &str, traceparents: &[&s
 
     let client = gateway.create_client(&cluster.get_client().api_token);
     send_requests(&client, 1).await;
+    let mut bodies = Vec::new();
     for traceparent in traceparents {
         let request = client.build_request(Method::POST, "/2015-03-31/functions/cold/invocations");
         let response =
             Response::send_request(request.header("traceparent", *traceparent).body("{}"));
-        assert!(response.await.unwrap().is_acknowledged());
+        let response = response.await.unwrap();
+        assert!(response.is_acknowledged());
+        bodies.push(response.body);
     }
     // The gateway exports its queue as it stops, and this thread must serve that.
     tokio::task::spawn_blocking(|| drop(gateway)).await.unwrap();
-    std::mem::take(&mut *spans.lock())
+    (std::mem::take(&mut *spans.lock()), bodies)
 }
 
 pub async fn check_traces(cluster: &Cluster) {
     let [sampled, unsampled] =
         ["01", "00"].map(|flags| format!("00-{TRACE_ID}-{PARENT_ID}-{flags}"));
-    let spans = collect_spans(cluster, "0", &[&sampled, "invalid"]).await;
+    let (spans, _) = collect_spans(cluster, "0", &[&sampled, "invalid"]).await;
     assert!(
         spans
             .iter()
@@ -88,7 +96,7 @@ pub async fn check_traces(cluster: &Cluster) {
         assert_eq!(time, parent.end_time_unix_nano);
     }
 
-    let spans = collect_spans(cluster, "1", &[&unsampled]).await;
+    let (spans, _) = collect_spans(cluster, "1", &[&unsampled]).await;
     assert_eq!(
         spans.iter().filter(|span| span.name == "handler").count(),
         2
@@ -99,4 +107,24 @@ pub async fn check_traces(cluster: &Cluster) {
             .all(|span| hex::encode(&span.trace_id) != TRACE_ID)
     );
     assert!(!format!("{spans:?}").contains(CARD_NUMBER));
+}
+
+#[tokio::test]
+async fn handlers_traceparent_names_the_exported_span() {
+    let cluster = Cluster::start_default().await;
+    let source = "def handler(event, context): return context.traceparent";
+    for name in ["warm", "cold"] {
+        let directory = cluster.write_python_function(name, source, "clone_check.enabled = false");
+        cluster.deploy_directory(directory, &[]).await;
+    }
+    let (spans, bodies) =
+        collect_spans(&cluster, "0", &[&format!("00-{TRACE_ID}-{PARENT_ID}-01")]).await;
+    let root = spans.iter().find(|span| span.name == "invoke").unwrap();
+    assert_eq!(
+        bodies,
+        [format!(
+            r#""00-{TRACE_ID}-{}-01""#,
+            hex::encode(&root.span_id)
+        )]
+    );
 }

@@ -33,6 +33,16 @@ public final class Context {
         return invocation.findHeader("clonesafe-caller");
     }
 
+    /** Returns whether {@code deploy} has sent the request. A probe commits nothing. */
+    public boolean isProbe() {
+        return invocation.findHeader("clonesafe-probe") != null;
+    }
+
+    /** Returns the W3C trace context for the handler's spans, or null if the request has no trace. */
+    public String getTraceparent() {
+        return invocation.findHeader("traceparent");
+    }
+
     /** Returns the ID of this one execution. */
     public String getAwsRequestId() {
         return invocation.findHeader("lambda-runtime-aws-request-id");

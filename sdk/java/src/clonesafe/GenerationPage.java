@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 
 /** The page that the host rewrites before a worker's first instruction. See docs/reference/guest-protocol.md. */
 final class GenerationPage {
@@ -32,6 +33,17 @@ final class GenerationPage {
         if (version != LAYOUT_VERSION) {
             throw new IOException(path + " has layout version " + version + ", expected " + LAYOUT_VERSION);
         }
+    }
+
+    static void createTestPage(long generation) {
+        byte[] workerId = "w-%016x".formatted(generation).getBytes(StandardCharsets.US_ASCII);
+        byte[] content = new byte[PAGE_SIZE];
+        new SecureRandom().nextBytes(content);
+        page = ByteBuffer.wrap(content)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(GENERATION_OFFSET, generation)
+                .putInt(WORKER_ID_LENGTH_OFFSET, workerId.length)
+                .put(WORKER_ID_OFFSET, workerId);
     }
 
     /** Returns 0 outside a worker, as in a unit test. */

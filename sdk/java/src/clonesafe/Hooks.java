@@ -20,6 +20,11 @@ final class Hooks {
 
     private Hooks() {}
 
+    /** Only a test initializes again. */
+    static void beginInitialization() {
+        phase = Phase.INITIALIZING;
+    }
+
     static void addBeforeCheckpoint(Hook hook) {
         if (phase == Phase.INITIALIZING) {
             BEFORE_CHECKPOINT.push(hook);

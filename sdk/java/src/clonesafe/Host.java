@@ -9,8 +9,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Host {
     private static final int MAX_IDLE_CONNECTIONS = 64;
     private static final Queue<HostConnection> IDLE_CONNECTIONS = new ConcurrentLinkedQueue<>();
+    private static volatile TestHost testHost;
 
     private Host() {}
+
+    static void setTestHost(TestHost host) {
+        testHost = host;
+    }
 
     /** Returns an idle connection of this generation, or a new one. */
     static HostConnection acquireConnection() throws IOException {
@@ -33,6 +38,9 @@ final class Host {
 
     /** Throws {@link HostRefusedException} for an error status. */
     static HostResponse sendRequest(String path, String headers, byte[] body) {
+        if (testHost != null) {
+            return testHost.answerCall(path, body);
+        }
         long generation = GenerationPage.readGeneration();
         try {
             HostConnection connection = acquireConnection();

@@ -21,6 +21,10 @@ class Context:
     """The client's idempotency key. It is the same in every attempt."""
     caller: str | None
     """The caller of the client's credential. None for the API token and for a probe."""
+    is_probe: bool
+    """Whether `deploy` has sent the request. A probe commits nothing."""
+    traceparent: str | None
+    """The W3C trace context for the handler's spans, if the request has a trace."""
     aws_request_id: str
     """The ID of this one execution."""
 
@@ -28,6 +32,8 @@ class Context:
         self.aws_request_id = headers["lambda-runtime-aws-request-id"]
         self.request_id = headers.get("clonesafe-request-id", self.aws_request_id)
         self.caller = headers.get("clonesafe-caller")
+        self.is_probe = "clonesafe-probe" in headers
+        self.traceparent = headers.get("traceparent")
         self.invoked_function_arn = headers.get("lambda-runtime-invoked-function-arn", "")
         self._deadline_unix_ms = int(headers["lambda-runtime-deadline-ms"])
 

@@ -1,5 +1,6 @@
 """The ledger client."""
 
+import os
 from collections.abc import Iterable
 
 from ._connection import acquire_connection, release_connection
@@ -22,6 +23,9 @@ class Ledger:
     def __init__(self, connection_count: int = 1) -> None:
         """Open and check `connection_count` connections."""
         forbid_idempotency()
+        # A unit test can import the function's module before it has a `testing.Worker`.
+        if "AWS_LAMBDA_RUNTIME_API" not in os.environ:
+            return
         for connection in [acquire_connection() for _ in range(connection_count)]:
             connection.send_request("/clonesafe/v1/ping").check_status()
             release_connection(connection)
