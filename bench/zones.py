@@ -10,7 +10,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 from bench.cluster import Cluster
 from bench.network import DEVICE_NAME, MTU, DelayDevice, run_ip_commands
@@ -35,12 +35,15 @@ START_TIMEOUT_SECONDS = 120
 
 def wait_for_output(description: str, get_output: Callable[[], str]) -> str:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    cause = None
     while time.monotonic() < deadline:
-        with suppress(BenchmarkError):
+        try:
             if output := get_output():
                 return output
+        except BenchmarkError as error:
+            cause = error
         time.sleep(0.2)
-    raise BenchmarkError(f"expected {description} within {START_TIMEOUT_SECONDS} s")
+    raise BenchmarkError(f"expected {description} within {START_TIMEOUT_SECONDS} s") from cause
 
 
 class ZonedCluster(Cluster):
@@ -109,7 +112,9 @@ class ZonedCluster(Cluster):
 
     def start_node(self, zone: str, arguments: str) -> None:
         name = f"{arguments.split()[0]}-{zone}"
-        state = f"CLONESAFE_STATE_DIRECTORY={self.directory / f'state-{name}'}"
+        state_directory = self.directory / f"state-{name}"
+        state_directory.mkdir()
+        state = f"CLONESAFE_STATE_DIRECTORY={state_directory}"
         prefix = [*self.command_prefixes[zone], "env", state, str(self.settings.binary)]
         with (self.directory / f"{name}.log").open("w") as log:
             node = subprocess.Popen(
