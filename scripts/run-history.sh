@@ -16,7 +16,7 @@ list_runs() {
     for seed in $(seq $((first_seed + 1)) $((first_seed + 14))); do
         echo "$seed --fault-count 36 --command-count 9 --warm-rate 3000 --cold-rate 100" \
             "--sql-rate 40 --sql-invocation-limit $((seed % 2 ? 10 : 1000000))" \
-            "--zone-fault-count $((seed % 3 ? 0 : 6))"
+            "--zone-fault-count $((seed % 3 ? 0 : 6)) --message-rate 30"
     done
     echo "$first_seed --fault-count 14 --command-count 4 --warm-rate 5000 --cold-rate 500 --sql-rate 40"
 }

@@ -10,6 +10,7 @@
 pub mod check;
 pub mod history;
 pub mod inject;
+mod messages;
 pub mod record;
 pub mod timeline;
 pub mod workload;

@@ -328,3 +328,42 @@ fn catches_a_late_response() {
     let rounds = ["pause:ledger-0:16s,pause:ledger-1:16s"];
     assert_defect_is_caught("extend_attempt_deadline", &rounds, "contract, LateResponse");
 }
+
+const MESSAGE_LOAD: [&str; 3] = ["--message-rate=30", "--warm-rate=20", "--cold-rate=0"];
+
+#[test]
+fn messages_and_the_feed_hold_through_faults_under_load() {
+    let (has_passed, output) = run_with_options(
+        &MESSAGE_LOAD,
+        SHORT_EPOCHS,
+        &[
+            "lose-machine:primary:3s:1,kill:ledger-0:1s:2,pause:gateway-0:5s:3",
+            "isolate:primary:4s:4,kill:gateway-1:1s:5,rotate-key:response:1s",
+            "old-disk:primary:2s:6,kill:host-0:1s:7,clock-jump:gateway-1:2s:11",
+            "clock-jump:primary:2s:240198",
+            "restart-cluster:all:1s:8",
+        ],
+    );
+    assert_run_passed(has_passed, &output);
+}
+
+#[test]
+fn catches_lost_uncommitted_and_cancelled_messages_and_a_gap_in_the_feed() {
+    let defects = "lose_messages,stage_rejected_messages,skip_message_fence,lose_feed_batches";
+    let (has_passed, output) = run_with_options(
+        &MESSAGE_LOAD,
+        defects,
+        &["pause:ledger-0:3s", "pause:host-0:3s"],
+    );
+    for rule in [
+        "messages, LostMessage",
+        "messages, UncommittedMessage",
+        "messages, WrongCancellation",
+        "feed, WrongFeed",
+    ] {
+        assert!(
+            output.contains(&format!("VIOLATION of {rule}:")) && !has_passed,
+            "expected {rule}:\n{output}"
+        );
+    }
+}

@@ -45,6 +45,18 @@ pub enum Rule {
     FailedReplay,
     /// A request got no answer despite its retries, during operations without a fault.
     FailedRequest,
+    /// An Event with a 202, or a call of a committed execution, has vanished.
+    LostMessage,
+    /// A message has committed twice, or is still stored after its commit.
+    RepeatedMessage,
+    /// A message comes from an execution that did not commit.
+    UncommittedMessage,
+    /// A message has committed before its delay had passed.
+    EarlyMessage,
+    /// A cancellation's answer contradicts the ledger, or its message is still stored.
+    WrongCancellation,
+    /// The feed does not have each entry once, at consecutive positions and with its whole request.
+    WrongFeed,
 }
 
 impl Rule {
@@ -62,6 +74,12 @@ impl Rule {
             Self::CopiedIdentity | Self::ResumeWithoutLease => "P6",
             Self::ContractViolation | Self::LateResponse | Self::WrongVersion => "contract",
             Self::FailedReplay | Self::FailedRequest => "availability",
+            Self::LostMessage
+            | Self::RepeatedMessage
+            | Self::UncommittedMessage
+            | Self::EarlyMessage
+            | Self::WrongCancellation => "messages",
+            Self::WrongFeed => "feed",
         }
     }
 }
@@ -84,7 +102,7 @@ pub struct Verdict {
 
 impl Verdict {
     /// Counts a violation of `rule` unless `condition` holds.
-    pub(super) fn require_rule(
+    pub(crate) fn require_rule(
         &mut self,
         rule: Rule,
         condition: bool,

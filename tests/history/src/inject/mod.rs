@@ -20,13 +20,15 @@ use tokio::process::Command;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::cluster::{Cluster, MACHINE_NAMES, wait_until};
+use self::cluster::MACHINE_NAMES;
+pub(crate) use self::cluster::{Cluster, wait_until};
 use self::injector::{Injector, verify_database_clock};
 use self::operator::Operator;
 use self::plan::{FaultKind, Round, add_commands, add_zone_faults, generate_plan, plan_upgrade};
 use self::process::run_command;
 use crate::check::{check_history, connect_to_database};
 use crate::history::History;
+use crate::messages::{self, MessageLoad};
 use crate::record::{LoadOptions, Recorder};
 use crate::timeline::Timeline;
 use crate::workload::Function;
@@ -68,6 +70,9 @@ pub struct RunOptions {
     /// workers alive until a lease outage has expired their lease.
     #[arg(long, default_value_t = 10)]
     sql_invocation_limit: u32,
+    /// Events and requests that stage messages a second. With any, a client also follows their feed.
+    #[arg(long, default_value_t = 0)]
+    message_rate: u32,
     /// SQL that seeds a defect in the database. It runs after the functions are deployed.
     #[arg(long, default_value = "")]
     database_script: String,
@@ -180,6 +185,9 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
     let primary_index = wait_until(async || cluster.check_health(STANDBY_COUNT).await).await?;
     verify_database_clock(cluster, primary_index).await?;
     let operator = Operator::deploy_functions(cluster, options).await?;
+    if options.message_rate > 0 {
+        messages::deploy_function(cluster, &options.source_directory).await?;
+    }
     (connect_to_database(&cluster.database_url).await?)
         .batch_execute(&options.database_script)
         .await
@@ -195,6 +203,14 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
     let stop = CancellationToken::new();
     let recording =
         tokio::spawn(Arc::clone(&recorder).record_history(history_file.clone(), stop.clone()));
+    let message_load = MessageLoad::new(&cluster.gateway_urls, &cluster.api_token)?;
+    let message_recording = (options.message_rate > 0).then(|| {
+        tokio::spawn(Arc::clone(&message_load).record_history(
+            options.load.seed,
+            options.message_rate,
+            stop.clone(),
+        ))
+    });
     let injector = Injector {
         cluster,
         recorder: &recorder,
@@ -218,7 +234,10 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
     )?;
     let outages = injector.outages.into_inner();
     let operations = injector.operator.operations.into_inner();
-    let verdict = check_history(&history, &cluster.database_url, &outages, &operations).await?;
+    let mut verdict = check_history(&history, &cluster.database_url, &outages, &operations).await?;
+    if let Some(recording) = message_recording.filter(|_| injection_result.is_ok()) {
+        messages::check_messages(cluster, &message_load, recording.await??, &mut verdict).await?;
+    }
     print_schema_version(cluster).await?;
     println!("{verdict}");
     ensure!(

@@ -20,7 +20,10 @@ pub(super) struct Client {
 impl Client {
     pub fn new(gateway_urls: &[String], api_token: &str) -> Result<Self> {
         Ok(Self {
-            http_client: reqwest::Client::builder().no_proxy().timeout(ATTEMPT_TIMEOUT).build()?,
+            http_client: reqwest::Client::builder()
+                .no_proxy()
+                .timeout(ATTEMPT_TIMEOUT)
+                .build()?,
             gateway_urls: gateway_urls.to_vec(),
             api_token: api_token.to_owned(),
         })
@@ -36,8 +39,14 @@ impl Client {
     ) -> Result<(u16, Bytes)> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            let url = format!("{}{path}", self.gateway_urls[gateway_index % self.gateway_urls.len()]);
-            let request = self.http_client.request(method.clone(), url).bearer_auth(&self.api_token);
+            let url = format!(
+                "{}{path}",
+                self.gateway_urls[gateway_index % self.gateway_urls.len()]
+            );
+            let request = self
+                .http_client
+                .request(method.clone(), url)
+                .bearer_auth(&self.api_token);
             if let Ok(response) = complete_request(request).send().await
                 && let status = response.status().as_u16()
                 && ![429, 503, 504].contains(&status)
@@ -45,7 +54,10 @@ impl Client {
             {
                 return Ok((status, body));
             }
-            ensure!(Instant::now() < deadline, "{path} got no answer in {RETRY_TIMEOUT:?}");
+            ensure!(
+                Instant::now() < deadline,
+                "{path} got no answer in {RETRY_TIMEOUT:?}"
+            );
             gateway_index += 1;
             sleep(Duration::from_millis(fastrand::u64(..1000))).await;
         }

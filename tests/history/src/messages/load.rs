@@ -69,7 +69,12 @@ impl MessageLoad {
     }
 
     /// Starts `rate` requests a second until `stop` is cancelled, and then waits for their answers.
-    pub async fn record_history(self: Arc<Self>, seed: u64, rate: u32, stop: CancellationToken) -> Result<MessageHistory> {
+    pub async fn record_history(
+        self: Arc<Self>,
+        seed: u64,
+        rate: u32,
+        stop: CancellationToken,
+    ) -> Result<MessageHistory> {
         let send_requests = async {
             let (mut generator, mut tasks) = (fastrand::Rng::with_seed(seed), JoinSet::new());
             let mut ticks = interval(Duration::from_secs(1) / rate);
@@ -89,7 +94,11 @@ impl MessageLoad {
         Ok(MessageHistory { requests, feed })
     }
 
-    async fn run_request(self: Arc<Self>, index: usize, mut generator: fastrand::Rng) -> Result<Request> {
+    async fn run_request(
+        self: Arc<Self>,
+        index: usize,
+        mut generator: fastrand::Rng,
+    ) -> Result<Request> {
         let (request_id, is_event) = (index.to_string(), generator.u8(..3) > 0);
         let delay_s = [0, 0, 0, 1, 2, DISTANT_DELAY_S][generator.usize(..6)];
         let payload = json!({
@@ -100,22 +109,33 @@ impl MessageLoad {
         });
         let path = format!("/2015-03-31/functions/{FUNCTION_NAME}/invocations");
         let duplicates = (index..index + generator.usize(1..3)).map(|gateway_index| {
-            self.client.send_until_answered(gateway_index, Method::POST, &path, |request| {
-                let request = request.header("idempotency-key", &request_id).json(&payload);
-                match is_event {
-                    true => request.header("x-amz-invocation-type", "Event").header("clonesafe-delay-seconds", delay_s),
-                    false => request,
-                }
-            })
+            self.client
+                .send_until_answered(gateway_index, Method::POST, &path, |request| {
+                    let request = request
+                        .header("idempotency-key", &request_id)
+                        .json(&payload);
+                    match is_event {
+                        true => request
+                            .header("x-amz-invocation-type", "Event")
+                            .header("clonesafe-delay-seconds", delay_s),
+                        false => request,
+                    }
+                })
         });
         let responses = try_join_all(Vec::from_iter(duplicates)).await?;
         let mut cancellation_status = None;
         if is_event && generator.u8(..4) == 0 {
             // Close to the delivery.
-            sleep(Duration::from_secs(delay_s.min(2).into()) + Duration::from_millis(generator.u64(..20))).await;
+            sleep(
+                Duration::from_secs(delay_s.min(2).into())
+                    + Duration::from_millis(generator.u64(..20)),
+            )
+            .await;
             let path = format!("/v1/functions/{FUNCTION_NAME}/messages/cancellations");
             let body = json!({"request_id": request_id});
-            let answer = self.client.send_until_answered(index, Method::POST, &path, |request| request.json(&body));
+            let answer = self
+                .client
+                .send_until_answered(index, Method::POST, &path, |request| request.json(&body));
             cancellation_status = Some(answer.await?.0);
         }
         Ok(Request {
@@ -136,7 +156,9 @@ impl MessageLoad {
         }
         let mut path = format!("/v1/functions/{FUNCTION_NAME}/feed?limit=51&wait_s={wait_s}");
         path.extend(feed.cursor.iter().map(|cursor| format!("&after={cursor}")));
-        let answer = self.client.send_until_answered(feed.pages.len(), Method::GET, &path, |request| request);
+        let answer =
+            self.client
+                .send_until_answered(feed.pages.len(), Method::GET, &path, |request| request);
         let (status, body) = answer.await?;
         if status != 200 {
             feed.error_statuses.push(status);

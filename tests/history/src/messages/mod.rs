@@ -18,8 +18,12 @@ const FUNCTION_NAME: &str = "history-messages";
 
 pub(crate) async fn deploy_function(cluster: &Cluster, source_directory: &Path) -> Result<()> {
     let directory = source_directory.join("tests/functions").join(FUNCTION_NAME);
-    cluster.run_gateway_command("deploy", Some(&directory)).await?;
-    cluster.run_gateway_command(&format!("feed enable {FUNCTION_NAME}"), None).await?;
+    cluster
+        .run_gateway_command("deploy", Some(&directory))
+        .await?;
+    cluster
+        .run_gateway_command(&format!("feed enable {FUNCTION_NAME}"), None)
+        .await?;
     Ok(())
 }
 
@@ -43,8 +47,14 @@ pub(crate) async fn check_messages(
     let query = "SELECT json_build_object('request_id', request_id, 'entry_index', entry_index, 'entry', entry)::text
         FROM clonesafe.ledger_entries WHERE function_name = $1";
     let rows = database.query(query, &[&FUNCTION_NAME]).await?;
-    let entries = rows.iter().map(|row| serde_json::from_str::<Entry>(row.get(0)));
-    let state = FinalState { entries: entries.collect::<Result<_, _>>()?, pending_ids, dead_ids };
+    let entries = rows
+        .iter()
+        .map(|row| serde_json::from_str::<Entry>(row.get(0)));
+    let state = FinalState {
+        entries: entries.collect::<Result<_, _>>()?,
+        pending_ids,
+        dead_ids,
+    };
     while load.read_page(&mut history.feed, 0).await? {}
     rules::check_rules(&history, &state, verdict);
     println!(
@@ -53,7 +63,13 @@ pub(crate) async fn check_messages(
         state.entries.len(),
         state.dead_ids.len()
     );
-    ensure!(state.entries.iter().any(|entry| entry.entry.parent_id.is_some()), "no staged call committed");
+    ensure!(
+        state
+            .entries
+            .iter()
+            .any(|entry| entry.entry.parent_id.is_some()),
+        "no staged call committed"
+    );
     Ok(())
 }
 
@@ -63,6 +79,10 @@ async fn list_request_ids(cluster: &Cluster, state: &str) -> Result<HashSet<Stri
         request_id: String,
     }
     let arguments = format!("messages list {FUNCTION_NAME} --json --state {state}");
-    let statuses: Vec<Status> = serde_json::from_str(&cluster.run_gateway_command(&arguments, None).await?)?;
-    Ok(statuses.into_iter().map(|status| status.request_id).collect())
+    let statuses: Vec<Status> =
+        serde_json::from_str(&cluster.run_gateway_command(&arguments, None).await?)?;
+    Ok(statuses
+        .into_iter()
+        .map(|status| status.request_id)
+        .collect())
 }
