@@ -10,6 +10,7 @@ from bench.scenarios import (
     fleet,
     languages,
     latency,
+    messages,
     operations,
     sql,
     throughput,
@@ -46,5 +47,6 @@ SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "sql": sql.measure_endpoint,
     "sql-unnamed": sql.measure_unnamed_endpoint,
     "sql-pgbouncer": sql.measure_pgbouncer,
+    "messages": messages.measure_messages,
     "drift": endurance.measure_drift,
 }

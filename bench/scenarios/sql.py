@@ -18,7 +18,6 @@ from bench.scenarios.throughput import measure_peak_rate
 from bench.settings import REPOSITORY, BenchmarkError, Metrics, Settings, scale_load
 
 EXAMPLE = "examples/tokenize-sql"
-UNNAMED = REPOSITORY / "bench/functions/tokenize-unnamed"
 MODEL_MIB = 64
 # What one function gets from two ledger nodes with their default of 32.
 BACKEND_COUNT = 48
@@ -30,17 +29,18 @@ def query_database(cluster: Cluster, query: str) -> str:
     return subprocess.check_output(["psql", "-XAtc", query, url], text=True).strip()
 
 
-def write_unnamed_function(cluster: Cluster, settings: str) -> str:
-    """Returns a directory that deploys `tokenize-unnamed`, with `settings` in its manifest."""
+def write_rust_function(cluster: Cluster, name: str, settings: str) -> str:
+    """Returns a directory that deploys `bench/functions/NAME`, with `settings` in its manifest."""
     directory = cluster.directory / "function"
-    directory.mkdir()
+    directory.mkdir(exist_ok=True)
+    package = REPOSITORY / "bench/functions" / name
     shutil.copy(REPOSITORY / EXAMPLE / "demonstration-key.pem", directory)
-    build = ["cargo", "build", "--release", "--locked", f"--target-dir={UNNAMED}/target"]
-    build.append(f"--manifest-path={UNNAMED}/Cargo.toml")
+    build = ["cargo", "build", "--release", "--locked", f"--target-dir={package}/target"]
+    build.append(f"--manifest-path={package}/Cargo.toml")
     probe = (REPOSITORY / EXAMPLE / "function.toml").read_text().split("[[probes]]")[1]
     (directory / "function.toml").write_text(
-        f'name = "unnamed"\nbuild = {json.dumps(build)}\n'
-        f'command = ["{UNNAMED}/target/release/tokenize-unnamed"]\n'
+        f'name = "{name}"\nbuild = {json.dumps(build)}\n'
+        f'command = ["{package}/target/release/{name}"]\n'
         f"{settings}\n[[probes]]{probe}"
     )
     return str(directory)
@@ -114,7 +114,7 @@ def measure_unnamed_endpoint(settings: Settings) -> Metrics:
     """The same insert as an unnamed statement, through the SQL endpoint"""
     with start_cluster(settings, "--ha") as cluster:
         table = f'[sql]\nmigrations = "{REPOSITORY / EXAMPLE}/migrations"'
-        return measure_payments(cluster, write_unnamed_function(cluster, table))
+        return measure_payments(cluster, write_rust_function(cluster, "tokenize-unnamed", table))
 
 
 def measure_pgbouncer(settings: Settings) -> Metrics:
@@ -125,4 +125,4 @@ def measure_pgbouncer(settings: Settings) -> Metrics:
             '[[outbound]]\ndestination = "pgbouncer.internal:6432"\n'
             f'connect_to = "127.0.0.1:{port}"\nconnections_per_second = 100000\nallow_probes = true'
         )
-        return measure_payments(cluster, write_unnamed_function(cluster, tables))
+        return measure_payments(cluster, write_rust_function(cluster, "tokenize-unnamed", tables))
