@@ -152,6 +152,20 @@ groups:
           summary: "Version {{ $labels.version }} of {{ $labels.function }} fails over 5% of its requests"
           runbook: docs/runbooks.md#clonesafefunctionerrors
 
+      - alert: ClonesafeDeadLetters
+        expr: max by (function) (clonesafe_messages_dead) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Function {{ $labels.function }} has dead letters"
+          runbook: docs/runbooks.md#clonesafedeadletters
+
+      - alert: ClonesafeMessageBacklog
+        expr: max by (function) (clonesafe_message_backlog_age_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "Function {{ $labels.function }} has messages that have been due for over 5 minutes"
+          runbook: docs/runbooks.md#clonesafemessagebacklog
+
       - alert: ClonesafeFencedWrites
         expr: sum(increase(clonesafe_ledger_commits_total{status="fenced"}[10m])) > 0
         labels: {severity: warning}

@@ -32,7 +32,7 @@ def handler(event, context):
     }
 "#;
 
-fn create_builder(cell_count: usize) -> ClusterBuilder {
+pub fn create_builder(cell_count: usize) -> ClusterBuilder {
     let builder = Cluster::create_builder().set_host_count(cell_count);
     builder.add_arguments(&[&format!("--cells={cell_count}")])
 }
@@ -59,7 +59,7 @@ async fn run_client(cluster: &Cluster, arguments: &str) -> CommandOutput {
 }
 
 /// Returns one request ID for the buckets of each cell.
-fn create_request_ids<const CELL_COUNT: usize>(
+pub fn create_request_ids<const CELL_COUNT: usize>(
     function_name: &str,
     prefix: &str,
 ) -> [String; CELL_COUNT] {
@@ -120,7 +120,7 @@ async fn assert_replays(
 }
 
 /// Returns the number of a function's ledger entries in each cell.
-async fn count_entries(cluster: &Cluster, function_name: &str) -> Vec<i64> {
+pub async fn count_entries(cluster: &Cluster, function_name: &str) -> Vec<i64> {
     let sql = "SELECT count(*) FROM clonesafe.ledger_entries WHERE function_name = $1";
     let mut counts = Vec::new();
     for cell_index in 0..cluster.read_cluster_file().cell_database_urls.len() {

@@ -91,6 +91,7 @@ async fn function_examples_run() {
         ],
         &["docs/functions/snapstart.md"],
         &["docs/functions/http-routes.md"],
+        &["docs/functions/messages.md"],
         &["docs/functions/python-sdk.md"],
         &["docs/functions/rust-sdk.md"],
         &["docs/functions/java-sdk.md"],

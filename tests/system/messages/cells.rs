@@ -21,7 +21,8 @@ impl Consumer {
     async fn read_entries(&mut self, cluster: &Cluster, total_count: usize) {
         wait_until("the feed has the entries", async || {
             let page = feed::read_page(cluster, &self.query).await;
-            (self.query, self.unavailable_cells) = (format!("after={}", page.cursor), page.unavailable_cells);
+            (self.query, self.unavailable_cells) =
+                (format!("after={}", page.cursor), page.unavailable_cells);
             self.entries.extend(page.entries);
             self.entries.len() >= total_count
         })
@@ -32,10 +33,13 @@ impl Consumer {
 #[tokio::test]
 async fn staged_messages_reach_their_cells_and_an_outage_delays_no_other_cell() {
     let cluster = start_cluster(create_builder(2), "calls = ['void']").await;
-    cluster.run_client(&["feed", "enable", "void"]).await.assert_success();
+    cluster
+        .run_client(&["feed", "enable", "void"])
+        .await
+        .assert_success();
     let (client, mut consumer) = (cluster.get_client(), Consumer::default());
-    let [event_ids, delayed_ids, call_ids, capture_ids] =
-        ["event", "delayed", "call", "capture"].map(|prefix| create_request_ids::<2>("void", prefix));
+    let [event_ids, delayed_ids, call_ids, capture_ids] = ["event", "delayed", "call", "capture"]
+        .map(|prefix| create_request_ids::<2>("void", prefix));
     for cell_index in 0..2 {
         let calls = [build_call("void", &delayed_ids[1 - cell_index], 600)];
         store_event(&cluster, &event_ids[cell_index], 0, json!({"calls": calls})).await;
@@ -45,31 +49,60 @@ async fn staged_messages_reach_their_cells_and_an_outage_delays_no_other_cell() 
 
     let pause = Pause::stop_process_tree(cluster.get_node("cell-1-database-0").pid);
     let calls = call_ids.each_ref().map(|id| build_call("void", id, 0));
-    let payload = json!({"calls": [calls[1], calls[0]], "cancellations": [["void", delayed_ids[1]]]});
-    client.invoke_until_acknowledged("void", &capture_ids[0], payload).await;
-    wait_until("the call commits", async || list_commits(&cluster).await.contains(&call_ids[0])).await;
+    let payload =
+        json!({"calls": [calls[1], calls[0]], "cancellations": [["void", delayed_ids[1]]]});
+    client
+        .invoke_until_acknowledged("void", &capture_ids[0], payload)
+        .await;
+    wait_until("the call commits", async || {
+        list_commits(&cluster).await.contains(&call_ids[0])
+    })
+    .await;
     consumer.read_entries(&cluster, 4).await;
     assert_eq!(consumer.unavailable_cells, [1]);
     drop(pause);
 
     consumer.read_entries(&cluster, 5).await;
-    wait_until("no message is left", async || list_messages(&cluster, "void").await.is_empty()).await;
+    wait_until("no message is left", async || {
+        list_messages(&cluster, "void").await.is_empty()
+    })
+    .await;
     assert_eq!(count_entries(&cluster, "void").await, [3, 2]);
-    let mut entries = Vec::from_iter(consumer.entries.iter().map(|entry| (entry.cell, entry.position, &entry.request_id)));
+    let mut entries = Vec::from_iter(
+        consumer
+            .entries
+            .iter()
+            .map(|entry| (entry.cell, entry.position, &entry.request_id)),
+    );
     entries.sort();
     let expected_entries = [
-        (0, 1, &event_ids[0]), (0, 2, &capture_ids[0]), (0, 3, &call_ids[0]), (1, 1, &event_ids[1]), (1, 2, &call_ids[1]),
+        (0, 1, &event_ids[0]),
+        (0, 2, &capture_ids[0]),
+        (0, 3, &call_ids[0]),
+        (1, 1, &event_ids[1]),
+        (1, 2, &call_ids[1]),
     ];
     assert_eq!(entries, expected_entries);
 }
 
 #[tokio::test]
 async fn messages_and_cursors_survive_the_addition_of_a_cell() {
-    let mut cluster = start_cluster(Cluster::create_builder().set_host_count(2), "calls = ['later']").await;
-    cluster.run_client(&["feed", "enable", "void"]).await.assert_success();
-    let [moved_ids, cancelled_ids] = ["moved", "cancelled"].map(|prefix| create_request_ids::<2>("later", prefix));
+    let mut cluster = start_cluster(
+        Cluster::create_builder().set_host_count(2),
+        "calls = ['later']",
+    )
+    .await;
+    cluster
+        .run_client(&["feed", "enable", "void"])
+        .await
+        .assert_success();
+    let [moved_ids, cancelled_ids] =
+        ["moved", "cancelled"].map(|prefix| create_request_ids::<2>("later", prefix));
     let calls = [&moved_ids[1], &cancelled_ids[1]].map(|id| build_call("later", id, 600));
-    cluster.get_client().invoke_until_acknowledged("void", "first", json!({"calls": calls})).await;
+    cluster
+        .get_client()
+        .invoke_until_acknowledged("void", "first", json!({"calls": calls}))
+        .await;
     wait_until_outbox_is_empty(&cluster).await;
     let mut consumer = Consumer::default();
     consumer.read_entries(&cluster, 1).await;
@@ -78,9 +111,15 @@ async fn messages_and_cursors_survive_the_addition_of_a_cell() {
     cluster.restart_nodes().await;
     deploy_function(&cluster, "later", "").await;
     let payload = json!({"cancellations": [["later", cancelled_ids[1]]]});
-    cluster.get_client().invoke_until_acknowledged("void", "second", payload).await;
+    cluster
+        .get_client()
+        .invoke_until_acknowledged("void", "second", payload)
+        .await;
     consumer.read_entries(&cluster, 2).await;
     deliver_delayed_messages(&cluster).await;
-    wait_until("no message is left", async || list_messages(&cluster, "later").await.is_empty()).await;
+    wait_until("no message is left", async || {
+        list_messages(&cluster, "later").await.is_empty()
+    })
+    .await;
     assert_eq!(count_entries(&cluster, "later").await, [0, 1]);
 }

@@ -1,5 +1,6 @@
 //! Events, staged calls and the ledger feed.
 
+mod cells;
 mod events;
 mod feed;
 mod operations;
