@@ -115,6 +115,7 @@ def measure_messages(settings: Settings) -> Metrics:
         query_database(cluster, f"UPDATE clonesafe.messages SET due_at = {due_at}")
         time.sleep(max(0, due_time - time.monotonic()))
         [busy_report] = cluster.send_load("plain", steady_load)
+        deploy_function(cluster, "receiver", scale_load(1024))
         wait_until_delivered(cluster)
         return {
             "plain_per_s": plain_rate,

@@ -67,3 +67,7 @@ CREATE TABLE clonesafe.queue_leases (
     relay_id bigint NOT NULL,
     renewed_at timestamptz NOT NULL
 ) WITH (autovacuum_vacuum_threshold = 2000, autovacuum_analyze_threshold = 1000000, vacuum_truncate = false);
+
+-- The functions that had pending messages at a restore. Those may since have been delivered or cancelled,
+-- so they wait for the operator.
+CREATE TABLE clonesafe.suspended_queues (function_name text COLLATE "C" PRIMARY KEY);

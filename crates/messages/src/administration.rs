@@ -86,10 +86,25 @@ impl Messages {
         }
         if request_id.is_some() && message_count == 0 {
             return Err(MessageError::NotFound(format!(
-                "function {function_name} has no dead letter with this request ID"
+                "function {function_name} has no dead letter with this request ID, apart from any with \
+                 the cause request_id_conflict, which cannot be redriven"
             )));
         }
         Ok(message_count)
+    }
+
+    /// Ends the suspension of a function's deliveries after a restore.
+    pub async fn resume_messages(&self, function_name: &str) -> Result<(), MessageError> {
+        for store in self.open_all_stores().await? {
+            let parameters = parameters![function_name.to_owned()];
+            let call = (store.database).call_procedure(
+                "clonesafe.resume_messages",
+                parameters,
+                CALL_TIMEOUT,
+            );
+            call.await?;
+        }
+        Ok(())
     }
 
     /// After a success, no message with `request_id` has committed or can commit.

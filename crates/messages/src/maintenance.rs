@@ -23,7 +23,8 @@ const MAX_EXPIRY_COUNT: i32 = 5000;
 const COUNT_SQL: &str = "
     SELECT function_name, sum(pending_count)::bigint, sum(dead_count)::bigint,
         greatest(0, floor(extract(epoch FROM clock_timestamp() - min(first_due_at))))::bigint,
-        date_part('epoch', clock_timestamp() - statement_timestamp())
+        date_part('epoch', clock_timestamp() - statement_timestamp()),
+        function_name IN (TABLE clonesafe.suspended_queues)
     FROM (
         SELECT function_name, count(*) AS pending_count, 0 AS dead_count, min(first_due_at) AS first_due_at
         FROM clonesafe.messages WHERE state = 'pending' GROUP BY 1
@@ -32,6 +33,8 @@ const COUNT_SQL: &str = "
         UNION ALL
         SELECT function_name, count(*) FILTER (WHERE kind = 'call'), 0, min(staged_at)
         FROM clonesafe.outbox GROUP BY 1
+        UNION ALL
+        SELECT function_name, 0, 0, NULL FROM clonesafe.suspended_queues
     ) AS counted GROUP BY 1";
 
 impl Messages {
@@ -42,6 +45,7 @@ impl Messages {
             for status in self.gateway.get_relay(cell_index).statuses.lock().iter() {
                 let total = totals.entry(status.function.clone()).or_default();
                 total.function.clone_from(&status.function);
+                total.is_suspended |= status.is_suspended;
                 total.pending_count += status.pending_count;
                 total.dead_letter_count += status.dead_letter_count;
                 total.backlog_age_s = total.backlog_age_s.max(status.backlog_age_s);
@@ -98,6 +102,7 @@ async fn count_messages(store: &Store) -> Result<(Vec<QueueStatus>, Duration), D
         pending_count: row.get::<_, i64>(1).cast_unsigned(),
         dead_letter_count: row.get::<_, i64>(2).cast_unsigned(),
         backlog_age_s: row.get::<_, i64>(3).cast_unsigned(),
+        is_suspended: row.get(5),
     };
     let duration = rows
         .last()

@@ -229,4 +229,6 @@ pub struct QueueStatus {
     pub dead_letter_count: u64,
     /// How long the oldest pending message has been due.
     pub backlog_age_s: u64,
+    /// Whether a restore has stopped the deliveries.
+    pub is_suspended: bool,
 }

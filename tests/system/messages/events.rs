@@ -275,3 +275,60 @@ async fn racing_duplicate_commits_twice_without_the_search_after_its_insert() {
     let commits = race_duplicate_with_commit(&["delay_enqueue", "skip_enqueue_search"]).await;
     assert_eq!(commits, ["raced", "raced"]);
 }
+
+/// Synchronous invocations commit the IDs of stored messages, which then outlive those IDs.
+async fn outlive_committed_ids(cluster: &Cluster) -> Vec<String> {
+    let payload = json!({"ending": "error"});
+    for (request_id, delay_s) in [
+        ("conflict", 600),
+        ("dead", 0),
+        ("delayed", 600),
+        ("other", 600),
+    ] {
+        store_event(cluster, request_id, delay_s, payload.clone()).await;
+    }
+    wait_for_dead_letters(cluster, "void", 1).await;
+    deploy_function(cluster, "void", "env.IS_FIXED = '1'").await;
+    for (request_id, payload) in [
+        ("conflict", &json!({})),
+        ("dead", &payload),
+        ("delayed", &payload),
+    ] {
+        cluster
+            .get_client()
+            .invoke_until_acknowledged("void", request_id, payload)
+            .await;
+    }
+    pass_retention_period(cluster).await;
+    cluster
+        .run_json_command::<Value>("messages redrive void --all")
+        .await;
+    deliver_delayed_messages(cluster).await;
+    list_commits(cluster).await
+}
+
+#[tokio::test]
+async fn message_does_not_repeat_an_expired_commit_of_its_request_id() {
+    let cluster = start_cluster(Cluster::create_builder(), "messages.max_retries = 0").await;
+    assert_eq!(
+        outlive_committed_ids(&cluster).await,
+        ["conflict", "dead", "delayed", "other"]
+    );
+    assert_eq!(
+        wait_for_dead_letters(&cluster, "void", 1).await,
+        json!([["conflict", "request_id_conflict", null]])
+    );
+}
+
+#[tokio::test]
+async fn message_repeats_an_expired_commit_without_the_search_before_the_expiry() {
+    let cluster = start_cluster(Cluster::create_builder(), "messages.max_retries = 0").await;
+    crate::sql::mutate_routine(
+        &cluster,
+        "resolve_expiring_messages",
+        "name IS NULL",
+        "true",
+    )
+    .await;
+    assert_eq!(outlive_committed_ids(&cluster).await.len(), 7);
+}

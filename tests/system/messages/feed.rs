@@ -166,6 +166,19 @@ async fn read_across_restore(fault_names: &[&str]) -> u16 {
     restore_to_printed_end(&cluster, "--data-dir data --live").await;
     cluster.restart_nodes().await;
 
+    store_event(&cluster, "due", 0, json!({})).await;
+    wait_until("the due message is reported as suspended", async || {
+        let output = cluster.run_client(&["status"]).await.stdout;
+        output.contains("a restore has suspended: void")
+            && output.contains("2 pending")
+            && !output.contains("due for 0 s")
+    })
+    .await;
+    assert_eq!(cancel_message(&cluster, "due").await, 200);
+    cluster
+        .run_client(&["messages", "resume", "void"])
+        .await
+        .assert_success();
     deliver_delayed_messages(&cluster).await;
     let page = read_page(&cluster, &format!("after={kept_cursor}")).await;
     assert_eq!(summarize_page(&page), ["2 pending/0"]);

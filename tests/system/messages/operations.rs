@@ -22,7 +22,10 @@ async fn relay_is_idle_without_messages() {
         count_calls("commit_requests").await > 0 && count_calls("has_relay_work").await > 10
     })
     .await;
-    assert_eq!(count_calls("message|outbox|queues|feed").await, 0);
+    assert_eq!(
+        count_calls("(?<!expiring_)message|outbox|queues|feed").await,
+        0
+    );
     store_event(&cluster, "delayed", 600, json!({})).await;
     wait_until("the relay runs", async || count_calls("queues").await > 0).await;
 }

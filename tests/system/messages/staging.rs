@@ -66,6 +66,13 @@ async fn staged_messages_take_effect_only_after_a_commit() {
             json!({"calls": [build_call("early", 0), conflict]}),
         )
         .await;
+    let call = json!({"function_name": "void", "payload": {"label": 2}, "request_id": "captured"});
+    client
+        .invoke_until_acknowledged("pay", "later", json!({"calls": [call]}))
+        .await;
+    wait_until_outbox_is_empty(&cluster).await;
+    let redrive = cluster.run_client(&["messages", "redrive", "void", "expiring"]);
+    redrive.await.assert_failure("cannot be redriven");
     deliver_delayed_messages(&cluster).await;
 
     assert_eq!(

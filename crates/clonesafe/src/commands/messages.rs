@@ -35,6 +35,13 @@ pub enum Command {
         #[command(flatten)]
         options: OutputOptions,
     },
+    /// Deliver a function's messages again after a restore from a backup
+    Resume {
+        /// The function that receives the messages
+        name: FunctionName,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
     /// Remove a message, so that its invocation cannot commit
     Cancel {
         /// The function that receives the message
@@ -82,6 +89,14 @@ pub async fn run_command(command: Command) -> Result<()> {
                     redrive.message_count
                 ),
             }
+        }
+        Command::Resume { name, cluster } => {
+            let client = cluster.connect_client().await?;
+            let path = format!("/v1/functions/{name}/messages/resumptions");
+            client
+                .send_request(client.build_request(Method::POST, &path))
+                .await?;
+            print_line!("The messages of {name} are not suspended");
         }
         Command::Cancel {
             name,

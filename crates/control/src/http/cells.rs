@@ -41,7 +41,7 @@ pub(super) fn get_cell_support(operation_id: &str) -> CellSupport {
         | "list_events" | "list_hosts" | "set_host_state" | "list_keys" | "rotate_key" | "rotate_root_key"
         | "get_status" | "list_scrape_targets" | "get_node_metrics" | "get_node_health" | "get_retention"
         | "list_join_tokens" | "create_join_token" | "revoke_join_token" | "list_credentials"
-        | "list_messages" | "redrive_messages" | "cancel_message" | "enable_feed" | "read_feed"
+        | "list_messages" | "redrive_messages" | "cancel_message" | "resume_messages" | "enable_feed" | "read_feed"
         => CellSupport::Complete,
         _ => CellSupport::Missing,
     }

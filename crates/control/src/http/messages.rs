@@ -92,6 +92,14 @@ pub(super) async fn cancel_message(
         .await?)
 }
 
+pub(super) async fn resume_messages(
+    State(control): ControlState,
+    FunctionName(function_name): FunctionName,
+) -> Result<(), ApiError> {
+    let messages = control.invoke_path.get_messages();
+    Ok(messages.resume_messages(&function_name).await?)
+}
+
 pub(super) async fn enable_feed(
     State(control): ControlState,
     FunctionName(function_name): FunctionName,

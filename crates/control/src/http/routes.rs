@@ -93,6 +93,8 @@ pub(super) fn list_routes() -> Vec<Route> {
             .with_logged_request::<RedriveRequest>().with_response::<Redrive>(),
         Route::new("POST /v1/functions/{name}/messages/cancellations", Function(Deploy), messages::cancel_message)
             .with_logged_request::<CancellationRequest>().with_empty_response(StatusCode::OK),
+        Route::new("POST /v1/functions/{name}/messages/resumptions", Function(Deploy), messages::resume_messages)
+            .with_empty_response(StatusCode::OK),
         Route::new("PUT /v1/functions/{name}/feed", Function(Admin), messages::enable_feed)
             .with_empty_response(StatusCode::OK).disable_path_ticket(),
         Route::new("GET /v1/functions/{name}/feed", Function(Ledger), messages::read_feed)

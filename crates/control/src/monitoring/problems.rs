@@ -191,6 +191,11 @@ impl Problems {
                     .map(|queue| queue.function.clone()),
             )
         };
+        if let Some(names) = list_functions(|queue| queue.is_suspended) {
+            let summary = format!("Functions whose messages a restore has suspended: {names}");
+            let remedy = "Cancel those that were delivered or cancelled after the restored time, and then run `clonesafe messages resume NAME`.";
+            self.add_problem(false, summary, remedy);
+        }
         if let Some(names) = list_functions(|queue| queue.dead_letter_count > 0) {
             let remedy = "`clonesafe messages list NAME --state dead` shows the causes. Fix them, and then redrive or cancel the messages.";
             self.add_problem(

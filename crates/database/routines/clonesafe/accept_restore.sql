@@ -22,6 +22,10 @@ BEGIN
     COMMIT;
     PERFORM clonesafe.extend_host_certificates();
     COMMIT;
+    INSERT INTO clonesafe.suspended_queues
+    SELECT function_name FROM clonesafe.messages WHERE state = 'pending'
+    UNION SELECT function_name FROM clonesafe.outbox WHERE kind = 'call'
+    ON CONFLICT DO NOTHING;
     DELETE FROM clonesafe.service_addresses;
     COMMIT;
     FOR target_host_id IN SELECT host_id FROM clonesafe.hosts LOOP

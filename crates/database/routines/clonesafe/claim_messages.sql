@@ -31,6 +31,7 @@ BEGIN
                 SELECT * FROM clonesafe.messages
                 WHERE function_name = name AND state = 'pending' AND due_at <= now - min_age_s * interval '1 s'
                     AND message_id NOT IN (SELECT unnest(running_ids))
+                    AND NOT EXISTS (SELECT FROM clonesafe.suspended_queues WHERE function_name = name)
                 ORDER BY due_at LIMIT max_count
             ) AS due
         ) AS counted WHERE byte_count <= max_bytes;

@@ -15,6 +15,8 @@ DECLARE
     inserted_ids bigint[];
     request_epochs bigint[];
 BEGIN
+    -- A rotation waits for this lock. So resolve_expiring_messages sees the message, if the search below misses a commit.
+    LOCK clonesafe.key_epochs IN ROW SHARE MODE;
     WITH inserted AS (
         INSERT INTO clonesafe.messages (
             function_name, request_id, conflict_id, message_id, qualifier, caller, fingerprint,
@@ -28,6 +30,10 @@ BEGIN
             fingerprints, canonical_fingerprints, encrypted_payloads
         ) AS item (name, id, conflict_id, message_id, delay_s, qualifier, caller,
             fingerprint, canonical_fingerprint, payload)
+        WHERE conflict_id = 0 OR (
+            SELECT state FROM clonesafe.messages AS owner
+            WHERE function_name = name AND request_id = id AND owner.conflict_id = 0
+        ) IS DISTINCT FROM 'cancelled'
         ORDER BY name COLLATE "C", id COLLATE "C", conflict_id
         ON CONFLICT DO NOTHING RETURNING message_id
     )

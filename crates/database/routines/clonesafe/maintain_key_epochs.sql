@@ -21,6 +21,9 @@ BEGIN
     PERFORM pg_advisory_xact_lock(hashtext('clonesafe.retention'), 0);
     tick := clonesafe.get_retention_tick();
     kept_s := greatest(period_s, min_period_s) FROM clonesafe.retention;
+    -- The extra ticks cover the rest of a request's own tick, and the time to its acknowledgement. No key
+    -- of the open epoch may expire, because its primary key would still refuse the next commit.
+    last_due_tick := clonesafe.resolve_expiring_messages(tick - kept_s - 10);
     SELECT * INTO open_epoch FROM clonesafe.key_epochs ORDER BY epoch DESC LIMIT 1;
     needs_sealing := min(epoch) < open_epoch.epoch FROM clonesafe.key_epochs WHERE page_count IS NULL;
 
@@ -44,14 +47,10 @@ BEGIN
             SET LOCAL lock_timeout = '250ms';
             CALL clonesafe.rotate_key_epoch(starts_partition);
             needs_sealing := true;
-            open_epoch.first_tick := tick;
         EXCEPTION WHEN lock_not_available THEN
         END;
     END IF;
 
-    -- The extra ticks cover the rest of a request's own tick, and the time to its acknowledgement. No key
-    -- of the open epoch may expire, because its primary key would still refuse the next commit.
-    last_due_tick := least(tick - kept_s - 10, open_epoch.first_tick - 1);
     UPDATE clonesafe.retention SET expired_tick = last_due_tick WHERE expired_tick < last_due_tick;
     IF FOUND THEN
         DELETE FROM clonesafe.key_epochs WHERE epoch < (
