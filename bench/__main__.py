@@ -21,7 +21,7 @@ from bench.scenarios import SCENARIOS
 from bench.settings import ALL_CPUS, DEFAULT_BINARY, LOAD_SCALE, Document, Settings
 from bench.summary import format_failure, format_metrics, select_worst
 
-OPTIONAL_PREFIXES = ("drift", "fleet", "sql", "warm-ha-recycled")
+OPTIONAL_PREFIXES = ("cell", "drift", "fleet", "sql", "warm-ha-recycled")
 DEFAULT_SCENARIOS = [name for name in SCENARIOS if not name.startswith(OPTIONAL_PREFIXES)]
 
 

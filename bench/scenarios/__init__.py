@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Callable
 
 from bench.scenarios import (
+    cells,
     endurance,
     failover,
     fleet,
@@ -43,6 +44,8 @@ SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "node-kills": failover.measure_node_kills,
     "node-pauses": failover.measure_node_pauses,
     "fleet": fleet.measure_fleet,
+    "cells": cells.measure_scaling,
+    "cell-loss": cells.measure_cell_loss,
     "sql-staged": sql.measure_staged,
     "sql": sql.measure_endpoint,
     "sql-unnamed": sql.measure_unnamed_endpoint,

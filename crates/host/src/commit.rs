@@ -1,5 +1,6 @@
 //! Sends commits to the ledger service in batches, and resends them until their deadline.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -70,10 +71,16 @@ impl Rejection {
     }
 }
 
+type CommitBatcher = Batcher<Arc<CommitItem>, Option<CommitOutcome>>;
+
 pub struct CommitClient {
     /// For small and for large commits, which share no connection. The output is `None` if the node has
     /// fenced an item because it ignored its takeover.
-    batchers: [Batcher<Arc<CommitItem>, Option<CommitOutcome>>; 2],
+    batchers: [CommitBatcher; 2],
+    /// By function, for small commits that may reserve a value in another cell. During that cell's outage
+    /// they occupy every batch in flight.
+    function_batchers: Mutex<HashMap<String, CommitBatcher>>,
+    spawn_function_batcher: Box<dyn Fn() -> CommitBatcher + Send + Sync>,
     /// Whether the last answer came from such a node, which is of release 0.2.0.
     ignores_takeovers: Arc<AtomicBool>,
     shares: ByteShares,
@@ -95,20 +102,29 @@ impl CommitClient {
         // A large commit is slow on any node, so a copy follows only when a small one would time out.
         let large_service = (service.clone_with_new_connections()).with_hedge_delay(CALL_TIMEOUT);
         let ignores_takeovers = Arc::default();
-        let spawn_batcher = |(service, call_timeout)| {
+        let shared = (Arc::clone(&reachability), Arc::clone(&ignores_takeovers));
+        let spawn_batcher = move |(service, call_timeout)| {
+            let (reachability, ignores_takeovers) = shared.clone();
             let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(400));
             let sender = Arc::new(BatchSender {
                 service,
                 call_timeout,
-                reachability: Arc::clone(&reachability),
-                ignores_takeovers: Arc::clone(&ignores_takeovers),
+                reachability,
+                ignores_takeovers,
                 backoff: Mutex::new(backoff),
             });
             Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
         };
         Self {
-            batchers: [(service, CALL_TIMEOUT), (large_service, LARGE_CALL_TIMEOUT)]
-                .map(spawn_batcher),
+            batchers: [
+                (service.clone(), CALL_TIMEOUT),
+                (large_service, LARGE_CALL_TIMEOUT),
+            ]
+            .map(&spawn_batcher),
+            function_batchers: Mutex::default(),
+            spawn_function_batcher: Box::new(move || {
+                spawn_batcher((service.clone_with_new_connections(), CALL_TIMEOUT))
+            }),
             ignores_takeovers,
             shares: ByteShares::default(),
             reachability,
@@ -139,6 +155,16 @@ impl CommitClient {
         let Ok(_permit) = tokio::time::timeout_at(share_deadline, permit).await else {
             return CommitOutcome::Rejected(Rejection::Deadline);
         };
+        let may_reserve =
+            item.key.as_ref().is_some_and(|key| key.has_cells) && !item.unique_fields.is_empty();
+        let function_batcher = (may_reserve && !is_large).then(|| {
+            let mut batchers = self.function_batchers.lock();
+            (batchers
+                .entry(function_name.to_owned())
+                .or_insert_with(&self.spawn_function_batcher))
+            .clone()
+        });
+        let batcher = (function_batcher.as_ref()).unwrap_or(&self.batchers[usize::from(is_large)]);
         let (mut item, mut was_sent) = (Arc::new(item), false);
         loop {
             if is_large {
@@ -149,7 +175,7 @@ impl CommitClient {
                 Arc::make_mut(&mut item).share_timeout_ms =
                     u32::try_from(timeout_ms + 1).unwrap_or(u32::MAX);
             }
-            match self.batchers[usize::from(is_large)]
+            match batcher
                 .submit_item(item.clone(), byte_count, deadline)
                 .await
             {

@@ -53,6 +53,7 @@ struct RecordArguments {
 #[derive(clap::Args)]
 struct CheckArguments {
     history_file: PathBuf,
+    /// With one line for each cell.
     #[arg(long)]
     database_url_file: PathBuf,
     /// START..END in Unix seconds: no host could reach a lease node throughout. Repeatable.
@@ -118,8 +119,12 @@ async fn check_history_file(arguments: CheckArguments) -> Result<()> {
         gateway_outages: arguments.gateway_outages,
     };
     let history = History::open_file(&arguments.history_file)?;
-    let database_url = read_secret(&arguments.database_url_file)?;
-    let verdict = check_history(&history, &database_url, &outages, &Operations::default()).await?;
+    let urls = Vec::from_iter(
+        read_secret(&arguments.database_url_file)?
+            .lines()
+            .map(str::to_owned),
+    );
+    let verdict = check_history(&history, &urls, &outages, &Operations::default()).await?;
     println!("{verdict}");
     ensure!(
         verdict.list_violated_rules().is_empty(),

@@ -132,6 +132,31 @@ fn promises_hold_through_zone_losses_under_load() {
     assert_run_passed(has_passed, &output);
 }
 
+#[test]
+fn promises_hold_across_cells_under_load() {
+    let (has_passed, output) = run_with_options(
+        &[SQL_LOAD, "--two-cells"],
+        SHORT_EPOCHS,
+        &[
+            "lose-machine:primary-1:3s:1,kill:ledger-0:1s:2,partition:gateway-0:4s:3",
+            "revoke:history:1s,pause:primary:5s:4,pause:host-3:8s:5",
+            "old-disk:primary-1:2s:6,isolate:ledger-2:3s:7",
+            "restart-cluster:all:1s:8",
+        ],
+    );
+    assert_run_passed(has_passed, &output);
+}
+
+#[test]
+fn commit_in_two_cells_is_caught() {
+    let defects = "use_stale_bucket_table,skip_bucket_check";
+    let (has_passed, output) = run_with_options(&["--two-cells"], defects, &[]);
+    assert!(
+        !has_passed && output.contains("VIOLATION of WrongEntries:"),
+        "{output}"
+    );
+}
+
 /// Each fault hits the new primary while the former one is still rewinding or catching up.
 #[test]
 fn promises_hold_through_faults_during_recoveries_at_full_size() {

@@ -21,15 +21,18 @@ pub async fn run_script(cluster: &Cluster, script: &str) {
 
 /// Writes a base backup of the running cluster to `backup`, beside its `data`.
 pub async fn back_up_database(cluster: &Cluster) {
-    let client = cluster.connect_database().await;
+    back_up_url(cluster, &cluster.database_url, "backup").await;
+}
+
+pub async fn back_up_url(cluster: &Cluster, database_url: &str, directory_name: &str) {
+    let client = Cluster::connect_url(database_url).await;
     let row = client.query_one("SHOW data_directory", &[]).await.unwrap();
     let data_path: &str = row.get(0);
     let program_directory = find_postgres_directory(data_path.as_ref()).unwrap();
     let script = format!(
-        "{}/pg_basebackup --checkpoint=fast --no-sync --dbname '{}' --pgdata backup
-        chown -R --reference {data_path} backup",
+        "{}/pg_basebackup --checkpoint=fast --no-sync --dbname '{database_url}' --pgdata {directory_name}
+        chown -R --reference {data_path} {directory_name}",
         program_directory.display(),
-        cluster.database_url
     );
     run_script(cluster, &script).await;
 }

@@ -1,5 +1,6 @@
 //! Clusters with several cells.
 
+mod backups;
 mod commands;
 mod formation;
 mod http_routes;

@@ -14,7 +14,7 @@ impl Cluster {
         Self::connect_url(&self.read_cluster_file().cell_database_urls[cell_index]).await
     }
 
-    async fn connect_url(url: &str) -> tokio_postgres::Client {
+    pub async fn connect_url(url: &str) -> tokio_postgres::Client {
         let (client, connection) =
             wait_for_value("the database accepts a connection", async || {
                 tokio_postgres::connect(url, NoTls).await.ok()

@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// cells get them too, unless they are down.
 pub async fn copy_catalog(invoke_path: &InvokePath, placement: Placement) -> Result<(), ApiError> {
     let (catalog_cell, other_cells) = (invoke_path.get_catalog_cell(), &invoke_path.cells[1..]);
-    if other_cells.is_empty() || is_injected("skip_catalog_copy") {
+    if other_cells.is_empty() {
         return Ok(());
     }
     let copy_to_cells = async {
@@ -66,7 +66,7 @@ pub async fn has_current_copy(catalog_cell: &Cell, cell: &Cell) -> Result<bool, 
 }
 
 async fn update_copy(catalog_cell: &Cell, cell: &Cell) -> Result<(), ApiError> {
-    if has_current_copy(catalog_cell, cell).await? {
+    if has_current_copy(catalog_cell, cell).await? || is_injected("skip_catalog_poll") {
         return Ok(());
     }
     let export = catalog_cell.get_database()?.export_catalog().await?;

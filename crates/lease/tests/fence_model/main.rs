@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod bucket_moves;
 mod deferred_grants;
 mod durable_grants;
 mod sql_replay;

@@ -112,25 +112,31 @@ impl<'a> Checker<'a> {
 /// Call it after the recorder has finished. Entries of other runs count for the worker rules only.
 pub async fn check_history(
     history: &History,
-    database_url: &str,
+    database_urls: &[String],
     outages: &Outages,
     operations: &Operations,
 ) -> Result<Verdict> {
-    let client = connect_to_database(database_url).await?;
-    // One snapshot, because an abandoned attempt can still commit.
-    (client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ")).await?;
     let has_sql_load = history.header.keys.sql_fraction > 0.0;
-    let tables = match has_sql_load {
-        true => TableChecker::load_tables(&client).await?,
-        false => TableChecker::default(),
-    };
+    let (mut clients, mut tables) = (Vec::new(), TableChecker::default());
+    for database_url in database_urls {
+        let client = connect_to_database(database_url).await?;
+        // One snapshot, because an abandoned attempt can still commit.
+        (client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ")).await?;
+        let query = "SELECT FROM pg_namespace WHERE nspname = 'fn_history_sql'";
+        if has_sql_load && client.query_opt(query, &[]).await?.is_some() {
+            tables = TableChecker::load_tables(&client).await?;
+        }
+        clients.push(client);
+    }
     let mut checker = Checker::new(history, tables, outages, operations)?;
-    let add_entry = |entry: Entry| {
+    let mut add_entry = |entry: Entry| {
         if has_sql_load || entry.function != Function::Sql {
             checker.add_entry(entry);
         }
     };
-    ledger::visit_entries(&client, add_entry).await?;
+    for client in &clients {
+        ledger::visit_entries(client, &mut add_entry).await?;
+    }
     let verdict = checker.compute_verdict()?;
     ensure!(
         verdict.commit_count > 0 || !verdict.list_violated_rules().is_empty(),

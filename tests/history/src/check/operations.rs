@@ -24,8 +24,8 @@ pub struct TrafficInterval {
 /// What the checker needs to know about the commands that a run issued.
 #[derive(Default)]
 pub struct Operations {
-    /// With the transaction IDs from the command's return until it was undone.
-    pub fences: Vec<(FencedWorkers, Range<u32>)>,
+    /// With each cell's transaction IDs from the command's return until it was undone.
+    pub fences: Vec<(FencedWorkers, Vec<Range<u32>>)>,
     pub traffic_intervals: Vec<TrafficInterval>,
     /// The rounds that consisted only of operations which must fail no request, in Unix microseconds.
     pub faultless_intervals_us: Vec<Range<u64>>,
@@ -41,9 +41,10 @@ impl Operations {
         &self,
         entry: &Entry,
         report: &Report,
-    ) -> Option<&(FencedWorkers, Range<u32>)> {
+    ) -> Option<&(FencedWorkers, Vec<Range<u32>>)> {
+        let cell_index = usize::from(entry.generation.to_be_bytes()[0]);
         self.fences.iter().find(|(workers, transaction_ids)| {
-            transaction_ids.contains(&entry.commit_position)
+            transaction_ids[cell_index].contains(&entry.commit_position)
                 && match workers {
                     FencedWorkers::Release(release) => *release == report.release,
                     FencedWorkers::Host(name) => *name == report.host_id,

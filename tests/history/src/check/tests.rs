@@ -310,7 +310,7 @@ fn rejects_a_commit_of_a_revoked_version_or_a_drained_host() {
         (FencedWorkers::Host("host".into()), 0..10, &[]),
     ] {
         assert_rules(expected_rules, |scenario| {
-            scenario.operations.fences = vec![(workers.clone(), transaction_ids.clone())];
+            scenario.operations.fences = vec![(workers.clone(), vec![transaction_ids.clone()])];
         });
     }
 }

@@ -27,6 +27,18 @@ pub const MACHINE_NAMES: [&str; 12] = [
     "host-2",
 ];
 
+/// With `--two-cells`, these form cell 1, and the others but the gateways cell 0.
+const SECOND_CELL_NAMES: [&str; 7] = [
+    "database-3",
+    "database-4",
+    "database-5",
+    "lease-2",
+    "ledger-2",
+    "host-3",
+    "host-4",
+];
+const MEMBER_COUNT: usize = 3;
+
 /// A cluster that needs longer after its last fault has ended has an outage that does not heal.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -40,8 +52,17 @@ fn format_address(machine_index: usize) -> String {
     format!("10.0.0.{}", 10 + machine_index)
 }
 
+fn list_machine_names() -> impl Iterator<Item = &'static str> {
+    MACHINE_NAMES.into_iter().chain(SECOND_CELL_NAMES)
+}
+
+fn get_cell_index(machine_name: &str) -> usize {
+    SECOND_CELL_NAMES.contains(&machine_name).into()
+}
+
+/// Includes the machines of cell 1.
 fn list_addresses(role: &str, suffix: &str) -> Vec<String> {
-    (MACHINE_NAMES.iter().enumerate())
+    (list_machine_names().enumerate())
         .filter(|(_, name)| split_name(name).0 == role)
         .map(|(index, _)| format_address(index) + suffix)
         .collect()
@@ -51,19 +72,20 @@ fn format_node_arguments(name: &str, address: &str, host_options: &str) -> Strin
     let (role, index) = split_name(name);
     let disk = Machine::format_disk_path(name);
     let gateways = list_addresses("gateway", ":9050").join(",");
+    let (cell, member_index) = (get_cell_index(name), usize::from(index) % MEMBER_COUNT);
     let service = format!("{role} --secrets-dir secrets --database-url-file database-url");
     match role {
         "database" => format!(
-            "database run --config replication.json --member-index {index} --data-dir {disk}/member"
+            "database run --config replication-{cell}.json --member-index {member_index} --data-dir {disk}/member"
         ),
         "gateway" => format!(
             "{service} --listen {address}:9000 --store-listen {address}:9010 \
              --join-listen {address}:9050 --store-dir store --behind-tls-proxy"
         ),
-        "lease" => format!("{service} --listen {address}:9020"),
-        "ledger" => format!("{service} --listen {address}:9030"),
+        "lease" => format!("{service}-{cell} --listen {address}:9020"),
+        "ledger" => format!("{service}-{cell} --listen {address}:9030"),
         _ => format!(
-            "host --join {gateways} --join-token-file join-token --name {name} \
+            "host --join {gateways} --join-token-file join-token-{cell} --name {name} \
              --listen {address}:9040 --state-dir {disk}/state --no-cgroups --max-workers 200 \
              {host_options}"
         ),
@@ -91,7 +113,10 @@ fn create_client_command(program: &Path, arguments: &str) -> Command {
 pub struct Cluster {
     pub machines: Vec<Machine>,
     pub gateway_urls: Vec<String>,
-    pub database_url: String,
+    /// By cell. `history-sql` lives in the first.
+    pub database_urls: Vec<String>,
+    /// The primary of cell 1 at the last health check.
+    second_primary_index: AtomicUsize,
     pub api_token: String,
     program: PathBuf,
     command_failure_count: AtomicUsize,
@@ -105,31 +130,40 @@ impl Cluster {
         defects: &str,
         host_options: &str,
         has_zones: bool,
+        cell_count: usize,
         log_directory: &Path,
     ) -> Result<Self> {
         prepare_environment().await?;
         let run = async |arguments: &str| {
             run_command(&mut create_client_command(program, arguments)).await
         };
-        let members = list_addresses("database", "").join(",");
-        run(&format!(
-            "database init --config replication.json --small-database --members {members}"
-        ))
-        .await?;
-        let database_url = run("database url --config replication.json").await?;
-        std::fs::write(format!("{RUN_DIRECTORY}/database-url"), &database_url)?;
+        let mut database_urls = Vec::new();
+        for (cell, members) in
+            (0..cell_count).zip(list_addresses("database", "").chunks(MEMBER_COUNT))
+        {
+            let (config, members) = (
+                format!("--config replication-{cell}.json"),
+                members.join(","),
+            );
+            run(&format!(
+                "database init {config} --small-database --members {members}"
+            ))
+            .await?;
+            let url = run(&format!("database url {config}")).await?;
+            std::fs::write(format!("{RUN_DIRECTORY}/database-url-{cell}"), &url)?;
+            database_urls.push(url.trim().to_owned());
+        }
+        std::fs::write(
+            format!("{RUN_DIRECTORY}/database-url"),
+            database_urls.join("\n"),
+        )?;
         run("init-cluster --secrets-dir secrets").await?;
 
         let mut machines = Vec::new();
-        for (index, name) in MACHINE_NAMES.into_iter().enumerate() {
-            let address = format_address(index);
-            if name == "host-0" {
-                let gateway_url = format!("http://{}", list_addresses("gateway", ":9000")[0]);
-                let arguments = format!(
-                    "join-tokens create --api-token-file secrets/api-token --gateway-url {gateway_url}"
-                );
-                let token = wait_until(async || run(&arguments).await).await?;
-                std::fs::write(format!("{RUN_DIRECTORY}/join-token"), token)?;
+        for (index, name) in list_machine_names().enumerate() {
+            let (address, cell) = (format_address(index), get_cell_index(name));
+            if cell == cell_count {
+                break;
             }
             let mut arguments = format_node_arguments(name, &address, host_options);
             if has_zones && split_name(name).0 != "database" {
@@ -144,9 +178,38 @@ impl Cluster {
                 log_directory,
             )
             .await?;
-            machine.start_node()?;
+            if split_name(name).0 == "database" {
+                machine.start_node()?;
+            }
             machines.push(machine);
         }
+        if cell_count > 1 {
+            run("init-cells --database-url-file database-url").await?;
+        }
+        let start_role = |role| {
+            (machines
+                .iter()
+                .filter(|machine| split_name(&machine.name).0 == role))
+            .try_for_each(Machine::start_node)
+        };
+        ["gateway", "lease", "ledger"]
+            .into_iter()
+            .try_for_each(start_role)?;
+        for cell in 0..cell_count {
+            let gateway_url = format!("http://{}", list_addresses("gateway", ":9000")[0]);
+            // An earlier release lacks the option.
+            let option = if cell_count > 1 {
+                &format!("--cell {cell}")
+            } else {
+                ""
+            };
+            let arguments = format!(
+                "join-tokens create {option} --api-token-file secrets/api-token --gateway-url {gateway_url}"
+            );
+            let token = wait_until(async || run(&arguments).await).await?;
+            std::fs::write(format!("{RUN_DIRECTORY}/join-token-{cell}"), token)?;
+        }
+        start_role("host")?;
         let api_token = std::fs::read_to_string(format!("{RUN_DIRECTORY}/secrets/api-token"))?;
         let gateway_addresses = list_addresses("gateway", ":9000");
         Ok(Self {
@@ -154,7 +217,8 @@ impl Cluster {
             gateway_urls: (gateway_addresses.iter())
                 .map(|address| format!("http://{address}"))
                 .collect(),
-            database_url: database_url.trim().to_owned(),
+            database_urls,
+            second_primary_index: AtomicUsize::new(0),
             api_token: api_token.trim().to_owned(),
             program: program.to_owned(),
             command_failure_count: AtomicUsize::new(0),
@@ -189,7 +253,11 @@ impl Cluster {
     /// Succeeds if the primary and `min_standby_count` standbys are trusted, and every gateway sees
     /// every host. Returns the index of the primary.
     pub async fn check_health(&self, min_standby_count: usize) -> Result<usize> {
-        let host_count = list_addresses("host", "").len();
+        let host_count = (self
+            .machines
+            .iter()
+            .filter(|machine| split_name(&machine.name).0 == "host"))
+        .count();
         for url in &self.gateway_urls {
             let response = self
                 .http_client
@@ -202,7 +270,15 @@ impl Cluster {
                 "{url} reports {health}"
             );
         }
-        let arguments = "database status --config replication.json";
+        if self.database_urls.len() > 1 {
+            let index = self.find_primary(1, min_standby_count).await?;
+            self.second_primary_index.store(index, Ordering::Relaxed);
+        }
+        self.find_primary(0, min_standby_count).await
+    }
+
+    async fn find_primary(&self, cell_index: usize, min_standby_count: usize) -> Result<usize> {
+        let arguments = &format!("database status --config replication-{cell_index}.json");
         let status = run_command(&mut create_client_command(&self.program, arguments)).await?;
         let find_members =
             |state| (status.lines().enumerate()).filter(move |(_, line)| line.contains(state));
@@ -214,9 +290,13 @@ impl Cluster {
             .0)
     }
 
-    /// Accepts a machine's name, `primary`, `standby-0` and `standby-1`.
+    /// Accepts a machine's name, `primary`, `standby-0`, `standby-1`, and `primary-1` for that of cell 1.
     pub fn find_machine(&self, name: &str, primary_index: usize) -> Result<&Machine> {
         match split_name(name) {
+            ("primary", 1) => self.find_machine(
+                SECOND_CELL_NAMES[self.second_primary_index.load(Ordering::Relaxed)],
+                0,
+            ),
             ("primary", _) => Ok(&self.machines[primary_index]),
             ("standby", index) => Ok(&self.machines[(primary_index + 1 + usize::from(index)) % 3]),
             _ => (self.machines.iter().find(|machine| machine.name == name))

@@ -143,7 +143,7 @@ impl Injector<'_> {
     async fn stop_in_transaction(&self, machine: &Machine) -> Result<Vec<Pid>> {
         let query = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'fn_history_sql' \
                      AND state = 'idle in transaction' AND host(client_addr) = $1)";
-        let client = connect_to_database(&self.cluster.database_url).await?;
+        let client = connect_to_database(&self.cluster.database_urls[0]).await?;
         let has_transaction = async || -> Result<bool> {
             Ok((client.query_one(query, &[&machine.address]).await?).try_get(0)?)
         };
@@ -167,7 +167,7 @@ impl Injector<'_> {
                      AND state = 'idle in transaction' AND now() - state_change > $1::text::interval";
         for (delay_seconds, min_idle_time) in [(2, "1 s"), (9, "10 s")] {
             sleep(Duration::from_secs(delay_seconds)).await;
-            let client = connect_to_database(&self.cluster.database_url).await?;
+            let client = connect_to_database(&self.cluster.database_urls[0]).await?;
             let count: i64 = client
                 .query_one(query, &[&min_idle_time])
                 .await?
@@ -300,7 +300,7 @@ fn build_drop_rules<'a>(
 
 /// Fails if a clock jump would not reach PostgreSQL, whose clock decides leases and deadlines.
 pub async fn verify_database_clock(cluster: &Cluster, primary_index: usize) -> Result<()> {
-    let client = connect_to_database(&cluster.database_url).await?;
+    let client = connect_to_database(&cluster.database_urls[0]).await?;
     let row = client.query_one("SELECT pg_backend_pid()", &[]).await?;
     let maps = std::fs::read_to_string(format!("/proc/{}/maps", row.try_get::<_, i32>(0)?))?;
     let name = &cluster.machines[primary_index].name;

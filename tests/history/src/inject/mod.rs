@@ -20,7 +20,6 @@ use tokio::process::Command;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::cluster::MACHINE_NAMES;
 pub(crate) use self::cluster::{Cluster, wait_until};
 use self::injector::{Injector, verify_database_clock};
 use self::operator::Operator;
@@ -60,6 +59,9 @@ pub struct RunOptions {
     /// Starts each round as soon as every function commits, while a database member still recovers.
     #[arg(long)]
     overlap_recoveries: bool,
+    /// Adds a second cell: `primary-1`, `database-3` to `database-5`, `lease-2`, `ledger-2`, `host-3` and `host-4`.
+    #[arg(long, conflicts_with = "message_rate")]
+    two_cells: bool,
     /// Further options of `clonesafe host`.
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     host_options: String,
@@ -141,6 +143,7 @@ pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
         &options.defects,
         &options.host_options,
         faults.any(|fault| fault.kind.affects_zone()),
+        1 + usize::from(options.two_cells),
         &options.output_directory,
     )
     .await?;
@@ -151,7 +154,7 @@ pub async fn run_with_faults(mut options: RunOptions) -> Result<()> {
         result = test_cluster(&cluster, &options, &next_program) => result?,
         Err(error) = supervise_nodes(&cluster) => return Err(error),
     }
-    check_logs(&options.output_directory)
+    check_logs(&cluster, &options.output_directory)
 }
 
 fn resolve_program(path: &Path) -> Result<PathBuf> {
@@ -160,7 +163,7 @@ fn resolve_program(path: &Path) -> Result<PathBuf> {
 }
 
 async fn print_schema_version(cluster: &Cluster) -> Result<()> {
-    let client = connect_to_database(&cluster.database_url).await?;
+    let client = connect_to_database(&cluster.database_urls[0]).await?;
     let query = "SELECT max(version) FROM clonesafe.migrations";
     let version: i32 = client.query_one(query, &[]).await?.try_get(0)?;
     println!("The schema has version {version}.");
@@ -188,7 +191,7 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
     if options.message_rate > 0 {
         messages::deploy_function(cluster, &options.source_directory).await?;
     }
-    (connect_to_database(&cluster.database_url).await?)
+    (connect_to_database(&cluster.database_urls[0]).await?)
         .batch_execute(&options.database_script)
         .await
         .context("running --database-script")?;
@@ -234,7 +237,8 @@ async fn test_cluster(cluster: &Cluster, options: &RunOptions, next_program: &Pa
     )?;
     let outages = injector.outages.into_inner();
     let operations = injector.operator.operations.into_inner();
-    let mut verdict = check_history(&history, &cluster.database_url, &outages, &operations).await?;
+    let mut verdict =
+        check_history(&history, &cluster.database_urls, &outages, &operations).await?;
     if let Some(recording) = message_recording.filter(|_| injection_result.is_ok()) {
         messages::check_messages(cluster, &message_load, recording.await??, &mut verdict).await?;
     }
@@ -309,8 +313,8 @@ async fn wait_for_recovery(injector: &Injector<'_>, min_standby_count: usize) ->
     Ok(primary_index)
 }
 
-fn check_logs(log_directory: &Path) -> Result<()> {
-    for name in MACHINE_NAMES {
+fn check_logs(cluster: &Cluster, log_directory: &Path) -> Result<()> {
+    for name in cluster.machines.iter().map(|machine| &machine.name) {
         let path = log_directory.join(format!("{name}.log"));
         let log = String::from_utf8_lossy(&std::fs::read(&path)?).into_owned();
         // The functions of an earlier release declare their generated fields as unique.

@@ -157,7 +157,8 @@ impl Session<'_> {
         if kind == FaultKind::Revoke {
             sleep(self.duration).await;
             (self.run_command(&format!("revoke {name} {}", previous.version))).await?;
-            let transaction_ids = self.allocate_transaction_id().await?..u32::MAX;
+            let first_ids = self.allocate_transaction_ids().await?;
+            let transaction_ids = first_ids.into_iter().map(|id| id..u32::MAX).collect();
             self.record_fence(FencedWorkers::Release(previous.release), transaction_ids);
         }
         let deployment = if kind == FaultKind::Canary {
@@ -178,22 +179,31 @@ impl Session<'_> {
 
     async fn drain_host(&self, name: &str) -> Result<()> {
         self.run_command(&format!("hosts drain {name}")).await?;
-        let first_id = self.allocate_transaction_id().await?;
+        let first_ids = self.allocate_transaction_ids().await?;
         sleep(self.duration).await;
-        let transaction_ids = first_id..self.allocate_transaction_id().await?;
+        let bounds = std::iter::zip(first_ids, self.allocate_transaction_ids().await?);
+        let transaction_ids = bounds
+            .map(|(first_id, last_id)| first_id..last_id)
+            .collect();
         self.record_fence(FencedWorkers::Host(name.to_owned()), transaction_ids);
         self.run_command(&format!("hosts undrain {name}")).await
     }
 
-    fn record_fence(&self, workers: FencedWorkers, transaction_ids: std::ops::Range<u32>) {
+    fn record_fence(&self, workers: FencedWorkers, transaction_ids: Vec<std::ops::Range<u32>>) {
         (self.operator.operations.lock().fences).push((workers, transaction_ids));
     }
 
+    /// Returns one of each cell.
+    async fn allocate_transaction_ids(&self) -> Result<Vec<u32>> {
+        let urls = self.operator.cluster.database_urls.iter();
+        futures::future::try_join_all(urls.map(|url| Self::allocate_transaction_id(url))).await
+    }
+
     /// The message makes the commit wait for replication, so a deposed primary returns no ID.
-    async fn allocate_transaction_id(&self) -> Result<u32> {
+    async fn allocate_transaction_id(database_url: &str) -> Result<u32> {
         let query = "SELECT pg_current_xact_id()::text::oid, pg_logical_emit_message(true, '', '')";
         let allocate = async || {
-            let client = connect_to_database(&self.operator.cluster.database_url).await?;
+            let client = connect_to_database(database_url).await?;
             anyhow::Ok(client.query_one(query, &[]).await?.try_get(0)?)
         };
         wait_until(async || timeout(QUERY_TIMEOUT, allocate()).await?).await

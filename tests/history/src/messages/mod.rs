@@ -34,7 +34,7 @@ pub(crate) async fn check_messages(
     mut history: MessageHistory,
     verdict: &mut Verdict,
 ) -> Result<()> {
-    let database = connect_to_database(&cluster.database_url).await?;
+    let database = connect_to_database(&cluster.database_urls[0]).await?;
     let distant_ids = history.list_distant_ids();
     let (pending_ids, dead_ids) = wait_until(async || {
         // No command shows a call before a gateway has taken it from there.

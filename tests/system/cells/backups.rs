@@ -1,0 +1,107 @@
+//! Restores of all cells, and of one.
+
+use serde_json::json;
+
+use super::{
+    assert_replays, commit_requests, create_builder, create_request_ids, deploy_function,
+    get_cell_index, run_client, write_function,
+};
+use crate::backups::{back_up_url, restore_to_printed_end, run_clonesafe, run_script};
+use crate::harness::{Cluster, run_command};
+
+async fn back_up_cell(cluster: &Cluster, cell_index: usize) {
+    let url = &cluster.read_cluster_file().cell_database_urls[cell_index];
+    back_up_url(cluster, url, "backup").await;
+}
+
+/// `directory` has the cell's `postgres`.
+async fn restore_cell(cluster: &mut Cluster, directory: &str) {
+    cluster.stop_nodes();
+    run_script(
+        cluster,
+        &format!("rm -r {directory}/postgres/data; mv backup {directory}/postgres/data"),
+    )
+    .await;
+    restore_to_printed_end(cluster, "--data-dir data --live").await;
+    cluster.restart_nodes().await;
+}
+
+#[tokio::test]
+async fn restore_checks_each_cell_against_its_own_markers() {
+    let mut cluster = create_builder(2).start_cluster().await;
+    deploy_function(&cluster, "pay", "").await;
+    back_up_cell(&cluster, 1).await;
+    let request_ids = create_request_ids::<2>("pay", "order");
+    let responses = commit_requests(cluster.get_client(), "pay", &request_ids).await;
+    cluster.stop_nodes();
+    let script = "mv data old; cp -a old data; cd data/cell-1/postgres; mv data complete; mv ../../../backup data";
+    run_script(&cluster, script).await;
+    run_command(cluster.create_up_command())
+        .await
+        .assert_failure("clonesafe restore");
+
+    let restore = "restore --data-dir data --live --expect-markers old/state/ledger-0";
+    run_clonesafe(&cluster, restore)
+        .await
+        .assert_failure("no node in --expect-markers belongs to its cell");
+    let restore = &format!("{restore} old/state/gateway-0 old/state/cell-1-ledger-0");
+    let refusal = run_clonesafe(&cluster, restore)
+        .await
+        .assert_failure("cannot restore cell 1");
+    refusal.assert_failure("it lacks commits");
+    run_script(
+        &cluster,
+        "cd data/cell-1/postgres; rm -r data; mv complete data",
+    )
+    .await;
+    run_clonesafe(&cluster, restore).await.assert_success();
+
+    cluster.restart_nodes().await;
+    assert_replays(cluster.get_client(), "pay", &request_ids, &responses).await;
+    let later = commit_requests(
+        cluster.get_client(),
+        "pay",
+        &create_request_ids::<2>("pay", "later"),
+    )
+    .await;
+    for (cell_index, (old, new)) in responses.iter().zip(&later).enumerate() {
+        assert!(new.get_generation() > old.get_generation() && get_cell_index(new) == cell_index);
+    }
+}
+
+#[tokio::test]
+async fn restored_cell_commits_only_once_it_has_the_present_catalog() {
+    let mut cluster = create_builder(2).start_cluster().await;
+    deploy_function(&cluster, "pay", "").await;
+    back_up_cell(&cluster, 1).await;
+    run_client(&cluster, "revoke pay 1").await.assert_success();
+    cluster.set_faults(&["skip_catalog_poll"]);
+    restore_cell(&mut cluster, "data/cell-1").await;
+    let request_ids = create_request_ids::<2>("pay", "order");
+    let response = cluster
+        .get_client()
+        .invoke_function("pay", &request_ids[1], json!({}))
+        .await;
+    assert!([503, 504].contains(&response.status), "{response:?}");
+
+    deploy_function(&cluster, "pay", "").await;
+    commit_requests(cluster.get_client(), "pay", &request_ids).await;
+}
+
+#[tokio::test]
+async fn restored_catalog_keeps_the_placement_of_a_function_that_it_has_lost() {
+    let mut cluster = create_builder(2).start_cluster().await;
+    back_up_cell(&cluster, 0).await;
+    deploy_function(&cluster, "pay", "").await;
+    let request_ids = &create_request_ids::<2>("pay", "order")[1..];
+    let responses = commit_requests(cluster.get_client(), "pay", request_ids).await;
+    restore_cell(&mut cluster, "data").await;
+
+    let output = cluster
+        .try_deploy(write_function(&cluster, "pay", "[sql]"), &[])
+        .await;
+    output.assert_failure("deploy it under another name");
+    deploy_function(&cluster, "pay", "").await;
+    assert_replays(cluster.get_client(), "pay", request_ids, &responses).await;
+    run_client(&cluster, "audit").await.assert_success();
+}
