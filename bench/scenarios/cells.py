@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from unittest.mock import patch
 
 from bench import processes
 from bench.cluster import TOKENIZE, Cluster, start_cluster
@@ -49,7 +50,9 @@ def deploy_functions(cluster: Cluster) -> None:
 def start_cells(settings: Settings, cell_count: int) -> Iterator[Cluster]:
     """Each cell's members, lease and ledger nodes and host get `CPUS_PER_CELL` of their own."""
     options = ("--ha", "--small-database", f"--cells={cell_count}")
-    with start_cluster(settings, *options, host_cpus=SHARED_CPUS) as cluster:
+    # A host would otherwise move its workers back to the CPUs that it started with.
+    environment = patch.dict("os.environ", CLONESAFE_CPU_AFFINITY="off")
+    with environment, start_cluster(settings, *options, host_cpus=SHARED_CPUS) as cluster:
         deploy_functions(cluster)
         for node in cluster.read_cluster_file()["nodes"]:
             first_index = get_cell_index(node, cell_count) * CPUS_PER_CELL % len(ALL_CPUS)

@@ -38,12 +38,19 @@ every retry would execute again.
 
 ## Unique values
 
-A reservation is two keys in the home's `epoch_values`: the value's, and one of the value with the request
-ID. It needs no table, and gets the filter, the rotation and the expiry of committed values.
+A reservation is two neighboring keys in the home's `epoch_values`: the value's, and a tag that says that it
+is no commit. It needs no table and no change of the commit, and gets the filter, the rotation and the expiry.
 
-Releasing the reservations of a refused request was considered, and is unsafe. Request B is told that
-nothing was committed because A holds a value; A releases it; a delayed copy of B's commit then succeeds.
-So a reservation lasts for the retention period, whether or not its request commits.
+| Option | Outcome |
+|---|---|
+| A reservation belongs to a request ID for the retention period | Built first, and wrong: an order number whose first request was refused stayed refused. |
+| A refused request releases its reservations | Unsafe. B is told that nothing was committed because A holds a value; A releases it; a delayed copy of B's commit succeeds. A crash also releases nothing. |
+| The next claimant waits for the holder's deadline | Safety would depend on a clock. |
+| The next claimant fences the value in all other cells | Built. Only a committed value refuses a request, so every refusal is final. |
+
+Let E commit in cell b and F in cell c. E reads b's first free key before it searches and fences c's, and F
+does the reverse. If both commit, each search saw no commit and fenced an earlier key than the other's read
+returned. So each search precedes the other's read, which is a cycle. Concurrent takeovers can both fail, and retry after a random delay of up to 25 ms.
 
 A host has only four commit batches in flight, and items that wait for a cell that is down would fill them.
 With cells, each function with `unique_fields` therefore has its own batcher on a host.

@@ -4,7 +4,7 @@ use clonesafe_protocol::keys::{KeyError, KeyPurpose, KeyRing};
 use serde_json::Value;
 
 use crate::timeouts::{FAILOVER_TIMEOUT, READ_TIMEOUT};
-use crate::{Database, DatabaseError, Mutation, parameters};
+use crate::{Database, DatabaseError, parameters};
 
 /// Each list of the document, its column with a ciphertext, and the columns of that one's context.
 const ENCRYPTED_COLUMNS: [(&str, &str, &[&str]); 2] = [
@@ -15,12 +15,6 @@ const ENCRYPTED_COLUMNS: [(&str, &str, &[&str]); 2] = [
     ),
     ("credentials", "encrypted_secret", &["access_key_id"]),
 ];
-
-const IMPORT_MUTATIONS: [Mutation; 1] = [Mutation {
-    fault_name: "import_older_catalog",
-    original: "new_revision > own.catalog_revision",
-    replacement: "true",
-}];
 
 /// The document of `export_catalog.sql`.
 pub struct CatalogExport(Value);
@@ -75,10 +69,8 @@ impl Database {
         own_ring: &KeyRing,
     ) -> Result<(), DatabaseError> {
         let document = export.reencrypt_document(catalog_ring, own_ring)?;
-        let procedure = self.resolve_procedure("import_catalog", &IMPORT_MUTATIONS);
-        let procedure = procedure.await?;
         let call = self.call_procedure(
-            &procedure,
+            "clonesafe.import_catalog",
             parameters![document.to_string()],
             FAILOVER_TIMEOUT,
         );

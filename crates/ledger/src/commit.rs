@@ -34,6 +34,7 @@ const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(200);
 
 /// A commit and its index in the call.
 type Pending = (usize, Arc<ValidCommit>);
+type Rejected = (usize, Arc<ValidCommit>, Outcome);
 
 pub(crate) struct Commits {
     pub(crate) database: Database,
@@ -151,13 +152,32 @@ impl Commits {
             // The host resends these items.
             rejected.retain(|item| !awaits_backfill(item));
         }
+        if (rejected.iter()).any(|(_, commit, _)| self.reserver.may_need_reservation(commit)) {
+            let items =
+                Vec::from_iter(rejected.into_iter().map(|item| self.resolve_conflict(item)));
+            rejected = join_all(items).await.into_iter().flatten().collect();
+        }
         self.decide_results(rejected, results).await
+    }
+
+    /// A value whose key is stored may only be fenced. Returns `None` if the host must resend the item.
+    async fn resolve_conflict(&self, (index, commit, mut outcome): Rejected) -> Option<Rejected> {
+        if let Outcome::RepeatedValue(value_index) = outcome {
+            let committed_index = self
+                .reserver
+                .resolve_conflict(&commit, value_index)
+                .await
+                .ok()?;
+            // A duplicate is sent again, unless its request is stored.
+            outcome = committed_index.map_or(Outcome::Duplicate, Outcome::RepeatedValue);
+        }
+        Some((index, commit, outcome))
     }
 
     /// Returns the items that must be sent again.
     async fn decide_results(
         &self,
-        rejected: Vec<(usize, Arc<ValidCommit>, Outcome)>,
+        rejected: Vec<Rejected>,
         results: &mut [CommitResult],
     ) -> Result<Vec<Pending>, Status> {
         let keys = rejected.iter().map(|(_, commit, _)| commit.key.clone());

@@ -11,6 +11,7 @@ use crate::CALL_TIMEOUT;
 use crate::fence::{FENCE_ROUTINE, build_takeover_parameters};
 use crate::key_filter::KeyFilter;
 use crate::outbox::OUTBOX_ENTRY_INDEX;
+use crate::unique_values::UniqueValue;
 use crate::validation::ValidCommit;
 
 pub(crate) const BATCH_LIMITS: BatchLimits = BatchLimits {
@@ -234,7 +235,7 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>, filter: &KeyFilter) -> Para
         entry_texts.extend_from_slice(&commit.outbox_rows);
         entry_items.resize(entry_texts.len(), item_number);
         entry_indexes.resize(entry_texts.len(), OUTBOX_ENTRY_INDEX);
-        value_hashes.extend(commit.unique_values.iter().map(|value| value.hash));
+        value_hashes.extend(commit.unique_values.iter().map(UniqueValue::get_key));
         value_items.resize(value_hashes.len(), item_number);
     }
     let commits = || commits.iter();

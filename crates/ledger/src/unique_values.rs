@@ -4,6 +4,8 @@ pub(crate) mod backfill;
 pub(crate) mod home;
 pub(crate) mod reservations;
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use clonesafe_clone_check::unique_values::list_unique_values;
 use clonesafe_protocol::cells::CellLayout;
 use clonesafe_protocol::keys::{KeyPurpose, KeyRing};
@@ -20,12 +22,23 @@ const GENERATION_PREFIX_DIGIT_COUNT: usize = 11;
 
 pub(crate) struct UniqueValue {
     pub(crate) pointer: String,
-    pub(crate) hash: Uuid,
+    /// Of key 0.
+    hash: Uuid,
+    /// The key that the commit stores.
+    key_index: AtomicU32,
     digest: blake3::Hash,
     text: Option<String>,
 }
 
 impl UniqueValue {
+    pub(crate) fn get_key(&self) -> Uuid {
+        derive_key(self.hash, self.key_index.load(Ordering::Relaxed))
+    }
+
+    fn select_key(&self, key_index: u32) {
+        self.key_index.store(key_index, Ordering::Relaxed);
+    }
+
     fn get_sdk_digits(&self) -> &[u8] {
         find_sdk_digits(self.text.as_deref())
     }
@@ -37,6 +50,15 @@ impl UniqueValue {
             parse_cell_index(self.get_sdk_digits()).filter(|index| *index < layout.cell_count);
         named_cell.unwrap_or_else(|| layout.get_bucket_cell(function_name, self.digest.as_bytes()))
     }
+}
+
+/// Returns one of the keys of the value whose key 0 is `hash`.
+fn derive_key(hash: Uuid, key_index: u32) -> Uuid {
+    if key_index == 0 {
+        return hash;
+    }
+    let derived = blake3::hash(&[hash.as_bytes(), &key_index.to_le_bytes()[..]].concat());
+    Uuid::from_bytes(std::array::from_fn(|index| derived.as_bytes()[index]))
 }
 
 /// Computes the keys of one function's values in one cell.
@@ -89,6 +111,7 @@ pub(crate) fn hash_unique_values(
             value.digest.as_bytes(),
             find_sdk_digits(value.text.as_deref()),
         ),
+        key_index: AtomicU32::new(0),
         digest: value.digest,
         text: value.text,
     });

@@ -12,7 +12,7 @@ use crate::Payload;
 pub(crate) struct Answer {
     status: StatusCode,
     is_function_error: bool,
-    generation: String,
+    pub(crate) generation: String,
     worker_id: String,
     pub(crate) is_cold: Option<bool>,
     pub(crate) is_replayed: Option<bool>,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use clonesafe_protocol::cells::split_generation;
 use hdrhistogram::Histogram;
 use tokio::sync::mpsc;
 
@@ -107,6 +108,7 @@ struct Statistics {
     duplicate_latencies: Durations,
     send_delays: Durations,
     phases: BTreeMap<String, Durations>,
+    cells: BTreeMap<usize, Durations>,
     /// The start of the first window, and the length of each.
     window_grid: Option<(Instant, Duration)>,
     windows: Vec<Window>,
@@ -171,6 +173,11 @@ impl Statistics {
             counts.acknowledged_count += 1;
             counts.cold_count += u64::from(answer.is_cold == Some(true));
             counts.replayed_count += u64::from(answer.is_replayed == Some(true));
+            let (cell_index, _) = split_generation(answer.generation.parse().unwrap_or(0));
+            self.cells
+                .entry(cell_index)
+                .or_default()
+                .record_duration(end - start);
             for (name, duration) in parse_server_timing(&answer.server_timing) {
                 let durations = self.phases.entry(name.to_owned()).or_default();
                 durations.record_duration(duration);
@@ -224,6 +231,9 @@ impl Statistics {
             send_delay: self.send_delays.summarize_latency(),
             phases: (self.phases.into_iter())
                 .map(|(name, durations)| (name, durations.summarize_latency()))
+                .collect(),
+            cells: (self.cells.into_iter())
+                .map(|(index, durations)| (index, durations.summarize_latency()))
                 .collect(),
             ..self.counts
         }

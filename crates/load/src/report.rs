@@ -45,6 +45,8 @@ pub struct WorkloadReport {
     pub send_delay: LatencySummary,
     /// The durations in `Server-Timing`, by name.
     pub phases: BTreeMap<String, LatencySummary>,
+    /// The latency of the acknowledged requests, by the index of the cell that committed them.
+    pub cells: BTreeMap<usize, LatencySummary>,
     /// The requests by scheduled send time, from the start of the run.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub windows: Vec<WindowReport>,

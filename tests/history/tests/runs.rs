@@ -152,7 +152,7 @@ fn commit_in_two_cells_is_caught() {
     let defects = "use_stale_bucket_table,skip_bucket_check";
     let (has_passed, output) = run_with_options(&["--two-cells"], defects, &[]);
     assert!(
-        !has_passed && output.contains("VIOLATION of WrongEntries:"),
+        !has_passed && output.contains("VIOLATION of P5, WrongEntries:"),
         "{output}"
     );
 }

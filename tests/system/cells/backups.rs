@@ -74,7 +74,7 @@ async fn restored_cell_commits_only_once_it_has_the_present_catalog() {
     let mut cluster = create_builder(2).start_cluster().await;
     deploy_function(&cluster, "pay", "").await;
     back_up_cell(&cluster, 1).await;
-    run_client(&cluster, "revoke pay 1").await.assert_success();
+    run_client(&cluster, "pause pay").await.assert_success();
     cluster.set_faults(&["skip_catalog_poll"]);
     restore_cell(&mut cluster, "data/cell-1").await;
     let request_ids = create_request_ids::<2>("pay", "order");
@@ -84,7 +84,7 @@ async fn restored_cell_commits_only_once_it_has_the_present_catalog() {
         .await;
     assert!([503, 504].contains(&response.status), "{response:?}");
 
-    deploy_function(&cluster, "pay", "").await;
+    run_client(&cluster, "unpause pay").await.assert_success();
     commit_requests(cluster.get_client(), "pay", &request_ids).await;
 }
 

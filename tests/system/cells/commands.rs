@@ -178,3 +178,35 @@ async fn function_with_sql_lives_in_one_cell() {
     assert_eq!(count_entries(&cluster, "pay").await, [1, 1]);
     run_client(&cluster, "audit").await.assert_success();
 }
+
+#[tokio::test]
+async fn late_copy_of_the_catalog_undoes_no_command() {
+    let builder = create_builder(2).inject_faults(&["skip_catalog_poll"]);
+    let cluster = builder.start_cluster().await;
+    let catalog = cluster.connect_cell(0).await;
+    let export = catalog
+        .query_one("CALL clonesafe.export_catalog(NULL)", &[])
+        .await
+        .unwrap();
+    run_client(&cluster, "retention --set 30d")
+        .await
+        .assert_success();
+    let cell = cluster.connect_cell(1).await;
+    let import_period_days = async || -> i32 {
+        let document: &str = export.get("document");
+        cell.execute("CALL clonesafe.import_catalog(NULL, $1)", &[&document])
+            .await
+            .unwrap();
+        cell.query_one("SELECT period_s / 86400 FROM clonesafe.retention", &[])
+            .await
+            .unwrap()
+            .get(0)
+    };
+    assert_eq!(import_period_days().await, 30);
+    let sql = "SELECT replace(pg_get_functiondef('clonesafe.import_catalog'::regproc),
+        'new_revision > own.catalog_revision', 'true')";
+    cell.batch_execute(cell.query_one(sql, &[]).await.unwrap().get(0))
+        .await
+        .unwrap();
+    assert_eq!(import_period_days().await, 7);
+}

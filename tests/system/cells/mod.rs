@@ -26,7 +26,7 @@ def handler(event, context):
     ledger.stage_entries(context, [{"amount": 1}])
     return {
         "value": event.get("value") or clonesafe.generate_id(),
-        "nonce": clonesafe.generate_nonce().hex(),
+        "nonce": event.get("nonce") or clonesafe.generate_nonce().hex(),
         "generation": str(clonesafe.get_identity().generation),
         "label": os.environ.get("LABEL"),
         "secret": event.get("secret") and clonesafe.get_secret("KEY").expose_secret(),

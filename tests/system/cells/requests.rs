@@ -117,3 +117,46 @@ async fn gateway_with_a_stale_bucket_table_commits_no_id_in_two_cells() {
     );
     assert!(matches!(counts, (0, 1..)), "{counts:?}");
 }
+
+/// Returns how often each value commits after a refused request has reserved it.
+async fn count_commits_after_refusals(fault_names: &[&str]) -> Vec<usize> {
+    let cluster = create_builder(3)
+        .inject_faults(fault_names)
+        .start_cluster()
+        .await;
+    deploy_function(&cluster, "pay", "").await;
+    let client = cluster.get_client();
+    invoke_until_final(client, "pay", "first", json!({"nonce": "used"})).await;
+    let values = Vec::from_iter((0..24).map(|number| format!("v{number}")));
+    for value in &values {
+        let response = invoke_until_final(
+            client,
+            "pay",
+            value,
+            json!({"value": value, "nonce": "used"}),
+        )
+        .await;
+        assert!(response.body.contains("field /nonce "), "{response:?}");
+    }
+    let mut counts = Vec::new();
+    for value in &values {
+        counts.push(commit_value_everywhere(&cluster, value).await);
+    }
+    for value in &values {
+        let response = invoke_until_final(client, "pay", value, json!({"value": value})).await;
+        assert!(response.body.contains("field /value "), "{response:?}");
+    }
+    counts
+}
+
+#[tokio::test]
+async fn value_of_a_refused_request_commits_once_also_across_key_epochs() {
+    let counts = join_all([&[][..], &["short_key_epochs"]].map(count_commits_after_refusals)).await;
+    assert_eq!(counts, [[1; 24]; 2]);
+}
+
+#[tokio::test]
+async fn takeover_without_fences_repeats_a_value() {
+    let counts = count_commits_after_refusals(&["skip_takeover_fences"]).await;
+    assert!(counts.iter().any(|count| *count > 1), "{counts:?}");
+}

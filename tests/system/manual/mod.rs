@@ -82,6 +82,11 @@ async fn readme_and_backup_examples_run() {
 }
 
 #[tokio::test]
+async fn cell_examples_run() {
+    run_pages(&["docs/operating/cells.md"], None).await;
+}
+
+#[tokio::test]
 async fn function_examples_run() {
     let cluster = Cluster::start_default().await;
     let pages: [&[&str]; _] = [

@@ -1,4 +1,4 @@
-//! Stores the reservations of the values whose home is this cell.
+//! Reads and fences this cell's keys of unique values for other cells.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher, Role, authori
 use tonic::{Request, Response, Status};
 use uuid::Uuid;
 
-use super::ValueHasher;
+use super::{ValueHasher, derive_key};
 use crate::CALL_TIMEOUT;
 use crate::key_filter::KeyFilter;
 
@@ -21,12 +21,12 @@ const BATCH_LIMITS: BatchLimits = BatchLimits {
     queue_capacity: 4096,
 };
 
-/// The key of a value, and that of the value together with a request ID.
-type Reservation = (Uuid, Uuid);
+/// A key, and whether to fence it.
+type Reservation = (Uuid, bool);
 
 pub(crate) struct HomeService {
     keys: Keys,
-    batcher: GroupBatcher<Reservation, bool>,
+    batcher: GroupBatcher<Reservation, i32>,
 }
 
 impl HomeService {
@@ -48,18 +48,15 @@ impl Reservations for HomeService {
         let (request, ring) = (request.into_inner(), self.keys.get_ring());
         let reservations = Vec::from_iter(request.reservations.iter().map(|item| {
             let hasher = ValueHasher::new(&ring, &item.function_name, request.cell_index as usize);
-            let owner = [&item.digest, item.request_id.as_bytes()].concat();
-            (
-                hasher.hash_value(&item.digest, &item.sdk_digits),
-                hasher.hash_value(&owner, &[]),
-            )
+            let hash = hasher.hash_value(&item.digest, &item.sdk_digits);
+            (derive_key(hash, item.key_index), item.is_fence)
         }));
         let byte_count = size_of_val(&*reservations);
-        let is_reserved = self
+        let states = self
             .batcher
             .submit_group(reservations, byte_count, CALL_TIMEOUT)
             .await?;
-        Ok(Response::new(ReserveValuesResponse { is_reserved }))
+        Ok(Response::new(ReserveValuesResponse { states }))
     }
 }
 
@@ -67,12 +64,18 @@ async fn store_batch(
     database: Database,
     filter: Arc<KeyFilter>,
     reservations: Vec<Reservation>,
-) -> Result<Vec<bool>, Status> {
-    let (mut hashes, owner_hashes): (Vec<_>, Vec<_>) = reservations.into_iter().unzip();
-    hashes.extend(owner_hashes);
+) -> Result<Vec<i32>, Status> {
+    let (mut hashes, is_fence): (Vec<_>, Vec<_>) = reservations.into_iter().unzip();
+    // A tag is its key's neighbor, so both are on one page of the index.
+    let tags = Vec::from_iter(
+        hashes
+            .iter()
+            .map(|hash| Uuid::from_u128(hash.as_u128() ^ 1)),
+    );
+    hashes.extend(tags);
     let filter_parameters = filter.build_parameters(std::iter::empty(), &hashes);
-    let mut parameters = parameters![hashes];
+    let mut parameters = parameters![hashes, is_fence];
     parameters.extend(filter_parameters);
     let call = database.call_procedure("clonesafe.reserve_unique_values", parameters, CALL_TIMEOUT);
-    Ok(call.await?.get("is_reserved"))
+    Ok(call.await?.get("states"))
 }

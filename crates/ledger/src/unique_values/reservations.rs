@@ -1,25 +1,41 @@
-//! Keeps unique values exact across cells. Each value has one home cell, and a commit elsewhere first
-//! reserves it there for its request ID. See journal/decisions/cells.md.
+//! Keeps unique values exact across cells. See journal/decisions/cells.md.
+//!
+//! In each cell a value has a sequence of keys, and a commit stores one of them, normally key 0. Another
+//! cell can *fence* a free key, which then cannot be committed.
+//!
+//! - A commit outside a value's home cell first fences key 0 there. Only one can be the first to do so.
+//! - Any other *takes the value over*. It finds its own cell's first free key, then fences that of every
+//!   other cell, and then commits its own. Of two such commits, at least one finds its key fenced.
+//!
+//! A fence never refuses a request, so one whose commit has failed blocks no other.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use clonesafe_database::Database;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::cells::{CellLayout, Placement};
+use clonesafe_protocol::keys::generate_random_bytes;
 use clonesafe_protocol::rpc::reservations_client::ReservationsClient;
-use clonesafe_protocol::rpc::{ReserveValuesRequest, ValueReservation};
+use clonesafe_protocol::rpc::{KeyState, ReserveValuesRequest, ValueReservation};
 use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher, ReplicaSet};
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use itertools::iproduct;
 use tokio::sync::{Mutex, OnceCell};
+use tokio::time::sleep;
 use tonic::Status;
 
+use super::UniqueValue;
 use crate::validation::ValidCommit;
 
 /// Below the timeout of a host's call.
 const CALL_TIMEOUT: Duration = Duration::from_millis(2500);
+const MAX_READ_KEY_COUNT: u32 = 32;
 const BATCH_LIMITS: BatchLimits = BatchLimits {
-    max_items: 1024,
+    max_items: 512,
     max_bytes: usize::MAX,
     max_in_flight: 2,
     extra_batches: ExtraBatches::NONE,
@@ -31,15 +47,15 @@ pub(crate) struct ValueReserver {
     gateways: ReplicaSet,
     /// A node that started before the cells were formed learns of them from a request's key.
     started_with_cells: bool,
-    homes: OnceCell<Homes>,
+    cells: OnceCell<Cells>,
     /// Locked during a query, so that a burst makes only one.
     placements: Mutex<HashMap<String, Placement>>,
 }
 
-struct Homes {
+struct Cells {
     layout: CellLayout,
     /// One for each cell, so that the outage of one delays no reservation in another.
-    batchers: Vec<GroupBatcher<ValueReservation, bool>>,
+    batchers: Vec<GroupBatcher<ValueReservation, KeyState>>,
 }
 
 impl ValueReserver {
@@ -48,7 +64,7 @@ impl ValueReserver {
             database: database.with_barrier().without_marker_sync(),
             gateways,
             started_with_cells,
-            homes: OnceCell::new(),
+            cells: OnceCell::new(),
             placements: Mutex::default(),
         }
     }
@@ -59,45 +75,53 @@ impl ValueReserver {
             && !is_injected("skip_value_reservations")
     }
 
-    /// Reserves the values whose home is another cell. Returns the index of one that another request has.
+    /// Precedes the first send of `commit`. Returns the index of a value that is committed.
     pub(crate) async fn reserve_values(
         &self,
         commit: &ValidCommit,
     ) -> Result<Option<usize>, Status> {
-        let function_name = &commit.key.function_name;
-        let Homes { layout, batchers } =
-            self.homes.get_or_try_init(|| self.connect_homes()).await?;
-        let homes =
-            (commit.unique_values.iter()).map(|value| value.find_home(layout, function_name));
-        let foreign_values = Vec::from_iter(
-            homes
-                .enumerate()
-                .filter(|(_, home)| *home != layout.cell_index),
-        );
-        if foreign_values.is_empty()
-            || self.find_placement(function_name).await? != Placement::AllCells
+        let Some(cells) = self.find_cells(commit).await? else {
+            return Ok(None);
+        };
+        let fences = commit.unique_values.iter().filter_map(|value| {
+            let home = value.find_home(&cells.layout, &commit.key.function_name);
+            (home != cells.layout.cell_index)
+                .then(|| cells.access_keys(home, commit, value, 0..1, true))
+        });
+        match (try_join_all(fences).await?.iter()).all(|states| *states == [KeyState::NewlyFenced])
+        {
+            true => Ok(None),
+            false => cells.take_over_values(commit).await,
+        }
+    }
+
+    /// Follows a send that found the key of the value at `value_index` stored. Returns the index of a value
+    /// that is committed, or `None` if `commit` can be sent again.
+    pub(crate) async fn resolve_conflict(
+        &self,
+        commit: &ValidCommit,
+        value_index: usize,
+    ) -> Result<Option<usize>, Status> {
+        match self.find_cells(commit).await? {
+            Some(cells) => cells.take_over_values(commit).await,
+            None => Ok(Some(value_index)),
+        }
+    }
+
+    /// Returns `None` if no other cell can commit a value of `commit`.
+    async fn find_cells(&self, commit: &ValidCommit) -> Result<Option<&Cells>, Status> {
+        if !self.may_need_reservation(commit)
+            || self.find_placement(&commit.key.function_name).await? != Placement::AllCells
         {
             return Ok(None);
         }
-        let reservations = foreign_values.into_iter().map(async |(index, home)| {
-            let value = &commit.unique_values[index];
-            let reservation = ValueReservation {
-                function_name: function_name.clone(),
-                request_id: commit.key.request_id.clone(),
-                digest: value.digest.as_bytes().to_vec().into(),
-                sdk_digits: value.get_sdk_digits().to_vec().into(),
-            };
-            let is_reserved = batchers[home].submit_group(vec![reservation], 0, CALL_TIMEOUT);
-            Ok::<_, Status>((is_reserved.await? != [true]).then_some(index))
-        });
-        Ok(try_join_all(reservations)
-            .await?
-            .into_iter()
-            .flatten()
-            .next())
+        self.cells
+            .get_or_try_init(|| self.connect_cells())
+            .await
+            .map(Some)
     }
 
-    async fn connect_homes(&self) -> Result<Homes, Status> {
+    async fn connect_cells(&self) -> Result<Cells, Status> {
         let layout = self.database.load_layout().await?;
         let layout = layout.ok_or_else(|| Status::unavailable("this database is no cell"))?;
         let batchers = (0..).take(layout.cell_count).map(|cell_index| {
@@ -112,7 +136,7 @@ impl ValueReserver {
                 )
             })
         });
-        Ok(Homes {
+        Ok(Cells {
             batchers: batchers.collect(),
             layout,
         })
@@ -128,10 +152,106 @@ impl ValueReserver {
     }
 }
 
+impl Cells {
+    /// Returns the index of a value that is committed. Otherwise it selects the keys that `commit` may store.
+    async fn take_over_values(&self, commit: &ValidCommit) -> Result<Option<usize>, Status> {
+        // Concurrent takeovers can all fail, and must not stay in step.
+        sleep(Duration::from_micros(100) * generate_random_bytes::<1>()[0].into()).await;
+        let (values, own_cell) = (&commit.unique_values, self.layout.cell_index);
+        let searches =
+            iproduct!(0..values.len(), 0..self.layout.cell_count).map(|(index, cell)| async move {
+                (
+                    index,
+                    cell,
+                    self.find_free_key(cell, commit, &values[index]).await,
+                )
+            });
+        let (mut searches, mut own_keys, mut result) =
+            (FuturesUnordered::from_iter(searches), Vec::new(), Ok(()));
+        // A repeat needs only the cell that has committed the value, and fences nothing.
+        while let Some((index, cell, search)) = searches.next().await {
+            match search {
+                Ok(None) => return Ok(Some(index)),
+                Ok(Some(key_index)) => {
+                    own_keys.extend((cell == own_cell).then_some((index, key_index)))
+                }
+                Err(status) => result = Err(status),
+            }
+        }
+        result?;
+        if is_injected("skip_takeover_fences") {
+            sleep(Duration::from_millis(300)).await;
+        }
+        // These searches must follow that of this cell, so the results above are too old.
+        let others = iproduct!(0..values.len(), 0..self.layout.cell_count)
+            .filter(|(_, cell)| *cell != own_cell && !is_injected("skip_takeover_fences"));
+        let fences = others.map(|(index, cell)| async move {
+            let Some(key_index) = self.find_free_key(cell, commit, &values[index]).await? else {
+                return Ok::<_, Status>(Some(index));
+            };
+            let states =
+                self.access_keys(cell, commit, &values[index], key_index..key_index + 1, true);
+            Ok((states.await? == [KeyState::Committed]).then_some(index))
+        });
+        let committed_index = try_join_all(Vec::from_iter(fences))
+            .await?
+            .into_iter()
+            .flatten()
+            .next();
+        if committed_index.is_none() {
+            for (index, key_index) in own_keys {
+                values[index].select_key(key_index);
+            }
+        }
+        Ok(committed_index)
+    }
+
+    /// Returns the index of the first key of `value` in `cell` that is not fenced, or `None` if it is committed.
+    async fn find_free_key(
+        &self,
+        cell: usize,
+        commit: &ValidCommit,
+        value: &UniqueValue,
+    ) -> Result<Option<u32>, Status> {
+        let mut indexes = 0..2;
+        loop {
+            let states = self
+                .access_keys(cell, commit, value, indexes.clone(), false)
+                .await?;
+            if let Some((index, state)) =
+                (indexes.clone().zip(states)).find(|(_, state)| *state != KeyState::Fenced)
+            {
+                return Ok((state == KeyState::Free).then_some(index));
+            }
+            indexes = indexes.end..indexes.end + MAX_READ_KEY_COUNT;
+        }
+    }
+
+    async fn access_keys(
+        &self,
+        cell: usize,
+        commit: &ValidCommit,
+        value: &UniqueValue,
+        key_indexes: Range<u32>,
+        is_fence: bool,
+    ) -> Result<Vec<KeyState>, Status> {
+        let reservations = Vec::from_iter(key_indexes.map(|key_index| ValueReservation {
+            function_name: commit.key.function_name.clone(),
+            key_index,
+            digest: value.digest.as_bytes().to_vec().into(),
+            sdk_digits: value.get_sdk_digits().to_vec().into(),
+            is_fence,
+        }));
+        self.batchers[cell]
+            .submit_group(reservations, 0, CALL_TIMEOUT)
+            .await
+    }
+}
+
 async fn send_batch(
     gateways: ReplicaSet,
     request: ReserveValuesRequest,
-) -> Result<Vec<bool>, Status> {
+) -> Result<Vec<KeyState>, Status> {
     let call = gateways.call_any_replica(CALL_TIMEOUT, |channel| {
         let request = request.clone();
         async move {
@@ -148,5 +268,5 @@ async fn send_batch(
             "cannot reserve unique values in their home cell"
         );
     });
-    Ok(response?.into_inner().is_reserved)
+    Ok(response?.into_inner().states().collect())
 }

@@ -70,6 +70,7 @@ type WriteRows = Box<dyn FnMut(&mut Report) -> Result<(), Error> + Send>;
 
 struct State {
     write_rows: WriteRows,
+    key_suffix: String,
     release: u16,
     ledger: Ledger,
     hook_failure_percent: u8,
@@ -83,6 +84,7 @@ fn initialize_state(write_rows: WriteRows) -> Result<State, Error> {
     let percent_text = std::env::var("HOOK_FAILURE_PERCENT");
     Ok(State {
         write_rows,
+        key_suffix: std::env::var("KEY_SUFFIX").unwrap_or_default(),
         release: std::env::var("RELEASE").as_deref().unwrap_or("0").parse()?,
         ledger: Ledger::connect(1)?,
         hook_failure_percent: percent_text.as_deref().unwrap_or("0").parse()?,
@@ -138,7 +140,7 @@ fn handle_request(state: &mut State, request: Request, context: &Context) -> Res
         variant: request.variant,
         release: state.release,
         increment: None,
-        execution_key: format!("{}/{id}", context.request_id),
+        execution_key: format!("{}/{id}{}", context.request_id, state.key_suffix),
         id,
         nonce: format_hex(&generate_nonce()?),
         random: format_hex(&random),

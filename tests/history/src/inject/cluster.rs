@@ -71,8 +71,8 @@ fn list_addresses(role: &str, suffix: &str) -> Vec<String> {
 fn format_node_arguments(name: &str, address: &str, host_options: &str) -> String {
     let (role, index) = split_name(name);
     let disk = Machine::format_disk_path(name);
-    let gateways = list_addresses("gateway", ":9050").join(",");
     let (cell, member_index) = (get_cell_index(name), usize::from(index) % MEMBER_COUNT);
+    let gateways = list_addresses("gateway", &format!(":905{cell}")).join(",");
     let service = format!("{role} --secrets-dir secrets --database-url-file database-url");
     match role {
         "database" => format!(
@@ -166,6 +166,10 @@ impl Cluster {
                 break;
             }
             let mut arguments = format_node_arguments(name, &address, host_options);
+            if cell_count > 1 && split_name(name).0 == "gateway" {
+                arguments +=
+                    &format!(" --store-listen {address}:9011 --join-listen {address}:9051");
+            }
             if has_zones && split_name(name).0 != "database" {
                 arguments += &format!(" --zone {}", get_zone(name));
             }

@@ -64,6 +64,8 @@ impl<'a> Operator<'a> {
     async fn deploy_version(&self, function: Function, traffic_option: &str) -> Result<Deployment> {
         let release = self.last_release.fetch_add(1, Ordering::Relaxed) + 1;
         let options = match function {
+            // Its unique value then needs a reservation.
+            Function::Warm if self.options.two_cells => "--env KEY_SUFFIX=/",
             Function::Warm => "",
             Function::Cold => "--max-invocations-per-worker 1 --env HOOK_FAILURE_PERCENT=2",
             Function::Sql => &format!(
