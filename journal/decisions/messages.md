@@ -30,3 +30,6 @@ so the insert is followed by a search of the recent key epochs. `skip_enqueue_se
 - **That a conflict can be redriven like any dead letter.** It ran without its delay and took the ID from its owner, or from a cancellation. It can now only be cancelled.
 - **That a restore needs nothing.** A trial delivered the backup's messages, with their outbound calls, and after a live restore they ran before an operator could cancel them.
   A restore now suspends them.
+- **That a message to an undeployed function can move to its cell when it is due.** Its cancellation did not move, and 4 of 10 cancelled calls committed.
+  The first message now places the function, and nothing moves.
+- **That 64 deliveries suit every function.** With `[sql]` they took all backends, and 2 of 8 synchronous requests got 503. Its default is now 8.

@@ -109,19 +109,32 @@ impl Gateway for InvokePath {
     }
 
     async fn find_cell_index(&self, key: &RequestKey) -> Result<usize, MessageError> {
-        Ok(self
-            .find_cell(&key.function_name, &key.request_id)
-            .await?
-            .index)
+        let name = &key.function_name;
+        let placement = match self.find_placement(name).await? {
+            Some(placement) => placement,
+            // No message ever moves, and only a single cell suits a function that turns out to have `[sql]`.
+            None => {
+                let database = self.get_catalog_cell().get_database()?;
+                database.place_function(name, Placement::OneCell(0)).await?
+            }
+        };
+        Ok(match placement {
+            Placement::OneCell(cell_index) => cell_index,
+            Placement::AllCells => {
+                (self.cell_directory)
+                    .find_bucket_cell(name, &key.request_id)
+                    .await
+            }
+        })
     }
 
-    async fn find_placement(&self, function_name: &str) -> Result<Placement, MessageError> {
+    async fn find_placement(&self, function_name: &str) -> Result<Option<Placement>, MessageError> {
+        if self.cells.len() == 1 {
+            return Ok(Some(Placement::OneCell(0)));
+        }
         // It waits for a placement that this gateway has yet to load.
         self.find_cell(function_name, "").await?;
-        Ok(self
-            .cell_directory
-            .get_placement(function_name)
-            .unwrap_or(Placement::AllCells))
+        Ok(self.cell_directory.get_placement(function_name))
     }
 
     async fn compute_digests(&self, message: &mut Message) -> Result<(), MessageError> {

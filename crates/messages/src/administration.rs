@@ -6,6 +6,7 @@ use clonesafe_database::{Row, parameters};
 use clonesafe_protocol::messages::{MESSAGE_PAGE_SIZE, MessageQuery, MessageState, MessageStatus};
 use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_protocol::time::convert_to_unix_ms;
+use itertools::iproduct;
 
 use crate::outbox::cancel_keys;
 use crate::store::CALL_TIMEOUT;
@@ -118,14 +119,22 @@ impl Messages {
             request_id: request_id.to_owned(),
             ..RequestKey::default()
         };
+        let absence = MessageError::NotFound(format!(
+            "function {function_name} has no message with this request ID"
+        ));
+        // A wrong name must not get a placement.
+        if self.gateway.find_placement(function_name).await?.is_none()
+            && !self.search_all_cells(&key).await?
+        {
+            return Err(absence);
+        }
         let (cell_index, keys) = (
             self.gateway.find_cell_index(&key).await?,
             std::slice::from_ref(&key),
         );
         let database = &self.open_store(cell_index).await?.database;
-        // A message that leaves its outbox during this search is found by the last step.
         let is_found = cancel_keys(database, keys, false).await?
-            || cancel_keys(database, keys, self.cancel_in_transit(&key).await?).await?;
+            || cancel_keys(database, keys, self.search_all_cells(&key).await?).await?;
         if self.gateway.find_commit(cell_index, key).await?.is_some() {
             let addition = if is_found {
                 "; no message with it remains"
@@ -136,30 +145,27 @@ impl Messages {
                 "the request ID is already committed{addition}"
             )));
         }
-        if !is_found {
-            return Err(MessageError::NotFound(format!(
-                "function {function_name} has no message with this request ID"
-            )));
-        }
-        Ok(())
+        is_found.then_some(()).ok_or(absence)
     }
 
-    /// Returns whether a message with `key` has yet to reach the cell of its request ID.
-    async fn cancel_in_transit(&self, key: &RequestKey) -> Result<bool, MessageError> {
-        let sql =
-            "SELECT FROM clonesafe.outbox WHERE function_name = $1 AND request_id = $2 LIMIT 1";
-        let mut is_found = false;
-        for store in self.open_all_stores().await? {
+    /// Returns whether any cell has a row for `key`. A message that leaves an outbox is stored first.
+    async fn search_all_cells(&self, key: &RequestKey) -> Result<bool, MessageError> {
+        for (table_name, store) in iproduct!(["outbox", "messages"], self.open_all_stores().await?)
+        {
+            let sql = format!(
+                "SELECT FROM clonesafe.{table_name} WHERE function_name = $1 AND request_id = $2 LIMIT 1"
+            );
             let parameters = parameters![key.function_name.clone(), key.request_id.clone()];
-            let rows = store
-                .database
-                .with_barrier()
-                .query_rows(sql, parameters, CALL_TIMEOUT)
-                .await?;
-            is_found |= !rows.is_empty();
-            is_found |= cancel_keys(&store.database, std::slice::from_ref(key), false).await?;
+            let database = store.database.with_barrier();
+            if !database
+                .query_rows(&sql, parameters, CALL_TIMEOUT)
+                .await?
+                .is_empty()
+            {
+                return Ok(true);
+            }
         }
-        Ok(is_found)
+        Ok(false)
     }
 }
 

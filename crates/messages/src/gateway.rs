@@ -63,11 +63,11 @@ pub trait Gateway: Send + Sync {
 
     fn get_policy(&self, cell_index: usize, function_name: &str) -> QueuePolicy;
 
-    /// Returns the only cell that can commit the request.
+    /// Returns the only cell that can commit the request. It places a function that has no placement yet.
     async fn find_cell_index(&self, key: &RequestKey) -> Result<usize, MessageError>;
 
-    /// Returns the cells that can commit requests of the function.
-    async fn find_placement(&self, function_name: &str) -> Result<Placement, MessageError>;
+    /// Returns the cells that can commit requests of the function, if it has been placed.
+    async fn find_placement(&self, function_name: &str) -> Result<Option<Placement>, MessageError>;
 
     /// Sets the digests of the key to those of the payload.
     async fn compute_digests(&self, message: &mut Message) -> Result<(), MessageError>;

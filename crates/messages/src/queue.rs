@@ -264,11 +264,6 @@ impl Queue {
             payload,
         };
         gateway.compute_digests(&mut message).await?;
-        // The message is older than its function's first deployment, which has chosen the cell.
-        if gateway.find_cell_index(&message.key).await? != self.cell_index {
-            self.messages.enqueue_or_dead_letter(&message, 0).await?;
-            return Ok(AttemptResult::Moved);
-        }
         Ok(AttemptResult::Finished(
             gateway.deliver_message(self.cell_index, message).await,
         ))

@@ -41,8 +41,6 @@ pub(crate) enum AttemptResult {
     Finished(Delivery),
     Expired,
     Corrupt,
-    /// Another cell has stored the message.
-    Moved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +74,6 @@ impl Settlement {
             AttemptResult::Finished(Delivery::Committed(Commit::Same { attempt_id })) => {
                 (*attempt_id != key.attempt_id).then_some(Action::Delete)?
             }
-            AttemptResult::Moved => Action::Delete,
             AttemptResult::Expired => Action::DeadLetter("max_age_exceeded"),
             AttemptResult::Corrupt => Action::DeadLetter("corrupt_payload"),
             AttemptResult::Finished(Delivery::Committed(_)) => {

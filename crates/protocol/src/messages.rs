@@ -85,6 +85,19 @@ impl MessageConfig {
         max_concurrency: 64,
     };
 
+    /// A function with `[sql]` gets 24 backends of a ledger node, and a backlog must leave most to its other requests.
+    pub fn create_default(has_sql: bool) -> Self {
+        let max_concurrency = if has_sql {
+            8
+        } else {
+            Self::DEFAULT.max_concurrency
+        };
+        Self {
+            max_concurrency,
+            ..Self::DEFAULT
+        }
+    }
+
     /// Returns the requirement that a setting violates.
     pub fn check_limits(&self) -> Result<(), &'static str> {
         if self.max_retries > 100 {
@@ -105,7 +118,8 @@ impl FunctionVersion {
         let Some(config) = &self.config else {
             return MessageConfig::DEFAULT;
         };
-        let mut messages = config.messages.unwrap_or(MessageConfig::DEFAULT);
+        let mut messages =
+            (config.messages).unwrap_or(MessageConfig::create_default(config.has_sql_endpoint));
         messages.max_concurrency = messages.max_concurrency.min(config.max_concurrent_requests);
         messages
     }
@@ -231,4 +245,28 @@ pub struct QueueStatus {
     pub backlog_age_s: u64,
     /// Whether a restore has stopped the deliveries.
     pub is_suspended: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rpc::FunctionConfig;
+
+    #[test]
+    fn default_concurrency_fits_the_functions_backends_and_request_limit() {
+        for (has_sql_endpoint, max_concurrent_requests, expected_count) in
+            [(false, 100, 64), (true, 100, 8), (false, 3, 3)]
+        {
+            let config = FunctionConfig {
+                has_sql_endpoint,
+                max_concurrent_requests,
+                ..FunctionConfig::default()
+            };
+            let version = FunctionVersion {
+                config: Some(config),
+                ..FunctionVersion::default()
+            };
+            assert_eq!(version.get_message_config().max_concurrency, expected_count);
+        }
+    }
 }

@@ -89,16 +89,16 @@ async fn staged_messages_reach_their_cells_and_an_outage_delays_no_other_cell() 
 async fn messages_and_cursors_survive_the_addition_of_a_cell() {
     let mut cluster = start_cluster(
         Cluster::create_builder().set_host_count(2),
-        "calls = ['later']",
+        "calls = ['later', 'last']",
     )
     .await;
     cluster
         .run_client(&["feed", "enable", "void"])
         .await
         .assert_success();
-    let [moved_ids, cancelled_ids] =
-        ["moved", "cancelled"].map(|prefix| create_request_ids::<2>("later", prefix));
-    let calls = [&moved_ids[1], &cancelled_ids[1]].map(|id| build_call("later", id, 600));
+    let [pending_ids, cancelled_ids] =
+        ["pending", "cancelled"].map(|prefix| create_request_ids::<2>("later", prefix));
+    let calls = [&pending_ids[1], &cancelled_ids[1]].map(|id| build_call("later", id, 600));
     cluster
         .get_client()
         .invoke_until_acknowledged("void", "first", json!({"calls": calls}))
@@ -121,5 +121,21 @@ async fn messages_and_cursors_survive_the_addition_of_a_cell() {
         list_messages(&cluster, "later").await.is_empty()
     })
     .await;
-    assert_eq!(count_entries(&cluster, "later").await, [0, 1]);
+    assert_eq!(count_entries(&cluster, "later").await, [1, 0]);
+
+    // A cancellation places its function too, so that a later call meets it.
+    let request_ids = create_request_ids::<2>("last", "cancelled");
+    let client = cluster.get_client();
+    let payload = json!({"cancellations": [["last", request_ids[1]]]});
+    client
+        .invoke_until_acknowledged("void", "third", payload)
+        .await;
+    wait_until_outbox_is_empty(&cluster).await;
+    deploy_function(&cluster, "last", "[sql]").await;
+    let calls = request_ids.each_ref().map(|id| build_call("last", id, 0));
+    client
+        .invoke_until_acknowledged("void", "fourth", json!({"calls": calls}))
+        .await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(count_entries(&cluster, "last").await, [1, 0]);
 }

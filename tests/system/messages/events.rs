@@ -246,6 +246,14 @@ async fn cancelled_message_commits_without_the_fence() {
 /// A delayed duplicate is looked up before the message commits, and inserted afterwards.
 async fn race_duplicate_with_commit(fault_names: &[&str]) -> Vec<String> {
     let cluster = start_cluster(Cluster::create_builder().inject_faults(fault_names), "").await;
+    // The search before an expiry would remove the duplicate too.
+    crate::sql::mutate_routine(
+        &cluster,
+        "resolve_expiring_messages",
+        "name IS NULL",
+        "true",
+    )
+    .await;
     let payload = json!({"ending": "signal"});
     store_event(&cluster, "raced", 0, payload.clone()).await;
     wait_for_execution(&cluster, "raced").await;

@@ -12,7 +12,8 @@ BEGIN
         FOR EACH ROW EXECUTE FUNCTION clonesafe.check_placement();
         INSERT INTO clonesafe.placements
         SELECT function_name, new_index FROM clonesafe.functions
-        UNION SELECT function_name, new_index FROM clonesafe.sql_functions;
+        UNION SELECT function_name, new_index FROM clonesafe.sql_functions
+        UNION SELECT function_name COLLATE "default", new_index FROM clonesafe.messages;
         INSERT INTO clonesafe.buckets SELECT bucket, bucket % new_count FROM generate_series(0, 4095) AS bucket;
     END IF;
     CALL clonesafe.commit_with_marker(marker);

@@ -6,6 +6,7 @@ mod page;
 use std::time::Duration;
 
 use clonesafe_database::{DatabaseError, Row, parameters};
+use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::feed::{
     DEFAULT_FEED_LIMIT, FeedPage, FeedQuery, MAX_FEED_LIMIT, MAX_FEED_WAIT_S,
 };
@@ -84,6 +85,7 @@ impl Messages {
 
     async fn list_function_cells(&self, function_name: &str) -> Result<Vec<usize>, MessageError> {
         let placement = self.gateway.find_placement(function_name).await?;
+        let placement = placement.unwrap_or(Placement::AllCells);
         Ok(Vec::from_iter(
             (0..self.gateway.count_cells()).filter(|index| placement.includes_cell(*index)),
         ))

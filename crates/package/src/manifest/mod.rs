@@ -292,7 +292,7 @@ impl Manifest {
                 .hedge
                 .unwrap_or(self.outbound.is_empty() && !self.has_long_handler()),
             call_targets: self.calls.iter().map(FunctionName::to_string).collect(),
-            messages: self.messages.map(|messages| messages.0),
+            messages: (self.messages).map(|messages| messages.create_config(self.sql.is_some())),
             has_sql_endpoint: self.sql.is_some(),
             http: self.http.as_ref().map(|http| HttpConfig {
                 commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),
