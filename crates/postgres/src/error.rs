@@ -59,6 +59,13 @@ pub enum PostgresError {
          or create {marker_path} to accept that it may lack committed data"
     )]
     MissingManifest { path: PathBuf, marker_path: PathBuf },
+    #[error(
+        "the data cannot be checked for lost pages, because {cause}; copy the original after this release \
+         has started and stopped it, restore a base backup, or create {marker_path} to accept that loss"
+    )]
+    UnverifiableCopy { marker_path: PathBuf, cause: String },
+    #[error("a request to a peer's server failed: {0}")]
+    PeerRequestFailed(String),
     #[error("{program} failed: {output}")]
     ProgramFailed { program: String, output: String },
     #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]

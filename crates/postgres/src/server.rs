@@ -15,7 +15,7 @@ use crate::installation::{find_postgres_directory, run_program};
 use crate::integrity::LOSS_ACCEPTANCE_FILE;
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
-use crate::restore::file_sizes::record_file_sizes;
+use crate::restore::file_hashes::record_file_hashes;
 use crate::restore::origin::{bind_data, check_data_origin};
 use crate::settings::{ServerSize, USER_NAME, build_settings, format_settings};
 use crate::writeback::TableWriteback;
@@ -88,7 +88,7 @@ impl PrivateServer {
     /// Ends the backends of a stopped server, and records its files, against which a copy is checked.
     pub fn finish_shutdown(&self) -> Result<()> {
         self.kill_remaining_processes()?;
-        record_file_sizes(&self.directory.path.join(DATA_DIRECTORY), &self.account)
+        record_file_hashes(&self.directory.path.join(DATA_DIRECTORY), &self.account)
     }
 
     /// Returns the superuser's connection URL, which contains the password.

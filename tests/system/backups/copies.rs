@@ -110,6 +110,11 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
     cluster.stop_nodes();
     run_script(&cluster, "cp data/postgres/data/global/pg_control .").await;
     cluster.restart_nodes().await;
+    run_script(
+        &cluster,
+        "cp data/postgres/data/clonesafe_file_hashes.json running.json",
+    )
+    .await;
     cluster.stop_nodes();
     run_script(&cluster, "mv data original").await;
     for (damage, expected_message) in [
@@ -117,9 +122,17 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
             format!("truncate -s 8192 {table_path}"),
             "has 8192 bytes instead of",
         ),
+        (
+            format!("dd if=/dev/zero of={table_path} bs=8192 count=1 conv=notrunc"),
+            "has changed since the shutdown",
+        ),
+        (
+            "cp ../../../running.json clonesafe_file_hashes.json".to_owned(),
+            "was running or had crashed",
+        ),
         (format!("rm {table_path}"), "is missing"),
         (format!("rm {table_path} clonesafe_binding"), "is missing"),
-        ("rm clonesafe_file_sizes.json".to_owned(), "No such file"),
+        ("rm clonesafe_file_hashes.json".to_owned(), "No such file"),
         (
             "cp ../../../pg_control global".to_owned(),
             "from another shutdown",
@@ -133,6 +146,16 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
                 .await
                 .assert_failure(expected_message);
         }
+    }
+    // Release 0.2.0 writes neither file.
+    run_script(
+        &cluster,
+        "cd data/postgres/data; rm clonesafe_binding clonesafe_file_hashes.json",
+    )
+    .await;
+    for arguments in ["accept-move data", "restore --data-dir data --live"] {
+        let output = run_clonesafe(&cluster, arguments).await;
+        output.assert_failure("cannot be checked for lost pages");
     }
     run_script(&cluster, "rm -r data; cp -a original data").await;
     restore_to_printed_end(&cluster, "--data-dir data --live").await;
@@ -149,7 +172,7 @@ async fn accepted_loss_does_not_apply_to_a_later_copy() {
     let mut cluster = builder.start_cluster().await;
     for _ in 0..2 {
         cluster.stop_nodes();
-        let script = "mv data original; cp -a original data; rm -r original data/postgres/data/clonesafe_file_sizes.json";
+        let script = "mv data original; cp -a original data; rm -r original data/postgres/data/clonesafe_file_hashes.json";
         run_script(&cluster, script).await;
         let output = run_clonesafe(&cluster, "accept-move data").await;
         output.assert_failure("to accept that loss");
@@ -168,12 +191,12 @@ async fn base_backup_with_stale_file_sizes_is_restored() {
     cluster.stop_nodes();
     run_script(
         &cluster,
-        "cp data/postgres/data/clonesafe_file_sizes.json .",
+        "cp data/postgres/data/clonesafe_file_hashes.json .",
     )
     .await;
     cluster.restart_nodes().await;
     // Release 0.2.0 runs with the record of the last shutdown before a downgrade.
-    run_script(&cluster, "cp clonesafe_file_sizes.json data/postgres/data").await;
+    run_script(&cluster, "cp clonesafe_file_hashes.json data/postgres/data").await;
     let event_id = commit_command(&cluster).await;
     back_up_database(&cluster).await;
     cluster.stop_nodes();

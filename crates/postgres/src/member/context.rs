@@ -20,7 +20,7 @@ use crate::settings::USER_NAME;
 /// Exists while the operator accepts this member's data as the database's.
 pub(super) const SEED_MARKER: &str = "seed";
 /// Exists once the member has had data, so that a missing data directory starts no new database.
-pub(super) const DATA_MARKER: &str = "has-had-data";
+pub(crate) const DATA_MARKER: &str = "has-had-data";
 /// Holds the files below, which each start of the member writes again.
 const RUN_DIRECTORY: &str = "run";
 pub(super) const CERTIFICATE_FILE: &str = "run/member.crt";

@@ -2,6 +2,7 @@
 
 mod agent;
 mod config;
+mod confirmation;
 mod context;
 pub(crate) mod control_data;
 mod data;
@@ -12,8 +13,6 @@ mod fork_segment;
 mod heartbeat;
 mod identity;
 mod legacy_peers;
-mod legacy_record;
-mod legacy_visibility;
 mod limits;
 mod page_lsns;
 mod postmaster;
@@ -35,6 +34,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::agent::Agent;
 pub use self::config::{MemberAddress, ReplicationConfig};
+pub(crate) use self::context::DATA_MARKER;
 use self::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use self::heartbeat::Heartbeat;
 pub use self::heartbeat::fetch_statuses;

@@ -4,7 +4,7 @@
 //! No other server of this crate starts on pending data, so an interruption at any step leaves a refusal.
 
 mod archive;
-pub(crate) mod file_sizes;
+pub(crate) mod file_hashes;
 pub(crate) mod manifest;
 pub(crate) mod origin;
 pub(crate) mod settings;
@@ -19,9 +19,11 @@ use clonesafe_page_guard::Store;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
-use self::file_sizes::{clear_file_sizes, verify_file_sizes};
+use self::file_hashes::{
+    clear_file_hashes, has_file_hashes, record_file_hashes, verify_file_hashes,
+};
 use self::manifest::verify_base_backup;
-use self::origin::{PENDING_FILE, bind_data};
+use self::origin::{PENDING_FILE, bind_data, has_own_binding};
 use self::settings::{
     RECOVERY_SETTINGS, RECOVERY_SIGNAL, append_setting, disable_archiving, has_recovery_signal,
     has_setting, is_base_backup, remove_settings,
@@ -33,7 +35,7 @@ use crate::files::{
 };
 use crate::initdb::DATA_DIRECTORY;
 use crate::installation::{find_postgres_directory, run_program};
-use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page};
+use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_confirmed_maps};
 use crate::member::control_data::{ControlData, parse_control_data};
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
@@ -70,6 +72,7 @@ impl RestoreServer {
     pub async fn recover_data(directory: &Path) -> Result<Self> {
         let data = RestoredData::open_directory(directory)?;
         let timeline = data.prepare_recovery()?;
+        clear_file_hashes(&data.get_path(DATA_DIRECTORY), &data.account)?;
         let mut command = tokio::process::Command::from(data.create_server_command()?);
         command.args(timeline.map(|timeline| format!("--recovery_target_timeline={timeline}")));
         let run_path = data.get_path(RUN_DIRECTORY);
@@ -128,6 +131,7 @@ impl RestoreServer {
             start_restored_history(directory, account)?;
         }
         bind_data(&directory.join(DATA_DIRECTORY), account)?;
+        record_file_hashes(&directory.join(DATA_DIRECTORY), account)?;
         remove_path(&directory.join(PENDING_FILE))?;
         sync_parent(&directory.join(PENDING_FILE))
     }
@@ -150,11 +154,6 @@ impl RestoredData {
         kill_server_processes(&self.get_path(DATA_DIRECTORY))?;
         verify_base_backup(directory)?;
         self.verify_pages()?;
-        // A base backup is of a running server, so any record in it is stale: release 0.2.0 does not clear it.
-        if !is_base_backup(directory) {
-            verify_file_sizes(&self.get_path(DATA_DIRECTORY))?;
-        }
-        clear_file_sizes(&self.get_path(DATA_DIRECTORY), &self.account)?;
         let standby_path = self.get_path("data/standby.signal");
         if !has_recovery_signal(directory) {
             self.check_absent_signal()?;
@@ -173,11 +172,20 @@ impl RestoredData {
         remove_path(&standby_path).map(|()| timeline)
     }
 
-    /// Refuses a copy of a member that contradicts its page maps. This server does not load the page guard,
-    /// so its start invalidates them.
+    /// Refuses a copy that contradicts its page maps or its files' hashes, or has neither. This server does
+    /// not load the page guard, so its start invalidates the maps.
     fn verify_pages(&self) -> Result<()> {
         let control_data = self.read_control_data()?;
         let store = Store::new(self.get_path(DATA_DIRECTORY), control_data.has_checksums);
+        let directory = &self.directory.path;
+        // A base backup has a manifest, pending data has passed this check, and a crashed original was not copied.
+        if !has_confirmed_maps(&store)?
+            && !is_base_backup(directory)
+            && !directory.join(PENDING_FILE).exists()
+            && (has_file_hashes(&store.data_directory) || !has_own_binding(&store.data_directory)?)
+        {
+            verify_file_hashes(&store.data_directory)?;
+        }
         match find_lost_page(&store, &self.account, control_data.redo_lsn)? {
             None => Ok(()),
             Some(cause) => Err(PostgresError::DamagedCopy {

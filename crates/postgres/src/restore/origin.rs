@@ -6,25 +6,27 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
+use clonesafe_page_guard::skip_missing;
 use clonesafe_transport::read_file_binding;
 
 use super::RestoredData;
-use super::file_sizes::{clear_file_sizes, has_file_sizes, verify_file_sizes};
+use super::file_hashes::{clear_file_hashes, has_file_hashes, verify_file_hashes};
 use super::settings::{LABEL_FILE, has_recovery_signal, is_base_backup};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{persist_file, stage_file};
 use crate::initdb::DATA_DIRECTORY;
+use crate::member::DATA_MARKER;
 
 /// Exists from the start of a restore until the data's end is accepted.
 pub(crate) const PENDING_FILE: &str = "data/restore-pending";
 /// Has its own binding. A base backup includes it, and so stays a copy if another server has recovered it.
-pub(super) const BINDING_FILE: &str = "clonesafe_binding";
+const BINDING_FILE: &str = "clonesafe_binding";
 /// The lines of `backup_label` in the data that a member has fetched from a peer.
 const MEMBER_COPY_LINES: [&str; 2] = ["LABEL: clonesafe member copy", "BACKUP METHOD: pg_rewind"];
 
 /// Refuses the data in `directory` if it is a backup, a copy or part of an unfinished restore. It accepts
-/// data with neither a binding nor recorded file sizes, which is new or was last used by an earlier release.
+/// data with neither a binding nor recorded file hashes, which is new or was last used by an earlier release.
 pub fn check_data_origin(directory: &Path) -> Result<()> {
     let data_directory = directory.join(DATA_DIRECTORY);
     if directory.join(PENDING_FILE).exists() || has_recovery_signal(directory) {
@@ -38,34 +40,55 @@ pub fn check_data_origin(directory: &Path) -> Result<()> {
     }
     let path = data_directory.join(BINDING_FILE);
     if !path.try_exists().with_path("find", &path)? {
-        if has_file_sizes(&data_directory) {
+        if has_file_hashes(&data_directory) {
             return Err(PostgresError::CopiedData(data_directory));
         }
-    } else if !clonesafe_faults::is_injected("accept_copied_data") {
-        let binding = read_file_binding(&path).with_path("inspect", &path)?;
-        if fs::read(&path).with_path("read", &path)? != binding.as_bytes() {
-            return Err(PostgresError::CopiedData(data_directory));
-        }
+    } else if !clonesafe_faults::is_injected("accept_copied_data")
+        && !has_own_binding(&data_directory)?
+    {
+        return Err(PostgresError::CopiedData(data_directory));
     }
     Ok(())
+}
+
+/// Returns whether `data_directory` is known not to be a copy.
+pub(super) fn has_own_binding(data_directory: &Path) -> Result<bool> {
+    let path = data_directory.join(BINDING_FILE);
+    let Some(bytes) = skip_missing(fs::read(&path)).with_path("read", &path)? else {
+        return Ok(false);
+    };
+    Ok(read_file_binding(&path)
+        .with_path("inspect", &path)?
+        .as_bytes()
+        == bytes)
 }
 
 /// Declares that the copy in `directory` is complete and replaces its original, which has not run since.
 pub fn accept_moved_data(directory: &Path) -> Result<()> {
     let data = RestoredData::open_directory(directory)?;
+    let data_directory = data.get_path(DATA_DIRECTORY);
     match check_data_origin(&data.directory.path) {
-        Err(PostgresError::CopiedData(data_directory)) => {
-            verify_file_sizes(&data_directory)?;
-            bind_data(&data_directory, &data.account)
+        Ok(()) if is_base_backup(&data.directory.path) || has_own_binding(&data_directory)? => {
+            return Ok(());
         }
-        result => result,
+        Ok(()) | Err(PostgresError::CopiedData(_)) => {}
+        result => return result,
     }
+    // A member's start compares its data with its page maps, or with a peer's data.
+    if !data.get_path(DATA_MARKER).exists() {
+        verify_file_hashes(&data_directory)?;
+    }
+    write_binding(&data_directory, &data.account)
 }
 
 /// Replaces the binding of `data_directory`. Each start does so, which also exposes an earlier copy that
 /// is written back over the same files.
 pub(crate) fn bind_data(data_directory: &Path, account: &Account) -> Result<()> {
-    clear_file_sizes(data_directory, account)?;
+    clear_file_hashes(data_directory, account)?;
+    write_binding(data_directory, account)
+}
+
+fn write_binding(data_directory: &Path, account: &Account) -> Result<()> {
     let path = data_directory.join(BINDING_FILE);
     let mut file = stage_file(data_directory, &path, b"", account)?;
     let binding = read_file_binding(file.path()).with_path("inspect", &path)?;

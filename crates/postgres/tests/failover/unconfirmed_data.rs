@@ -1,4 +1,4 @@
-//! Files that differ from the record of release 0.2.0 at a member's first start after the upgrade.
+//! Pages that a member has lost under release 0.2.0, which has no page maps.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -20,6 +20,8 @@ async fn create_recorded_tables() -> (Cluster, [usize; MEMBER_COUNT], String) {
     let statements = "CREATE TABLE dropped AS SELECT 1;
         CREATE TABLE payments WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 1000) AS id";
     client.batch_execute(statements).await.unwrap();
+    // This sets the hints, so that no later statement logs an image of each page.
+    query_text(&client, COUNT_QUERY).await;
     let path = query_text(&client, "SELECT pg_relation_filepath('payments')").await;
     for index in indexes {
         let member_client = cluster.connect_member(index).await;
@@ -41,7 +43,9 @@ fn open_table(cluster: &Cluster, index: usize, path: &str) -> File {
     File::options().write(true).open(path).unwrap()
 }
 
+/// Removes the record of release 0.2.0, which can lack any page.
 fn start_upgraded_member(cluster: &mut Cluster, index: usize) {
+    fs::remove_file(cluster.get_directory(index).join(RECORD_FILE)).unwrap();
     cluster.is_released[index] = false;
     cluster.start_member(index);
 }
@@ -125,8 +129,8 @@ async fn member_with_a_checkpoint_after_a_failed_sync_is_rebuilt_at_its_upgrade(
 async fn visibility_map_that_lost_a_write_before_the_upgrade_is_removed() {
     let (mut cluster, [primary, intact, stale], path) = create_recorded_tables().await;
     let client = cluster.connect_member(primary).await;
-    let [primary_path, intact_path, stale_path] = [primary, intact, stale]
-        .map(|index| cluster.get_directory(index).join(format!("data/{path}_vm")));
+    let [primary_path, stale_path] =
+        [primary, stale].map(|index| cluster.get_directory(index).join(format!("data/{path}_vm")));
     let is_all_visible = async || {
         client.batch_execute("VACUUM payments").await.unwrap();
         client.batch_execute("CHECKPOINT").await.unwrap();
@@ -154,5 +158,62 @@ async fn visibility_map_that_lost_a_write_before_the_upgrade_is_removed() {
         start_upgraded_member(&mut cluster, index);
         assert_eq!(inspect_member(&cluster, index).await, (999, false));
     }
-    assert_eq!([intact_path.exists(), stale_path.exists()], [true, false]);
+    let stale_map = fs::read(stale_path).unwrap_or_default();
+    assert_eq!(stale_map.get(24).map_or(0, |byte| byte & 1), 0);
+}
+
+/// Stops the standbys, and then the primary, so that only it has a checkpoint after the last deletion.
+async fn stop_cluster_after_deletion() -> (Cluster, [usize; MEMBER_COUNT], String, Vec<u8>) {
+    let (mut cluster, indexes, path) = create_recorded_tables().await;
+    let old_bytes = fs::read(cluster.get_directory(indexes[0]).join("data").join(&path)).unwrap();
+    let client = cluster.connect_member(indexes[0]).await;
+    client
+        .batch_execute("DELETE FROM payments WHERE id = 1")
+        .await
+        .unwrap();
+    stop_members(&mut cluster, &indexes[1..]);
+    stop_members(&mut cluster, &indexes[..1]);
+    (cluster, indexes, path, old_bytes)
+}
+
+#[tokio::test]
+async fn write_that_no_peer_has_in_its_files_is_replayed_at_the_upgrade_of_a_stopped_cluster() {
+    let (mut cluster, indexes, path, old_bytes) = stop_cluster_after_deletion().await;
+    open_table(&cluster, indexes[0], &path)
+        .write_all_at(&old_bytes, 0)
+        .unwrap();
+    for index in indexes {
+        start_upgraded_member(&mut cluster, index);
+    }
+    for index in indexes {
+        assert_eq!(inspect_member(&cluster, index).await, (999, false));
+    }
+}
+
+#[tokio::test]
+async fn primary_of_a_stopped_cluster_that_lost_a_page_is_rebuilt_at_the_upgrade() {
+    let (mut cluster, indexes, path, _) = stop_cluster_after_deletion().await;
+    open_table(&cluster, indexes[0], &path)
+        .write_all_at(&[0; 8192], 8192)
+        .unwrap();
+    for index in indexes {
+        start_upgraded_member(&mut cluster, index);
+    }
+    for index in indexes {
+        assert_eq!(
+            inspect_member(&cluster, index).await,
+            (999, index == indexes[0])
+        );
+    }
+}
+
+#[tokio::test]
+async fn member_that_lost_a_commit_log_page_before_its_upgrade_is_rebuilt() {
+    let (mut cluster, [_, standby, _], _) = create_recorded_tables().await;
+    stop_members(&mut cluster, &[standby]);
+    open_table(&cluster, standby, "pg_xact/0000")
+        .write_all_at(&[0; 1000], 180)
+        .unwrap();
+    start_upgraded_member(&mut cluster, standby);
+    assert_eq!(inspect_member(&cluster, standby).await, (1000, true));
 }

@@ -1,0 +1,197 @@
+//! Has a peer confirm data that a server has used without the page guard, as before an upgrade.
+//!
+//! The first page maps accept the files as they are. Replay restores each page that has changed since the
+//! last checkpoint. A peer whose checkpoint is no older has all other pages in its files.
+
+mod pages;
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Row};
+
+use super::context::{Context, DATA_DIRECTORY};
+use super::control_data::{parse_field, run_controldata};
+use super::retained_wal::find_retained_wal;
+use super::timeline::{format_lsn, parse_history, parse_lsn, read_history};
+use super::wal_files::WalFiles;
+use crate::election::History;
+use crate::error::{PostgresError, Result};
+use crate::files::write_private_file;
+use crate::restore::settings::LABEL_FILE;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+const CHECKPOINT_SQL: &str = "SELECT timeline_id, (redo_lsn - '0/0')::bigint,
+    (checkpoint_lsn - '0/0')::bigint FROM pg_control_checkpoint()";
+
+/// The result of a comparison with the peers.
+pub(super) enum Comparison {
+    Confirmed,
+    /// Describes a page that a peer has, and this member lacks.
+    LostPage(String),
+    /// The next start replays from a peer's checkpoint, so that this peer can confirm the other pages.
+    RestartRequired,
+    NoUsablePeer,
+}
+
+/// The local files must have every change before `redo_lsn`, and the entries below these IDs.
+struct LocalCheckpoint {
+    timeline: u32,
+    redo_lsn: u64,
+    oldest_active_xid: u32,
+    next_multixact_id: u32,
+    next_multixact_offset: u64,
+    /// Whether `pg_control` has a minimum recovery point, at which a repeated replay is consistent.
+    is_in_archive_recovery: bool,
+}
+
+impl LocalCheckpoint {
+    async fn read_control_file(context: &Context) -> Result<Self> {
+        let text = run_controldata(context).await?;
+        let parse_id = |label| {
+            parse_field(&text, label, |value| {
+                value.rsplit(':').next()?.parse::<u32>().ok()
+            })
+        };
+        Ok(Self {
+            timeline: parse_id("Latest checkpoint's TimeLineID:")?,
+            redo_lsn: parse_field(&text, "Latest checkpoint's REDO location:", parse_lsn)?,
+            oldest_active_xid: match parse_id("Latest checkpoint's oldestActiveXID:")? {
+                0 => parse_id("Latest checkpoint's NextXID:")?,
+                xid => xid,
+            },
+            next_multixact_id: parse_id("Latest checkpoint's NextMultiXactId:")?,
+            next_multixact_offset: parse_field(
+                &text,
+                "Latest checkpoint's NextMultiOffset:",
+                |value| value.parse().ok(),
+            )?,
+            is_in_archive_recovery: text.contains("in archive recovery"),
+        })
+    }
+}
+
+/// A session on a peer's server, and the checkpoint that this server has just completed.
+struct Peer {
+    member_index: usize,
+    client: Client,
+    timeline: u32,
+    redo_lsn: u64,
+    checkpoint_lsn: u64,
+}
+
+impl Peer {
+    async fn request_checkpoint(context: &Context, peer_index: usize) -> Result<Self> {
+        let client = limit_request(CONNECT_TIMEOUT, context.connect_member(peer_index)).await?;
+        limit_request(QUERY_TIMEOUT, client.batch_execute("CHECKPOINT")).await?;
+        let row = limit_request(QUERY_TIMEOUT, client.query_one(CHECKPOINT_SQL, &[])).await?;
+        Ok(Self {
+            member_index: peer_index,
+            client,
+            timeline: row.get::<_, i32>(0).cast_unsigned(),
+            redo_lsn: row.get::<_, i64>(1).cast_unsigned(),
+            checkpoint_lsn: row.get::<_, i64>(2).cast_unsigned(),
+        })
+    }
+
+    async fn query_rows(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>> {
+        limit_request(QUERY_TIMEOUT, self.client.query(sql, parameters)).await
+    }
+
+    /// Returns the LSN up to which this peer's timeline has the same WAL as the local `timeline`.
+    async fn find_fork_lsn(&self, context: &Context, timeline: u32) -> Result<Option<u64>> {
+        let history: Option<History> = match self.timeline.cmp(&timeline) {
+            std::cmp::Ordering::Equal => return Ok(Some(u64::MAX)),
+            std::cmp::Ordering::Less => read_history(context, timeline)?,
+            std::cmp::Ordering::Greater => {
+                let path = format!("pg_wal/{:08X}.history", self.timeline);
+                let rows = self.query_rows("SELECT pg_read_file($1)", &[&path]).await?;
+                parse_history(rows[0].get(0))
+            }
+        };
+        let mut forks = history.into_iter().flatten();
+        Ok((forks.find(|(id, _)| *id == timeline.min(self.timeline))).map(|(_, lsn)| lsn))
+    }
+}
+
+async fn limit_request<T>(
+    duration: Duration,
+    request: impl Future<Output = std::result::Result<T, tokio_postgres::Error>>,
+) -> Result<T> {
+    let reason = match timeout(duration, request).await {
+        Ok(Ok(value)) => return Ok(value),
+        Ok(Err(error)) => error
+            .as_db_error()
+            .map_or(error.to_string(), ToString::to_string),
+        Err(_) => format!("no answer within {duration:?}"),
+    };
+    Err(PostgresError::PeerRequestFailed(reason))
+}
+
+/// Compares the files of the local server, which must not stream, with those of each peer that answers.
+/// One confirmation suffices, because only one of two disks is faulty.
+pub(super) async fn compare_with_peers(
+    context: &Context,
+    wal_files: &WalFiles,
+) -> Result<Comparison> {
+    let label_path = context.get_path(DATA_DIRECTORY).join(LABEL_FILE);
+    // The server removes the label once `pg_control` has its checkpoint.
+    if label_path.exists() {
+        return Ok(Comparison::NoUsablePeer);
+    }
+    let checkpoint = LocalCheckpoint::read_control_file(context).await?;
+    let (mut lost_page, mut earlier_checkpoint) = (None, None);
+    for peer_index in context.list_peer_indexes() {
+        let comparison = async {
+            let peer = Peer::request_checkpoint(context, peer_index).await?;
+            let Some(fork_lsn) = peer.find_fork_lsn(context, checkpoint.timeline).await? else {
+                return Ok(false);
+            };
+            if peer.timeline < checkpoint.timeline
+                || peer.redo_lsn < checkpoint.redo_lsn.min(fork_lsn)
+            {
+                let start = (peer.redo_lsn, peer.checkpoint_lsn, peer.timeline);
+                earlier_checkpoint = earlier_checkpoint.max((start.1 < fork_lsn).then_some(start));
+                return Ok(false);
+            }
+            let Some(page) = pages::find_lost_page(context, &peer, &checkpoint, fork_lsn).await?
+            else {
+                return Ok(true);
+            };
+            lost_page = Some(format!(
+                "{page} is missing, zeroed, or older than on member {peer_index}"
+            ));
+            Ok::<_, PostgresError>(false)
+        };
+        match comparison.await {
+            Ok(true) => return Ok(Comparison::Confirmed),
+            Ok(false) => {}
+            Err(error) => {
+                tracing::info!(peer_index, %error, "cannot compare the data with a peer's")
+            }
+        }
+    }
+    if let Some(description) = lost_page {
+        return Ok(Comparison::LostPage(description));
+    }
+    let wal = find_retained_wal(context, wal_files).await?;
+    match earlier_checkpoint.zip(wal) {
+        Some(((redo_lsn, checkpoint_lsn, timeline), wal))
+            if wal.start_lsn <= redo_lsn && checkpoint.is_in_archive_recovery =>
+        {
+            // `pg_rewind` writes the same label, for data that is likewise newer than that checkpoint.
+            let label = format!(
+                "START WAL LOCATION: {} (file {})\nCHECKPOINT LOCATION: {}\n\
+                 BACKUP METHOD: pg_rewind\nBACKUP FROM: standby\n",
+                format_lsn(redo_lsn),
+                wal_files.format_name(timeline, redo_lsn),
+                format_lsn(checkpoint_lsn),
+            );
+            write_private_file(&label_path, label, &context.account)?;
+            Ok(Comparison::RestartRequired)
+        }
+        _ => Ok(Comparison::NoUsablePeer),
+    }
+}
