@@ -74,9 +74,9 @@ async fn member_that_lost_a_page_before_its_upgrade_is_rebuilt() {
     assert_eq!(inspect_member(&cluster, zeroed).await, (1000, true));
 }
 
-/// Kills all members after a drop and a vacuum's truncation to 2 pages, which their records lack.
-async fn kill_members_after_removals() -> (Cluster, [usize; MEMBER_COUNT], String) {
-    let (mut cluster, indexes, path) = create_recorded_tables().await;
+/// Drops a table, and has a vacuum truncate `payments` to 2 pages. The stopped agents record neither.
+async fn remove_pages_after_record() -> (Cluster, [usize; MEMBER_COUNT], String) {
+    let (cluster, indexes, path) = create_recorded_tables().await;
     let client = cluster.connect_member(indexes[0]).await;
     for index in indexes {
         cluster.signal_agent(index, Signal::STOP);
@@ -89,13 +89,13 @@ async fn kill_members_after_removals() -> (Cluster, [usize; MEMBER_COUNT], Strin
         indexes.map(get_size) == [2 * 8192; MEMBER_COUNT]
     };
     POLLER.wait_until("the truncation", is_truncated).await;
-    cluster.kill_all_members();
     (cluster, indexes, path)
 }
 
 #[tokio::test]
 async fn truncation_and_drop_after_the_record_rebuild_no_upgraded_member() {
-    let (mut cluster, indexes, _) = kill_members_after_removals().await;
+    let (mut cluster, indexes, _) = remove_pages_after_record().await;
+    cluster.kill_all_members();
     for index in indexes {
         start_upgraded_member(&mut cluster, index);
     }
@@ -104,14 +104,41 @@ async fn truncation_and_drop_after_the_record_rebuild_no_upgraded_member() {
     }
 }
 
+/// Kills all members, shortens the file at `path` of `damaged_index` to 1 page, and upgrades them.
+fn upgrade_with_short_file(cluster: &mut Cluster, damaged_index: usize, path: &str) {
+    cluster.kill_all_members();
+    let file = open_table(cluster, damaged_index, path);
+    file.set_len(8192).unwrap();
+    (0..MEMBER_COUNT).for_each(|index| start_upgraded_member(cluster, index));
+}
+
+/// Replay restores the page. The member is also rebuilt if its peers' files still have the earlier version.
+#[tokio::test]
+async fn lost_page_that_changed_after_the_checkpoint_is_restored() {
+    let (mut cluster, [_, standby, _], path) = remove_pages_after_record().await;
+    upgrade_with_short_file(&mut cluster, standby, &path);
+    assert_eq!(inspect_member(&cluster, standby).await.0, 300);
+    let client = cluster.connect_member(standby).await;
+    let query = "SELECT sum(id)::text FROM payments";
+    assert_eq!(query_text(&client, query).await, "45150");
+}
+
 #[tokio::test]
 async fn truncation_after_the_record_hides_no_loss_of_a_remaining_page() {
-    let (mut cluster, indexes, path) = kill_members_after_removals().await;
-    let file = open_table(&cluster, indexes[1], &path);
-    file.set_len(8192).unwrap();
+    let (mut cluster, indexes, path) = remove_pages_after_record().await;
+    // Replay from a checkpoint after the truncation restores no page.
+    let client = cluster.connect_member(indexes[0]).await;
+    let lsn = query_text(&client, "SELECT pg_current_wal_insert_lsn()::text").await;
+    let query = format!("SELECT (redo_lsn >= '{lsn}')::text FROM pg_control_checkpoint()");
     for index in indexes {
-        start_upgraded_member(&mut cluster, index);
+        let client = cluster.connect_member(index).await;
+        let has_checkpoint = async || {
+            client.batch_execute("CHECKPOINT").await.unwrap();
+            query_text(&client, &query).await == "true"
+        };
+        POLLER.wait_until("the checkpoint", has_checkpoint).await;
     }
+    upgrade_with_short_file(&mut cluster, indexes[1], &path);
     assert_eq!(inspect_member(&cluster, indexes[1]).await, (300, true));
 }
 

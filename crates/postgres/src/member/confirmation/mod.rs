@@ -4,6 +4,7 @@
 //! last checkpoint. A peer whose checkpoint is no older has all other pages in its files.
 
 mod pages;
+mod removals;
 
 use std::time::Duration;
 
@@ -156,7 +157,8 @@ pub(super) async fn compare_with_peers(
                 earlier_checkpoint = earlier_checkpoint.max((start.1 < fork_lsn).then_some(start));
                 return Ok(false);
             }
-            let Some(page) = pages::find_lost_page(context, &peer, &checkpoint, fork_lsn).await?
+            let Some(page) =
+                pages::find_lost_page(context, wal_files, &peer, &checkpoint, fork_lsn).await?
             else {
                 return Ok(true);
             };

@@ -5,11 +5,14 @@ use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 
 use clonesafe_page_guard::{is_unreadable, parse_relation_path, skip_missing};
+use tokio::sync::OnceCell;
 
+use super::removals::Removals;
 use super::{LocalCheckpoint, Peer};
 use crate::error::{IoContext, Result};
 use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::process_group::ProcessGroup;
+use crate::member::wal_files::WalFiles;
 
 const PAGE_BYTES: usize = 8192;
 const CHUNK_BYTES: usize = 1024 * PAGE_BYTES;
@@ -37,19 +40,33 @@ const STATUS_SEGMENT_BYTES: usize = 32 * PAGE_BYTES;
 /// Names the first lost page. The peer has the local WAL up to `fork_lsn`.
 pub(super) async fn find_lost_page(
     context: &Context,
+    wal_files: &WalFiles,
     peer: &Peer,
     checkpoint: &LocalCheckpoint,
     fork_lsn: u64,
 ) -> Result<Option<String>> {
     let rows = peer.query_rows(FILES_SQL, &[]).await?;
     let paths = BTreeSet::from_iter(rows.iter().map(|row| row.get::<_, &str>(0)));
+    let removals = OnceCell::new();
+    let start_lsn = peer.redo_lsn.min(fork_lsn);
+    let search_wal = || Removals::search_wal(context, wal_files, checkpoint.timeline, start_lsn);
     for path in &paths {
         let relation = path.split('.').next().unwrap_or(path);
         let is_unlogged = paths.contains(&*format!("{relation}_init"));
         let offset = match parse_relation_path(path) {
             Some(_) if !is_unlogged => {
                 let end_lsn = checkpoint.redo_lsn.min(fork_lsn);
-                find_lost_change(context, peer, path, end_lsn).await?
+                match find_lost_change(context, peer, path, end_lsn).await? {
+                    // The peer still has the pages that only the local WAL has removed.
+                    Some(LostChange {
+                        offset,
+                        is_past_end: true,
+                    }) => {
+                        let removals = removals.get_or_try_init(search_wal).await?;
+                        (!removals.has_page(path, offset / PAGE_BYTES)).then_some(offset)
+                    }
+                    change => change.map(|change| change.offset),
+                }
             }
             // After a fork, the peer assigns the same IDs again, and the rewind replaces these files.
             None if checkpoint.redo_lsn < fork_lsn => {
@@ -64,13 +81,19 @@ pub(super) async fn find_lost_page(
     Ok(None)
 }
 
-/// Returns the offset of a page of a relation's file that lacks a change from before `end_lsn`.
+struct LostChange {
+    offset: usize,
+    /// Whether the local file ends before the page at `offset`.
+    is_past_end: bool,
+}
+
+/// Returns the first page of a relation's file that lacks a change from before `end_lsn`.
 async fn find_lost_change(
     context: &Context,
     peer: &Peer,
     path: &str,
     end_lsn: u64,
-) -> Result<Option<usize>> {
+) -> Result<Option<LostChange>> {
     for start_offset in (0..).step_by(CHUNK_BYTES) {
         let peer_lsns = read_peer_chunk(peer, LSNS_SQL, path, start_offset).await?;
         let bytes = read_local_chunk(context, path, start_offset).await?;
@@ -85,7 +108,11 @@ async fn find_lost_change(
                         && clear_hints(peer_page) != clear_hints(*page)
                 })
             {
-                return Ok(Some(offset));
+                let is_past_end = bytes.len() <= index * PAGE_BYTES;
+                return Ok(Some(LostChange {
+                    offset,
+                    is_past_end,
+                }));
             }
         }
         if peer_lsns.len() / 8 < CHUNK_BYTES / PAGE_BYTES {

@@ -1,0 +1,113 @@
+//! Lists the truncations and drops in the local WAL, which a peer may not have replayed.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use clonesafe_page_guard::parse_relation_path;
+
+use crate::error::{IoContext, Result};
+use crate::member::context::Context;
+use crate::member::process_group::ProcessGroup;
+use crate::member::timeline::format_lsn;
+use crate::member::wal_files::WalFiles;
+
+const PAGES_PER_RELATION_FILE: usize = 1 << 17;
+const DUMP_PROGRAM: &str = "pg_waldump";
+/// Prints the WAL records that truncate or drop files. `pg_waldump` exits with 1 at the end of the WAL.
+const SEARCH_SCRIPT: &str = r#"
+{ "$0" -r Storage -r Transaction -r Database "$@"; test $? -le 1 || printf '\nfailed\n'; } |
+    grep -E '^failed$|desc: (TRUNCATE|DROP)| rels:'
+test $? -le 1"#;
+
+/// The lowest remaining page count, by the path of a relation or the ID of a database.
+#[derive(Default)]
+pub(super) struct Removals(BTreeMap<String, usize>);
+
+impl Removals {
+    /// Reads the WAL from `start_lsn`, on `start_timeline` and later timelines.
+    pub(super) async fn search_wal(
+        context: &Context,
+        files: &WalFiles,
+        start_timeline: u32,
+        start_lsn: u64,
+    ) -> Result<Self> {
+        let mut removals = Self::default();
+        for (timeline, mut lsns) in files.list_written_segments().await? {
+            lsns.retain(|lsn| timeline >= start_timeline && lsn + files.segment_bytes > start_lsn);
+            let Some((first_lsn, last_lsn)) = lsns.iter().min().zip(lsns.iter().max()) else {
+                continue;
+            };
+            let mut command = context.create_command("sh");
+            command.args(["-c", SEARCH_SCRIPT]);
+            command.arg(context.program_directory.join(DUMP_PROGRAM));
+            command.args(["--start", &format_lsn(start_lsn.max(*first_lsn))]);
+            let path = files.get_path(&files.format_name(timeline, *first_lsn));
+            command.arg(&path);
+            command.arg(files.format_name(timeline, *last_lsn));
+            let output = ProcessGroup::run_command(DUMP_PROGRAM, command).await?;
+            for line in output.lines() {
+                if line == "failed" {
+                    let cause = io::Error::other("pg_waldump was killed, or did not start");
+                    return Err(cause).with_path("search the WAL from", path);
+                }
+                removals.add_record(line);
+            }
+        }
+        Ok(removals)
+    }
+
+    /// Adds the removal in `line` of `pg_waldump`.
+    fn add_record(&mut self, line: &str) -> Option<()> {
+        let description = line.split_once(" desc: ")?.1;
+        let (keys, page_count) = match Vec::from_iter(description.split_whitespace())[..] {
+            // Other flags truncate only a visibility map.
+            ["TRUNCATE", path, "to", count, "blocks", "flags", "7"] => (path, count.parse().ok()?),
+            ["DROP", .., directory] => (directory.split_once('/')?.1, 0),
+            _ => (description.split_once(" rels:")?.1.split(';').next()?, 0),
+        };
+        for key in keys.split_whitespace() {
+            let lowest_count = self.0.entry(key.to_owned()).or_insert(page_count);
+            *lowest_count = page_count.min(*lowest_count);
+        }
+        Some(())
+    }
+
+    /// Returns whether a record removes the page at `page_index` of the relation's file at `path`.
+    pub(super) fn has_page(&self, path: &str, page_index: usize) -> bool {
+        let (relation, file_number) = path.split_once('.').unwrap_or((path, "0"));
+        let block = file_number.parse().unwrap_or(0) * PAGES_PER_RELATION_FILE + page_index;
+        let is_removed = |key: &str| self.0.get(key).is_some_and(|count| *count <= block);
+        is_removed(relation)
+            || parse_relation_path(path).is_some_and(|[_, id, _]| is_removed(&id.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_truncated_and_dropped_pages_are_removed() {
+        let mut removals = Removals::default();
+        for description in [
+            "TRUNCATE base/5/10 to 2 blocks flags 7",
+            "TRUNCATE base/5/11 to 0 blocks flags 2",
+            "COMMIT 2027-01-09 15:05:29 UTC; rels: base/5/12 global/13; inval msgs: smgr",
+            "DROP dir 1663/6",
+        ] {
+            removals.add_record(&format!("lsn: 0/1, desc: {description}"));
+        }
+        for (path, page_index, expected) in [
+            ("base/5/10", 1, false),
+            ("base/5/10", 2, true),
+            ("base/5/10.1", 0, true),
+            ("base/5/11", 0, false),
+            ("base/5/12", 0, true),
+            ("global/13", 0, true),
+            ("base/6/14", 0, true),
+            ("base/5/6", 0, false),
+        ] {
+            assert_eq!(removals.has_page(path, page_index), expected, "{path}");
+        }
+    }
+}
