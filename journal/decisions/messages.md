@@ -29,7 +29,12 @@ so the insert is followed by a search of the recent key epochs. `skip_enqueue_se
   again after the ID had expired. A check in every commit would cost all functions, and miss a concurrent insert. The expiry now searches each key epoch first.
 - **That a conflict can be redriven like any dead letter.** It ran without its delay and took the ID from its owner, or from a cancellation. It can now only be cancelled.
 - **That a restore needs nothing.** A trial delivered the backup's messages, with their outbound calls, and after a live restore they ran before an operator could cancel them.
-  A restore now suspends them.
+  A restore now suspends them, also in the outbox, from which 7 of 8 calls still reached another cell.
 - **That a message to an undeployed function can move to its cell when it is due.** Its cancellation did not move, and 4 of 10 cancelled calls committed.
   The first message now places the function, and nothing moves.
 - **That 64 deliveries suit every function.** With `[sql]` they took all backends, and 2 of 8 synchronous requests got 503. Its default is now 8.
+
+## Cost
+
+`python3 -m bench messages` measures the targets. One shortened run of a debug build, on four cores of an overloaded machine, delivered 0.60 times the rate of plain payments.
+That shows only that the scenario works.

@@ -33,6 +33,17 @@ impl Messages {
             WHERE function_name = $1 AND request_id > $2 AND {condition}
             ORDER BY request_id FETCH FIRST {MESSAGE_PAGE_SIZE} ROWS WITH TIES"
         );
+        // A suspended function's calls stay in the outbox.
+        let sql = match query.state {
+            Some(MessageState::Dead) => sql,
+            _ => format!(
+                "({sql}) UNION ALL (
+                SELECT request_id, now() + delay_s * interval '1 s', 0, NULL, NULL FROM clonesafe.outbox
+                WHERE function_name = $1 AND request_id > $2 AND kind = 'call'
+                    AND EXISTS (SELECT FROM clonesafe.suspended_queues WHERE function_name = $1)
+                ORDER BY request_id FETCH FIRST {MESSAGE_PAGE_SIZE} ROWS WITH TIES)"
+            ),
+        };
         let mut statuses = Vec::new();
         for store in self.open_all_stores().await? {
             let _permit = store.reader_permits.acquire().await;

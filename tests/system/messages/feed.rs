@@ -154,9 +154,16 @@ async fn slow_commit_is_neither_missed_by_a_reader_nor_by_enable() {
 
 /// Returns the status of a read with a cursor whose position a restore has given to another entry.
 async fn read_across_restore(fault_names: &[&str]) -> u16 {
-    let mut cluster = start_cluster(Cluster::create_builder().inject_faults(fault_names), "").await;
+    let mut cluster = start_cluster(
+        Cluster::create_builder().inject_faults(fault_names),
+        "calls = ['void']",
+    )
+    .await;
     enable_feed(&cluster).await;
-    commit_entries(&cluster, "kept", 1).await;
+    hold_outbox(&cluster).await;
+    let call = json!({"function_name": "void", "payload": {}, "request_id": "staged"});
+    let client = cluster.get_client();
+    (client.invoke_until_acknowledged("void", "kept", json!({"calls": [call]}))).await;
     let kept_cursor = read_page(&cluster, "").await.cursor;
     store_event(&cluster, "pending", 600, json!({})).await;
     back_up_database(&cluster).await;
@@ -166,15 +173,23 @@ async fn read_across_restore(fault_names: &[&str]) -> u16 {
     restore_to_printed_end(&cluster, "--data-dir data --live").await;
     cluster.restart_nodes().await;
 
+    let script = "UPDATE clonesafe.outbox SET staged_at = now()";
+    release_outbox(&cluster).await;
+    execute_script(&cluster, script).await;
     store_event(&cluster, "due", 0, json!({})).await;
     wait_until("the due message is reported as suspended", async || {
         let output = cluster.run_client(&["status"]).await.stdout;
         output.contains("a restore has suspended: void")
-            && output.contains("2 pending")
+            && output.contains("3 pending")
             && !output.contains("due for 0 s")
     })
     .await;
-    assert_eq!(cancel_message(&cluster, "due").await, 200);
+    let query = "SELECT count(*) FROM clonesafe.outbox";
+    assert_eq!(cluster.query_count(query).await, 1);
+    assert_eq!(list_messages(&cluster, "void").await.len(), 3);
+    for request_id in ["due", "staged"] {
+        assert_eq!(cancel_message(&cluster, request_id).await, 200);
+    }
     cluster
         .run_client(&["messages", "resume", "void"])
         .await

@@ -99,6 +99,17 @@ async fn execute_script(cluster: &Cluster, script: &str) {
         .unwrap();
 }
 
+/// Keeps gateways from claiming staged messages.
+async fn hold_outbox(cluster: &Cluster) {
+    let script = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_claim BEFORE UPDATE ON clonesafe.outbox FOR EACH ROW EXECUTE FUNCTION skip_row()";
+    execute_script(cluster, script).await;
+}
+
+async fn release_outbox(cluster: &Cluster) {
+    execute_script(cluster, "DROP FUNCTION skip_row CASCADE").await;
+}
+
 async fn wait_until_outbox_is_empty(cluster: &Cluster) {
     let query = "SELECT count(*) FROM clonesafe.outbox";
     wait_until("the outbox is empty", async || {

@@ -92,14 +92,12 @@ async fn staged_messages_take_effect_only_after_a_commit() {
     cluster.run_client(&["audit"]).await.assert_success();
 
     // An operator can cancel a call that has yet to leave the outbox.
-    let script = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-        CREATE TRIGGER skip_claim BEFORE UPDATE ON clonesafe.outbox FOR EACH ROW EXECUTE FUNCTION skip_row()";
-    execute_script(&cluster, script).await;
+    hold_outbox(&cluster).await;
     client
         .invoke_until_acknowledged("pay", "held", json!({"calls": [build_call("held", 0)]}))
         .await;
     assert_eq!(cancel_message(&cluster, "held").await, 200);
-    execute_script(&cluster, "DROP FUNCTION skip_row CASCADE").await;
+    release_outbox(&cluster).await;
     wait_until_delivered(&cluster).await;
     assert_eq!(count_executions(&cluster, "held").await, 0);
 }

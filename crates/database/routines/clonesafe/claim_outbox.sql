@@ -1,5 +1,6 @@
 -- Returns rows of the outbox, and hides them from other calls for 2 s. New rows come first, so those for an
 -- unavailable cell delay no others. The marker is the replication barrier of the commits that staged them.
+-- A suspended function's calls stay, because the cell of their request ID may not be suspended.
 CREATE OR REPLACE PROCEDURE clonesafe.claim_outbox(
     INOUT marker bigint[], max_count integer, max_bytes bigint,
     INOUT outbox_ids bigint[] DEFAULT NULL, INOUT message_ids bigint[] DEFAULT NULL,
@@ -17,6 +18,7 @@ BEGIN
                     SELECT outbox_id, octet_length(encrypted_payload) AS length FROM clonesafe.outbox
                     WHERE (claimed_at BETWEEN now - interval '2 s' AND now + interval '2 s') IS NOT TRUE
                         AND kind IN ('call', 'cancellation')
+                        AND (kind <> 'call' OR function_name NOT IN (TABLE clonesafe.suspended_queues))
                     ORDER BY claimed_at NULLS FIRST, outbox_id LIMIT max_count FOR UPDATE SKIP LOCKED
                 ) AS unclaimed
             ) AS counted WHERE byte_count <= max_bytes))
