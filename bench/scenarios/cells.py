@@ -52,7 +52,7 @@ def start_cells(settings: Settings, cell_count: int) -> Iterator[Cluster]:
     options = ("--ha", "--small-database", f"--cells={cell_count}")
     # A host would otherwise move its workers back to the CPUs that it started with.
     environment = patch.dict("os.environ", CLONESAFE_CPU_AFFINITY="off")
-    with environment, start_cluster(settings, *options, host_cpus=SHARED_CPUS) as cluster:
+    with environment, start_cluster(settings, *options) as cluster:
         deploy_functions(cluster)
         for node in cluster.read_cluster_file()["nodes"]:
             first_index = get_cell_index(node, cell_count) * CPUS_PER_CELL % len(ALL_CPUS)
