@@ -52,6 +52,9 @@ Let E commit in cell b and F in cell c. E reads b's first free key before it sea
 does the reverse. If both commit, each search saw no commit and fenced an earlier key than the other's read
 returned. So each search precedes the other's read, which is a cycle. Concurrent takeovers can both fail, and retry after a random delay of up to 25 ms.
 
+A restore loses a home's reservations. Rebuilding them would decrypt every response of the other cells since
+the backup, while the restored one waits. Instead, it answers no claimant as the first for one retention period, so each takes its value over.
+
 A host has only four commit batches in flight, and items that wait for a cell that is down would fill them.
 With cells, each function with `unique_fields` therefore has its own batcher on a host.
 

@@ -12,6 +12,8 @@ CREATE TABLE clonesafe.cell (
     catalog_digest text,
     -- This database's restored_at_us at that import.
     imported_restore_us bigint,
+    -- The retention tick of the last restore, which has lost the reservations since its backup.
+    restored_tick integer,
     -- Imported as revoked. Their workers can commit until revoke_version has run here.
     unfenced_version_ids bigint[] NOT NULL DEFAULT '{}'
 );
@@ -20,6 +22,10 @@ CREATE TABLE clonesafe.cell (
 CREATE VIEW clonesafe.current_cell AS
 SELECT * FROM clonesafe.cell
 WHERE cell_index = 0 OR imported_restore_us = (SELECT restored_at_us FROM clonesafe.history);
+
+-- Has a row while another cell can hold a value whose reservation this cell has lost.
+CREATE VIEW clonesafe.lost_reservations AS
+SELECT restored_tick FROM clonesafe.cell WHERE restored_tick > (SELECT expired_tick FROM clonesafe.retention);
 
 CREATE TABLE clonesafe.buckets (
     bucket integer PRIMARY KEY,

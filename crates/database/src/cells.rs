@@ -136,6 +136,15 @@ impl Database {
         }
     }
 
+    /// Returns whether this cell was restored within the retention period.
+    pub async fn has_lost_reservations(&self) -> Result<bool, DatabaseError> {
+        let sql = "SELECT FROM clonesafe.lost_reservations";
+        Ok(!self
+            .query_rows(sql, parameters![], READ_TIMEOUT)
+            .await?
+            .is_empty())
+    }
+
     /// Includes deleted functions.
     pub async fn load_placements(&self) -> Result<HashMap<String, Placement>, DatabaseError> {
         let sql = "SELECT function_name, cell_index FROM clonesafe.placements";

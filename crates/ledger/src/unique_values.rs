@@ -35,6 +35,11 @@ impl UniqueValue {
         derive_key(self.hash, self.key_index.load(Ordering::Relaxed))
     }
 
+    fn has_generation(&self, generation: u64) -> bool {
+        self.get_sdk_digits()
+            .starts_with(format!("{generation:016x}").as_bytes())
+    }
+
     fn select_key(&self, key_index: u32) {
         self.key_index.store(key_index, Ordering::Relaxed);
     }

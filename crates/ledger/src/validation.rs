@@ -22,6 +22,7 @@ const MAX_EXPONENT_SUM: u64 = 64 * 1024 * 1024;
 /// A commit that is authentic and that cannot fail the statement of its batch.
 pub(crate) struct ValidCommit {
     pub(crate) host_id: String,
+    pub(crate) host_epoch: u64,
     pub(crate) slot_index: u32,
     pub(crate) takeover: Option<Takeover>,
     pub(crate) credential_expiry_ms: i64,
@@ -92,6 +93,7 @@ pub(crate) fn validate_item(
     })?;
     Ok(ValidCommit {
         host_id: credential.claims.host_id,
+        host_epoch: credential.claims.epoch,
         slot_index: credential.claims.slot_index,
         takeover: (item.takeover_sequence != 0).then_some(Takeover {
             epoch: credential.claims.epoch.cast_signed(),

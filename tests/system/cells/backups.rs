@@ -1,10 +1,12 @@
 //! Restores of all cells, and of one.
 
+use futures::future::join_all;
 use serde_json::json;
 
+use super::requests::commit_value_everywhere;
 use super::{
     assert_replays, commit_requests, create_builder, create_request_ids, deploy_function,
-    get_cell_index, run_client, write_function,
+    get_cell_index, invoke_until_final, run_client, write_function,
 };
 use crate::backups::{back_up_url, restore_to_printed_end, run_clonesafe, run_script};
 use crate::harness::{Cluster, run_command};
@@ -104,4 +106,46 @@ async fn restored_catalog_keeps_the_placement_of_a_function_that_it_has_lost() {
     deploy_function(&cluster, "pay", "").await;
     assert_replays(cluster.get_client(), "pay", request_ids, &responses).await;
     run_client(&cluster, "audit").await.assert_success();
+}
+
+#[tokio::test]
+async fn value_stays_unique_after_its_home_has_lost_the_reservation() {
+    let mut cluster = create_builder(3).start_cluster().await;
+    deploy_function(&cluster, "pay", "").await;
+    back_up_cell(&cluster, 1).await;
+    // Each looks like a nonce of cell 1, and commits in cell 0.
+    let values = [0, 1, 2, 3].map(|number| format!("01{number:022x}"));
+    let send_value = async |cluster: &Cluster, value: &str, cell_index: usize| {
+        let request_id = &create_request_ids::<3>("pay", &format!("single-{value}"))[cell_index];
+        let response = invoke_until_final(
+            cluster.get_client(),
+            "pay",
+            request_id,
+            json!({"value": value}),
+        );
+        response.await.is_acknowledged()
+    };
+    assert_eq!(
+        join_all(values.iter().map(|value| send_value(&cluster, value, 0))).await,
+        [true; 4]
+    );
+    restore_cell(&mut cluster, "data/cell-1").await;
+    assert!(!send_value(&cluster, &values[0], 1).await);
+    assert!(!send_value(&cluster, &values[1], 2).await);
+    assert_eq!(
+        commit_value_everywhere(&cluster, &format!("01{:022x}", 4)).await,
+        1
+    );
+
+    // The negative control.
+    let sql = "UPDATE clonesafe.cell SET restored_tick = NULL";
+    cluster
+        .connect_cell(1)
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    cluster.kill_node("cell-1-ledger-0").await;
+    assert!(send_value(&cluster, &values[2], 1).await);
+    assert!(send_value(&cluster, &values[3], 2).await);
 }

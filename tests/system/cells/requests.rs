@@ -10,7 +10,7 @@ use super::{
 use crate::harness::{Cluster, Response};
 
 /// Sends `value` from each cell at once, and returns the number of acknowledgements.
-async fn commit_value_everywhere(cluster: &Cluster, value: &str) -> usize {
+pub(super) async fn commit_value_everywhere(cluster: &Cluster, value: &str) -> usize {
     let request_ids = create_request_ids::<3>("pay", value);
     let requests = (request_ids.iter())
         .map(|id| invoke_until_final(cluster.get_client(), "pay", id, json!({"value": value})));

@@ -33,6 +33,7 @@ BEGIN
         PERFORM clonesafe.revoke_host(target_host_id);
         COMMIT;
     END LOOP;
+    UPDATE clonesafe.cell SET restored_tick = clonesafe.get_retention_tick() + 1;
     UPDATE clonesafe.history SET is_lost = false, first_generation = generation,
         restored_at_us = greatest(restored_at_us + 1, clonesafe.get_unix_time_us());
     IF NOT is_trial THEN

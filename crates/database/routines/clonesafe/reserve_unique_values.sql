@@ -61,5 +61,8 @@ BEGIN
             ) THEN tick ELSE renewal_tick END
             ORDER BY hash FOR NO KEY UPDATE));
     END IF;
+    IF EXISTS (SELECT FROM clonesafe.lost_reservations) THEN
+        states := array_replace(states, 3, 2);
+    END IF;
     CALL clonesafe.commit_with_marker(marker);
 END $$;

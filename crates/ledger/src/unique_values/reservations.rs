@@ -6,6 +6,7 @@
 //! - A commit outside a value's home cell first fences key 0 there. Only one can be the first to do so.
 //! - Any other *takes the value over*. It finds its own cell's first free key, then fences that of every
 //!   other cell, and then commits its own. Of two such commits, at least one finds its key fenced.
+//! - For one retention period after its restore, a cell is no home, and each of its values is taken over.
 //!
 //! A fence never refuses a request, so one whose commit has failed blocks no other.
 
@@ -25,7 +26,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use itertools::iproduct;
 use tokio::sync::{Mutex, OnceCell};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::UniqueValue;
@@ -33,6 +34,8 @@ use crate::validation::ValidCommit;
 
 /// Below the timeout of a host's call.
 const CALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// Only ends the takeovers after a restore. A newer host epoch starts them.
+const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_READ_KEY_COUNT: u32 = 32;
 const BATCH_LIMITS: BatchLimits = BatchLimits {
     max_items: 512,
@@ -50,6 +53,15 @@ pub(crate) struct ValueReserver {
     cells: OnceCell<Cells>,
     /// Locked during a query, so that a burst makes only one.
     placements: Mutex<HashMap<String, Placement>>,
+    restore_check: Mutex<Option<RestoreCheck>>,
+}
+
+/// A restore ends every host's epoch, so the result holds for all commits up to `host_epoch`.
+#[derive(Clone, Copy)]
+struct RestoreCheck {
+    host_epoch: u64,
+    time: Instant,
+    has_lost_reservations: bool,
 }
 
 struct Cells {
@@ -66,6 +78,7 @@ impl ValueReserver {
             started_with_cells,
             cells: OnceCell::new(),
             placements: Mutex::default(),
+            restore_check: Mutex::default(),
         }
     }
 
@@ -83,6 +96,13 @@ impl ValueReserver {
         let Some(cells) = self.find_cells(commit).await? else {
             return Ok(None);
         };
+        // The worker's own generation is from after the last restore, so no lost reservation names it.
+        let generation = commit.response.generation;
+        if !(commit.unique_values.iter()).all(|value| value.has_generation(generation))
+            && self.has_lost_reservations(commit.host_epoch).await?
+        {
+            return cells.take_over_values(commit).await;
+        }
         let fences = commit.unique_values.iter().filter_map(|value| {
             let home = value.find_home(&cells.layout, &commit.key.function_name);
             (home != cells.layout.cell_index)
@@ -140,6 +160,23 @@ impl ValueReserver {
             batchers: batchers.collect(),
             layout,
         })
+    }
+
+    async fn has_lost_reservations(&self, host_epoch: u64) -> Result<bool, Status> {
+        let mut last_check = self.restore_check.lock().await;
+        if let Some(check) = *last_check
+            && check.host_epoch >= host_epoch
+            && (!check.has_lost_reservations || check.time.elapsed() < RESTORE_CHECK_INTERVAL)
+        {
+            return Ok(check.has_lost_reservations);
+        }
+        let has_lost_reservations = self.database.has_lost_reservations().await?;
+        *last_check = Some(RestoreCheck {
+            host_epoch,
+            time: Instant::now(),
+            has_lost_reservations,
+        });
+        Ok(has_lost_reservations)
     }
 
     async fn find_placement(&self, function_name: &str) -> Result<Placement, Status> {
