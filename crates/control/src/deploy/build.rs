@@ -81,7 +81,9 @@ async fn select_host(routing: &RoutingTable, failed_hosts: &[Arc<Host>]) -> Arc<
     loop {
         routing.request_refresh().await;
         let hosts = routing.list_live_hosts().into_iter();
-        let answers = join_all(hosts.filter(|host| host.is_responsive()).map(ping_host)).await;
+        // With the iterator's type in this future, incremental builds of rustc 1.95 panic.
+        let pings = Vec::from_iter(hosts.filter(|host| host.is_responsive()).map(ping_host));
+        let answers = join_all(pings).await;
         let best_answer = answers
             .into_iter()
             .flatten()
