@@ -36,7 +36,7 @@ pub struct Cluster {
     /// Whether each member's next start runs the released version.
     pub is_released: [bool; MEMBER_COUNT],
     agents: [Option<Child>; MEMBER_COUNT],
-    fault_names: &'static str,
+    pub fault_names: &'static str,
     directory: TempDir,
     ports: Vec<ReservedPort>,
 }

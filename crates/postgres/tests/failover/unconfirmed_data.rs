@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
+use tokio_postgres::Client;
 
 use crate::cluster::{Cluster, POLLER};
 use crate::damaged_files::{query_text, stop_members};
@@ -50,6 +51,10 @@ fn start_upgraded_member(cluster: &mut Cluster, index: usize) {
     cluster.start_member(index);
 }
 
+fn upgrade_all_members(cluster: &mut Cluster) {
+    (0..MEMBER_COUNT).for_each(|index| start_upgraded_member(cluster, index));
+}
+
 /// Returns the row count of the member `index` in a healthy cluster, and whether it was rebuilt.
 async fn inspect_member(cluster: &Cluster, index: usize) -> (u32, bool) {
     cluster.wait_until_healthy().await;
@@ -74,21 +79,51 @@ async fn member_that_lost_a_page_before_its_upgrade_is_rebuilt() {
     assert_eq!(inspect_member(&cluster, zeroed).await, (1000, true));
 }
 
-/// Drops a table, and has a vacuum truncate `payments` to 2 pages. The stopped agents record neither.
+#[tokio::test]
+async fn upgraded_member_lacks_rows_without_the_confirmation() {
+    let (mut cluster, [_, standby, _], path) = create_recorded_tables().await;
+    stop_members(&mut cluster, &[standby]);
+    open_table(&cluster, standby, &path).set_len(8192).unwrap();
+    cluster.fault_names = "skip_peer_confirmation";
+    start_upgraded_member(&mut cluster, standby);
+    assert_eq!(inspect_member(&cluster, standby).await, (226, false));
+}
+
+#[tokio::test]
+async fn removals_that_no_peer_has_replayed_rebuild_no_upgraded_member() {
+    let (mut cluster, indexes, path) = create_recorded_tables().await;
+    let client = cluster.connect_member(indexes[0]).await;
+    // The agent would stop a primary that has no standby.
+    cluster.signal_agent(indexes[0], Signal::STOP);
+    stop_members(&mut cluster, &indexes[1..]);
+    let statement = "SET synchronous_commit = local";
+    client.batch_execute(statement).await.unwrap();
+    remove_pages(&cluster, &client, &indexes[..1], &path).await;
+    cluster.kill_member(indexes[0]);
+    upgrade_all_members(&mut cluster);
+    assert_eq!(inspect_member(&cluster, indexes[0]).await, (300, false));
+}
+
+/// Drops a table, and waits until a vacuum has truncated the file at `path` to 2 pages on `indexes`.
+async fn remove_pages(cluster: &Cluster, client: &Client, indexes: &[usize], path: &str) {
+    let statements = "DROP TABLE dropped; DELETE FROM payments WHERE id > 300";
+    client.batch_execute(statements).await.unwrap();
+    let get_size = |index| open_table(cluster, index, path).metadata().unwrap().len();
+    let is_truncated = async || {
+        client.batch_execute("VACUUM payments").await.unwrap();
+        indexes.iter().all(|index| get_size(*index) == 2 * 8192)
+    };
+    POLLER.wait_until("the truncation", is_truncated).await;
+}
+
+/// Removes pages while all agents are stopped, so that their records still have those pages.
 async fn remove_pages_after_record() -> (Cluster, [usize; MEMBER_COUNT], String) {
     let (cluster, indexes, path) = create_recorded_tables().await;
     let client = cluster.connect_member(indexes[0]).await;
     for index in indexes {
         cluster.signal_agent(index, Signal::STOP);
     }
-    let statements = "DROP TABLE dropped; DELETE FROM payments WHERE id > 300";
-    client.batch_execute(statements).await.unwrap();
-    let get_size = |index| open_table(&cluster, index, &path).metadata().unwrap().len();
-    let is_truncated = async || {
-        client.batch_execute("VACUUM payments").await.unwrap();
-        indexes.map(get_size) == [2 * 8192; MEMBER_COUNT]
-    };
-    POLLER.wait_until("the truncation", is_truncated).await;
+    remove_pages(&cluster, &client, &indexes, &path).await;
     (cluster, indexes, path)
 }
 
@@ -96,9 +131,7 @@ async fn remove_pages_after_record() -> (Cluster, [usize; MEMBER_COUNT], String)
 async fn truncation_and_drop_after_the_record_rebuild_no_upgraded_member() {
     let (mut cluster, indexes, _) = remove_pages_after_record().await;
     cluster.kill_all_members();
-    for index in indexes {
-        start_upgraded_member(&mut cluster, index);
-    }
+    upgrade_all_members(&mut cluster);
     for index in indexes {
         assert_eq!(inspect_member(&cluster, index).await, (300, false));
     }
@@ -109,7 +142,7 @@ fn upgrade_with_short_file(cluster: &mut Cluster, damaged_index: usize, path: &s
     cluster.kill_all_members();
     let file = open_table(cluster, damaged_index, path);
     file.set_len(8192).unwrap();
-    (0..MEMBER_COUNT).for_each(|index| start_upgraded_member(cluster, index));
+    upgrade_all_members(cluster);
 }
 
 /// Replay restores the page. The member is also rebuilt if its peers' files still have the earlier version.
@@ -209,9 +242,7 @@ async fn write_that_no_peer_has_in_its_files_is_replayed_at_the_upgrade_of_a_sto
     open_table(&cluster, indexes[0], &path)
         .write_all_at(&old_bytes, 0)
         .unwrap();
-    for index in indexes {
-        start_upgraded_member(&mut cluster, index);
-    }
+    upgrade_all_members(&mut cluster);
     for index in indexes {
         assert_eq!(inspect_member(&cluster, index).await, (999, false));
     }
@@ -223,9 +254,7 @@ async fn primary_of_a_stopped_cluster_that_lost_a_page_is_rebuilt_at_the_upgrade
     open_table(&cluster, indexes[0], &path)
         .write_all_at(&[0; 8192], 8192)
         .unwrap();
-    for index in indexes {
-        start_upgraded_member(&mut cluster, index);
-    }
+    upgrade_all_members(&mut cluster);
     for index in indexes {
         assert_eq!(
             inspect_member(&cluster, index).await,
