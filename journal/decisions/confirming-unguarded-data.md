@@ -24,3 +24,6 @@ A single server has no peer. Its shutdown hashes its files, at the cost of readi
   A page past a file's end is now excused if the local WAL after the peer's checkpoint removes it. A truncation of the commit log is not excused, which can cost a needless copy.
 - A test expected a rebuild for a lost page that had changed after the checkpoint. Replay restores such a page. The next guess, that there is never a rebuild, was wrong too:
   there is one if the peer's file still has the earlier version. The rows were right both times. That case now checks the rows, and a second one checkpoints first and requires the rebuild.
+- A review found that one open transaction hid every later lost commit, because only IDs below the checkpoint's oldest active one were compared. The local server now says whether each later one has ended.
+- It also found that a lost truncation left deleted rows past the end of the peer's file. Such a page now needs a removal in either member's WAL.
+- A difference does not show which side is wrong, and a copy of the wrong side would give the loss a majority. A member is therefore rebuilt only if both peers differ from it.

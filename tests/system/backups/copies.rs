@@ -147,10 +147,14 @@ async fn incomplete_copy_of_a_single_server_is_refused() {
                 .assert_failure(expected_message);
         }
     }
-    // Release 0.2.0 writes neither file.
+    // A copy that overwrites an interrupted restore is checked again.
+    run_script(&cluster, "touch data/postgres/data/restore-pending").await;
+    let output = run_clonesafe(&cluster, "restore --data-dir data --live").await;
+    output.assert_failure("from another shutdown");
+    // Release 0.2.0 writes none of these files.
     run_script(
         &cluster,
-        "cd data/postgres/data; rm clonesafe_binding clonesafe_file_hashes.json",
+        "cd data/postgres/data; rm restore-pending clonesafe_binding clonesafe_file_hashes.json",
     )
     .await;
     for arguments in ["accept-move data", "restore --data-dir data --live"] {

@@ -178,11 +178,12 @@ impl RestoredData {
         let control_data = self.read_control_data()?;
         let store = Store::new(self.get_path(DATA_DIRECTORY), control_data.has_checksums);
         let directory = &self.directory.path;
-        // A base backup has a manifest, pending data has passed this check, and a crashed original was not copied.
+        // A base backup has a manifest. Without hashes, pending data has passed this check, and bound data is no copy.
         if !has_confirmed_maps(&store)?
             && !is_base_backup(directory)
-            && !directory.join(PENDING_FILE).exists()
-            && (has_file_hashes(&store.data_directory) || !has_own_binding(&store.data_directory)?)
+            && (has_file_hashes(&store.data_directory)
+                || !(directory.join(PENDING_FILE).exists()
+                    || has_own_binding(&store.data_directory)?))
         {
             verify_file_hashes(&store.data_directory)?;
         }

@@ -160,17 +160,7 @@ async fn lost_page_that_changed_after_the_checkpoint_is_restored() {
 async fn truncation_after_the_record_hides_no_loss_of_a_remaining_page() {
     let (mut cluster, indexes, path) = remove_pages_after_record().await;
     // Replay from a checkpoint after the truncation restores no page.
-    let client = cluster.connect_member(indexes[0]).await;
-    let lsn = query_text(&client, "SELECT pg_current_wal_insert_lsn()::text").await;
-    let query = format!("SELECT (redo_lsn >= '{lsn}')::text FROM pg_control_checkpoint()");
-    for index in indexes {
-        let client = cluster.connect_member(index).await;
-        let has_checkpoint = async || {
-            client.batch_execute("CHECKPOINT").await.unwrap();
-            query_text(&client, &query).await == "true"
-        };
-        POLLER.wait_until("the checkpoint", has_checkpoint).await;
-    }
+    run_checkpoints(&cluster, indexes).await;
     upgrade_with_short_file(&mut cluster, indexes[1], &path);
     assert_eq!(inspect_member(&cluster, indexes[1]).await, (300, true));
 }
@@ -272,4 +262,88 @@ async fn member_that_lost_a_commit_log_page_before_its_upgrade_is_rebuilt() {
         .unwrap();
     start_upgraded_member(&mut cluster, standby);
     assert_eq!(inspect_member(&cluster, standby).await, (1000, true));
+}
+
+/// Gives each of `indexes`, primary first, a checkpoint after all earlier changes.
+async fn run_checkpoints(cluster: &Cluster, indexes: [usize; MEMBER_COUNT]) {
+    let client = cluster.connect_member(indexes[0]).await;
+    let lsn = query_text(&client, "SELECT pg_current_wal_insert_lsn()::text").await;
+    let query = format!("SELECT (redo_lsn >= '{lsn}')::text FROM pg_control_checkpoint()");
+    for index in indexes {
+        let client = cluster.connect_member(index).await;
+        let has_checkpoint = async || {
+            client.batch_execute("CHECKPOINT").await.unwrap();
+            query_text(&client, &query).await == "true"
+        };
+        POLLER.wait_until("the checkpoint", has_checkpoint).await;
+    }
+}
+
+#[tokio::test]
+async fn lost_truncation_is_damage_and_one_in_the_peers_wal_is_not() {
+    let (mut cluster, indexes @ [primary, intact, stale], path) = create_recorded_tables().await;
+    let client = cluster.connect_member(primary).await;
+    let stale_path = cluster.get_directory(stale).join("data").join(&path);
+    let old_bytes = fs::read(stale_path).unwrap();
+    stop_members(&mut cluster, &[intact]);
+    remove_pages(&cluster, &client, &[primary, stale], &path).await;
+    start_upgraded_member(&mut cluster, intact);
+    assert_eq!(inspect_member(&cluster, intact).await, (300, false));
+
+    run_checkpoints(&cluster, indexes).await;
+    stop_members(&mut cluster, &[stale]);
+    let file = open_table(&cluster, stale, &path);
+    file.write_all_at(&old_bytes[2 * 8192..], 2 * 8192).unwrap();
+    start_upgraded_member(&mut cluster, stale);
+    assert_eq!(inspect_member(&cluster, stale).await, (300, true));
+}
+
+#[tokio::test]
+async fn transaction_that_spans_the_checkpoint_is_no_damage_and_hides_no_lost_commit() {
+    let (mut cluster, indexes @ [primary, intact, stale], _) = create_recorded_tables().await;
+    let [client, open_client] = [
+        cluster.connect_member(primary).await,
+        cluster.connect_member(primary).await,
+    ];
+    let insertion = "INSERT INTO payments VALUES (0)";
+    for (index, expected) in [(intact, (1002, false)), (stale, (1004, true))] {
+        open_client
+            .batch_execute(&format!("BEGIN; {insertion}"))
+            .await
+            .unwrap();
+        run_checkpoints(&cluster, indexes).await;
+        let path = cluster.get_directory(index).join("data/pg_xact/0000");
+        let old_bytes = fs::read(&path).unwrap();
+        client.batch_execute(insertion).await.unwrap();
+        run_checkpoints(&cluster, indexes).await;
+        stop_members(&mut cluster, &[index]);
+        open_client.batch_execute("COMMIT").await.unwrap();
+        if index == stale {
+            fs::write(path, old_bytes).unwrap();
+        }
+        start_upgraded_member(&mut cluster, index);
+        assert_eq!(inspect_member(&cluster, index).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn intact_member_is_not_replaced_by_a_copy_of_its_only_peer() {
+    let (mut cluster, [primary, intact, absent], path) = create_recorded_tables().await;
+    // The primary's agent must not find its loss first.
+    cluster.signal_agent(primary, Signal::STOP);
+    stop_members(&mut cluster, &[intact, absent]);
+    let file = open_table(&cluster, primary, &path);
+    file.write_all_at(&[0; 8192], 8192).unwrap();
+    start_upgraded_member(&mut cluster, intact);
+    let is_disputed = async || cluster.read_log(intact).contains("differs on member");
+    POLLER.wait_until("the comparison", is_disputed).await;
+    cluster.kill_member(primary);
+    start_upgraded_member(&mut cluster, primary);
+    start_upgraded_member(&mut cluster, absent);
+    for index in [intact, absent, primary] {
+        assert_eq!(
+            inspect_member(&cluster, index).await,
+            (1000, index == primary)
+        );
+    }
 }

@@ -57,7 +57,9 @@ impl Agent<'_> {
                     self.condition = DataCondition::Damaged(description);
                     return Ok(false);
                 }
-                Comparison::LostPage(description) => problem = description,
+                Comparison::LostPage(description) | Comparison::Disputed(description) => {
+                    problem = description
+                }
                 Comparison::RestartRequired => {
                     tracing::info!("restarting, to replay the WAL since a peer's checkpoint");
                     return Ok(false);

@@ -14,11 +14,12 @@ use tokio_postgres::{Client, Row};
 
 use super::context::{Context, DATA_DIRECTORY};
 use super::control_data::{parse_field, run_controldata};
+use super::process_group::ProcessGroup;
 use super::retained_wal::find_retained_wal;
 use super::timeline::{format_lsn, parse_history, parse_lsn, read_history};
 use super::wal_files::WalFiles;
 use crate::election::History;
-use crate::error::{PostgresError, Result};
+use crate::error::{IoContext, PostgresError, Result};
 use crate::files::write_private_file;
 use crate::restore::settings::LABEL_FILE;
 
@@ -30,8 +31,10 @@ const CHECKPOINT_SQL: &str = "SELECT timeline_id, (redo_lsn - '0/0')::bigint,
 /// The result of a comparison with the peers.
 pub(super) enum Comparison {
     Confirmed,
-    /// Describes a page that a peer has, and this member lacks.
+    /// Both peers have a change that this member lacks. Describes one.
     LostPage(String),
+    /// Describes a difference from the only usable peer, which may be the member that has lost a write.
+    Disputed(String),
     /// The next start replays from a peer's checkpoint, so that this peer can confirm the other pages.
     RestartRequired,
     NoUsablePeer,
@@ -42,6 +45,8 @@ struct LocalCheckpoint {
     timeline: u32,
     redo_lsn: u64,
     oldest_active_xid: u32,
+    /// Has the epoch in its upper 32 bits.
+    next_xid: u64,
     next_multixact_id: u32,
     next_multixact_offset: u64,
     /// Whether `pg_control` has a minimum recovery point, at which a repeated replay is consistent.
@@ -63,6 +68,10 @@ impl LocalCheckpoint {
                 0 => parse_id("Latest checkpoint's NextXID:")?,
                 xid => xid,
             },
+            next_xid: parse_field(&text, "Latest checkpoint's NextXID:", |value| {
+                let (epoch, xid) = value.split_once(':')?;
+                Some(epoch.parse::<u64>().ok()? << 32 | xid.parse::<u64>().ok()?)
+            })?,
             next_multixact_id: parse_id("Latest checkpoint's NextMultiXactId:")?,
             next_multixact_offset: parse_field(
                 &text,
@@ -99,6 +108,25 @@ impl Peer {
 
     async fn query_rows(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>> {
         limit_request(QUERY_TIMEOUT, self.client.query(sql, parameters)).await
+    }
+
+    /// Reads up to `length` bytes of the file at `path`. They can have rows, so this needs `psql`'s TLS.
+    async fn fetch_bytes(
+        &self,
+        context: &Context,
+        path: &str,
+        offset: usize,
+        length: usize,
+    ) -> Result<Vec<u8>> {
+        let mut command = context.create_client_command("psql", self.member_index);
+        let literal = path.replace('\'', "''");
+        command.arg("-XAtc").arg(format!(
+            "SELECT encode(pg_read_binary_file('{literal}', {offset}, {length}, true), 'hex')"
+        ));
+        let output = timeout(QUERY_TIMEOUT, ProcessGroup::run_command("psql", command));
+        let output = output.await.with_path("fetch", path)??;
+        hex::decode(output.trim())
+            .map_err(|error| PostgresError::PeerRequestFailed(error.to_string()))
     }
 
     /// Returns the LSN up to which this peer's timeline has the same WAL as the local `timeline`.
@@ -143,7 +171,7 @@ pub(super) async fn compare_with_peers(
         return Ok(Comparison::NoUsablePeer);
     }
     let checkpoint = LocalCheckpoint::read_control_file(context).await?;
-    let (mut lost_page, mut earlier_checkpoint) = (None, None);
+    let (mut result, mut earlier_checkpoint) = (Comparison::NoUsablePeer, None);
     for peer_index in context.list_peer_indexes() {
         let comparison = async {
             let peer = Peer::request_checkpoint(context, peer_index).await?;
@@ -162,9 +190,14 @@ pub(super) async fn compare_with_peers(
             else {
                 return Ok(true);
             };
-            lost_page = Some(format!(
-                "{page} is missing, zeroed, or older than on member {peer_index}"
-            ));
+            let description =
+                format!("{page} is missing, zeroed, or older than on member {peer_index}");
+            result = match result {
+                Comparison::Disputed(_) => Comparison::LostPage(description),
+                _ => Comparison::Disputed(format!(
+                    "no peer has confirmed the data, and {page} differs on member {peer_index}"
+                )),
+            };
             Ok::<_, PostgresError>(false)
         };
         match comparison.await {
@@ -174,9 +207,6 @@ pub(super) async fn compare_with_peers(
                 tracing::info!(peer_index, %error, "cannot compare the data with a peer's")
             }
         }
-    }
-    if let Some(description) = lost_page {
-        return Ok(Comparison::LostPage(description));
     }
     let wal = find_retained_wal(context, wal_files).await?;
     match earlier_checkpoint.zip(wal) {
@@ -194,6 +224,6 @@ pub(super) async fn compare_with_peers(
             write_private_file(&label_path, label, &context.account)?;
             Ok(Comparison::RestartRequired)
         }
-        _ => Ok(Comparison::NoUsablePeer),
+        _ => Ok(result),
     }
 }

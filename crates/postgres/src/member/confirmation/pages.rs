@@ -1,17 +1,18 @@
-//! Finds a page that a peer's files have, and the local files lack.
+//! Finds a change that a peer's files have, and the local files lack.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
+use std::time::Duration;
 
 use clonesafe_page_guard::{is_unreadable, parse_relation_path, skip_missing};
 use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
 
 use super::removals::Removals;
-use super::{LocalCheckpoint, Peer};
+use super::{LocalCheckpoint, Peer, QUERY_TIMEOUT};
 use crate::error::{IoContext, Result};
 use crate::member::context::{Context, DATA_DIRECTORY};
-use crate::member::process_group::ProcessGroup;
 use crate::member::wal_files::WalFiles;
 
 const PAGE_BYTES: usize = 8192;
@@ -30,6 +31,8 @@ const FILES_SQL: &str = r"
 const LSNS_SQL: &str = "
     SELECT string_agg(substr(bytes, start, 8), '' ORDER BY start)
     FROM pg_read_binary_file($1, $2, $3, true) bytes, generate_series(1, length(bytes) - 8191, 8192) start";
+const ABORTS_SQL: &str = "SELECT bool_or(pg_xact_status(id::xid8) IS NOT DISTINCT FROM 'aborted') FROM unnest($1::text[]) id";
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 const BYTES_SQL: &str = "SELECT pg_read_binary_file($1, $2, $3, true)";
 
 /// A page of `pg_multixact/members` has 409 groups, each with four flag bytes and four transaction IDs.
@@ -47,26 +50,33 @@ pub(super) async fn find_lost_page(
 ) -> Result<Option<String>> {
     let rows = peer.query_rows(FILES_SQL, &[]).await?;
     let paths = BTreeSet::from_iter(rows.iter().map(|row| row.get::<_, &str>(0)));
-    let removals = OnceCell::new();
-    let start_lsn = peer.redo_lsn.min(fork_lsn);
-    let search_wal = || Removals::search_wal(context, wal_files, checkpoint.timeline, start_lsn);
+    let [end_lsn, peer_lsn] = [checkpoint.redo_lsn, peer.redo_lsn].map(|lsn| lsn.min(fork_lsn));
+    let timeline = checkpoint.timeline;
+    let (local_removals, pending_removals) = (OnceCell::new(), OnceCell::new());
+    let search_local_wal =
+        || Removals::default().search_wal(context, wal_files, timeline, peer_lsn);
+    let search_all_wal =
+        || Removals::search_both_members(context, wal_files, peer, timeline, end_lsn, fork_lsn);
     for path in &paths {
         let relation = path.split('.').next().unwrap_or(path);
         let is_unlogged = paths.contains(&*format!("{relation}_init"));
         let offset = match parse_relation_path(path) {
             Some(_) if !is_unlogged => {
-                let end_lsn = checkpoint.redo_lsn.min(fork_lsn);
-                match find_lost_change(context, peer, path, end_lsn).await? {
-                    // The peer still has the pages that only the local WAL has removed.
-                    Some(LostChange {
-                        offset,
-                        is_past_end: true,
-                    }) => {
-                        let removals = removals.get_or_try_init(search_wal).await?;
-                        (!removals.has_page(path, offset / PAGE_BYTES)).then_some(offset)
+                let Some((offset, difference)) =
+                    find_lost_change(context, peer, path, end_lsn).await?
+                else {
+                    continue;
+                };
+                let removals = match difference {
+                    PageDifference::Older => &Removals::default(),
+                    PageDifference::Missing => {
+                        local_removals.get_or_try_init(search_local_wal).await?
                     }
-                    change => change.map(|change| change.offset),
-                }
+                    PageDifference::Extra => {
+                        pending_removals.get_or_try_init(search_all_wal).await?
+                    }
+                };
+                (!removals.has_page(path, offset / PAGE_BYTES)).then_some(offset)
             }
             // After a fork, the peer assigns the same IDs again, and the rewind replaces these files.
             None if checkpoint.redo_lsn < fork_lsn => {
@@ -81,25 +91,33 @@ pub(super) async fn find_lost_page(
     Ok(None)
 }
 
-struct LostChange {
-    offset: usize,
-    /// Whether the local file ends before the page at `offset`.
-    is_past_end: bool,
+enum PageDifference {
+    Older,
+    /// The local file ends before the page. A removal that the peer has yet to replay explains that.
+    Missing,
+    /// The peer lacks the page. A removal that this member has yet to replay explains that.
+    Extra,
 }
 
-/// Returns the first page of a relation's file that lacks a change from before `end_lsn`.
+/// Returns the offset of the first page of a relation's file that lacks a change from before `end_lsn`.
 async fn find_lost_change(
     context: &Context,
     peer: &Peer,
     path: &str,
     end_lsn: u64,
-) -> Result<Option<LostChange>> {
+) -> Result<Option<(usize, PageDifference)>> {
     for start_offset in (0..).step_by(CHUNK_BYTES) {
         let peer_lsns = read_peer_chunk(peer, LSNS_SQL, path, start_offset).await?;
         let bytes = read_local_chunk(context, path, start_offset).await?;
-        for (index, peer_lsn) in peer_lsns.chunks(8).map(parse_page_lsn).enumerate() {
+        let page_count = (peer_lsns.len() / 8).max(bytes.len() / PAGE_BYTES);
+        for index in 0..page_count {
+            let peer_lsn = peer_lsns.chunks(8).nth(index).map_or(0, parse_page_lsn);
             let offset = start_offset + index * PAGE_BYTES;
             let page = bytes.as_chunks().0.get(index).unwrap_or(&[0; PAGE_BYTES]);
+            // An interrupted build of a GiST index leaves unlogged pages with LSN 1.
+            if peer_lsn == 0 && (2..=end_lsn).contains(&parse_page_lsn(page)) {
+                return Ok(Some((offset, PageDifference::Extra)));
+            }
             // Two backends can log one page's hints, and the primary then keeps the lower LSN.
             if peer_lsn <= end_lsn
                 && parse_page_lsn(page) < peer_lsn
@@ -108,14 +126,14 @@ async fn find_lost_change(
                         && clear_hints(peer_page) != clear_hints(*page)
                 })
             {
-                let is_past_end = bytes.len() <= index * PAGE_BYTES;
-                return Ok(Some(LostChange {
-                    offset,
-                    is_past_end,
-                }));
+                let difference = match bytes.len() > index * PAGE_BYTES {
+                    true => PageDifference::Older,
+                    false => PageDifference::Missing,
+                };
+                return Ok(Some((offset, difference)));
             }
         }
-        if peer_lsns.len() / 8 < CHUNK_BYTES / PAGE_BYTES {
+        if page_count < CHUNK_BYTES / PAGE_BYTES {
             break;
         }
     }
@@ -134,33 +152,69 @@ async fn find_lost_status(
     let peer_bytes = read_peer_chunk(peer, BYTES_SQL, path, 0).await?;
     let mut bytes = read_local_chunk(context, path, 0).await?;
     bytes.resize(peer_bytes.len(), 0);
+    if directory == "pg_xact" {
+        let is_committed =
+            |bytes: &[u8], index: usize| bytes[index / 4] >> (index % 4 * 2) & 3 == 1;
+        let xids = (0..bytes.len() * 4)
+            .filter(|index| is_committed(&peer_bytes, *index) && !is_committed(&bytes, *index))
+            .map(|index| start_offset * 4 + index);
+        let xid = find_lost_commit(context, checkpoint, xids.collect()).await;
+        return Ok(xid.map(|xid| xid / 4 - start_offset));
+    }
     let has_wide_offsets =
         read_local_chunk(context, "PG_VERSION", 0).await?.as_slice() >= b"19".as_slice();
-    // IDs have 32 bits, and wrap around.
-    let precedes = |id: usize, end_id: u64| (id as u64).wrapping_sub(end_id) & (1 << 31) != 0;
     Ok((0..bytes.len()).find(|index| {
         let (byte, peer_byte, offset) = (bytes[*index], peer_bytes[*index], start_offset + index);
         match directory {
             _ if byte == peer_byte => false,
-            "pg_xact" => (0..4).any(|slot| {
-                let is_committed = |byte: u8| byte >> (2 * slot) & 3 == 1;
-                is_committed(peer_byte)
-                    && !is_committed(byte)
-                    && precedes(offset * 4 + slot, checkpoint.oldest_active_xid.into())
-            }),
             "pg_multixact/offsets" => {
                 let id = offset / if has_wide_offsets { 8 } else { 4 };
-                byte == 0 && precedes(id, checkpoint.next_multixact_id.into())
+                byte == 0 && is_earlier_id(id, checkpoint.next_multixact_id.into())
             }
             _ => {
                 byte == 0
-                    && precedes(
+                    && is_earlier_id(
                         locate_multixact_member(offset),
                         checkpoint.next_multixact_offset,
                     )
             }
         }
     }))
+}
+
+/// Compares the lower 32 bits of two IDs, which wrap around.
+fn is_earlier_id(id: usize, end_id: u64) -> bool {
+    (id as u64).wrapping_sub(end_id) & (1 << 31) != 0
+}
+
+/// Returns one of `xids`, which only the peer's file has as committed, if replay cannot restore them all.
+async fn find_lost_commit(
+    context: &Context,
+    checkpoint: &LocalCheckpoint,
+    mut xids: Vec<usize>,
+) -> Option<usize> {
+    let next_xid = checkpoint.next_xid;
+    xids.retain(|xid| is_earlier_id(*xid, next_xid));
+    let first_xid = *xids.first()?;
+    if is_earlier_id(first_xid, checkpoint.oldest_active_xid.into()) {
+        return Some(first_xid);
+    }
+    // The server knows which transactions have yet to end in its WAL, and takes a lost commit for an abort.
+    let add_epoch = |xid| next_xid - (next_xid.wrapping_sub(xid as u64) & 0xffff_ffff);
+    let xids = Vec::from_iter(xids.into_iter().map(|xid| add_epoch(xid).to_string()));
+    let query_aborts = || async {
+        let client = context.connect_member(context.member_index).await?;
+        client.query_one(ABORTS_SQL, &[&xids]).await
+    };
+    let has_abort = timeout(QUERY_TIMEOUT, async {
+        loop {
+            match query_aborts().await {
+                Ok(row) => return row.get(0),
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    });
+    has_abort.await.unwrap_or(true).then_some(first_xid)
 }
 
 /// Returns the number of the multixact member that has the byte at `offset`.
@@ -212,26 +266,15 @@ async fn read_peer_chunk(peer: &Peer, sql: &str, path: &str, offset: usize) -> R
     Ok(rows[0].get::<_, Option<_>>(0).unwrap_or_default())
 }
 
-/// Returns `None` if the peer has removed the page. A page has rows, so this needs `psql`'s TLS.
+/// Returns `None` if the peer has removed the page.
 async fn fetch_page(
     context: &Context,
     peer: &Peer,
     path: &str,
     offset: usize,
 ) -> Result<Option<Page>> {
-    let mut command = context.create_client_command("psql", peer.member_index);
-    let path = path.replace('\'', "''");
-    command.arg("-XAtc").arg(format!(
-        "SELECT encode(pg_read_binary_file('{path}', {offset}, {PAGE_BYTES}, true), 'hex')"
-    ));
-    let output = tokio::time::timeout(
-        super::QUERY_TIMEOUT,
-        ProcessGroup::run_command("psql", command),
-    );
-    let output = output.await.with_path("fetch a page of", &path)??;
-    Ok(hex::decode(output.trim())
-        .ok()
-        .and_then(|bytes| bytes.try_into().ok()))
+    let bytes = peer.fetch_bytes(context, path, offset, PAGE_BYTES).await?;
+    Ok(bytes.try_into().ok())
 }
 
 /// The result ends where the file does, or at its first unreadable block.

@@ -1,17 +1,26 @@
-//! Lists the truncations and drops in the local WAL, which a peer may not have replayed.
+//! Lists the truncations and drops in the WAL, which only one of two members may have replayed.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use clonesafe_page_guard::parse_relation_path;
 
+use super::Peer;
 use crate::error::{IoContext, Result};
-use crate::member::context::Context;
+use crate::files::{create_private_directory, remove_path, write_private_file};
+use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::process_group::ProcessGroup;
 use crate::member::timeline::format_lsn;
 use crate::member::wal_files::WalFiles;
+use crate::member::wal_reader::convert_size;
 
 const PAGES_PER_RELATION_FILE: usize = 1 << 17;
+/// In the data directory. `pg_basebackup` omits it because of its prefix.
+const COPY_DIRECTORY: &str = "pgsql_tmp_peer_wal";
+const END_LSN_SQL: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+    ELSE pg_current_wal_lsn() END - '0/0')::bigint";
+const SEGMENTS_SQL: &str = "SELECT name FROM pg_ls_dir('pg_wal') name WHERE name ~ '^[0-9A-F]{24}$'
+    AND right(name, 16) COLLATE \"C\" BETWEEN right($1, 16) AND right($2, 16)";
 const DUMP_PROGRAM: &str = "pg_waldump";
 /// Prints the WAL records that truncate or drop files. `pg_waldump` exits with 1 at the end of the WAL.
 const SEARCH_SCRIPT: &str = r#"
@@ -24,14 +33,57 @@ test $? -le 1"#;
 pub(super) struct Removals(BTreeMap<String, usize>);
 
 impl Removals {
-    /// Reads the WAL from `start_lsn`, on `start_timeline` and later timelines.
+    /// Searches the local WAL from `start_lsn`, and a temporary copy of the WAL that only `peer` has.
+    pub(super) async fn search_both_members(
+        context: &Context,
+        files: &WalFiles,
+        peer: &Peer,
+        timeline: u32,
+        start_lsn: u64,
+        fork_lsn: u64,
+    ) -> Result<Self> {
+        let lsns = files.list_written_segments().await?.remove(&timeline);
+        let last_lsn = lsns.into_iter().flatten().max().unwrap_or(0);
+        // A record can begin in the previous segment.
+        let copy_lsn = last_lsn
+            .saturating_sub(files.segment_bytes)
+            .clamp(start_lsn, fork_lsn);
+        let rows = peer.query_rows(END_LSN_SQL, &[]).await?;
+        let end_lsn = rows[0].get::<_, i64>(0).cast_unsigned();
+        let [first_name, last_name] =
+            [copy_lsn, end_lsn].map(|lsn| files.format_name(timeline, lsn));
+        let directory = context.get_path(DATA_DIRECTORY).join(COPY_DIRECTORY);
+        let copies = files.relocate(&directory);
+        remove_path(&directory)?;
+        create_private_directory(&directory, &context.account)?;
+        create_private_directory(&directory.join("pg_wal"), &context.account)?;
+        for row in peer
+            .query_rows(SEGMENTS_SQL, &[&first_name, &last_name])
+            .await?
+        {
+            let (name, length): (&str, _) = (row.get(0), convert_size(files.segment_bytes));
+            let bytes = peer
+                .fetch_bytes(context, &format!("pg_wal/{name}"), 0, length)
+                .await?;
+            write_private_file(&copies.get_path(name), bytes, &context.account)?;
+        }
+        let removals = Self::default()
+            .search_wal(context, &copies, timeline, start_lsn)
+            .await;
+        remove_path(&directory)?;
+        removals?
+            .search_wal(context, files, timeline, start_lsn)
+            .await
+    }
+
+    /// Adds the removals in `files` from `start_lsn`, on `start_timeline` and later timelines.
     pub(super) async fn search_wal(
+        mut self,
         context: &Context,
         files: &WalFiles,
         start_timeline: u32,
         start_lsn: u64,
     ) -> Result<Self> {
-        let mut removals = Self::default();
         for (timeline, mut lsns) in files.list_written_segments().await? {
             lsns.retain(|lsn| timeline >= start_timeline && lsn + files.segment_bytes > start_lsn);
             let Some((first_lsn, last_lsn)) = lsns.iter().min().zip(lsns.iter().max()) else {
@@ -50,10 +102,10 @@ impl Removals {
                     let cause = io::Error::other("pg_waldump was killed, or did not start");
                     return Err(cause).with_path("search the WAL from", path);
                 }
-                removals.add_record(line);
+                self.add_record(line);
             }
         }
-        Ok(removals)
+        Ok(self)
     }
 
     /// Adds the removal in `line` of `pg_waldump`.
