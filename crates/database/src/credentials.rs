@@ -65,12 +65,18 @@ impl Database {
         Ok(call.await?.get("is_applied"))
     }
 
-    /// Returns a value that changes with each change of a credential, or `None` in a cell that has not
-    /// imported the catalog since its start or restore.
-    pub async fn get_credential_revision(&self) -> Result<Option<String>, DatabaseError> {
-        let sql = "SELECT (SELECT revision FROM clonesafe.credential_revision
-            WHERE EXISTS (SELECT FROM clonesafe.cell) = EXISTS (SELECT FROM clonesafe.current_cell))";
-        Ok(self.query_rows(sql, parameters![], READ_TIMEOUT).await?[0].get(0))
+    /// Returns a value that changes with each change of a credential, and the catalog's revision, which
+    /// orders the copies of cells. It is `None` in a cell without an import since its start or restore.
+    pub async fn get_credential_revision(
+        &self,
+    ) -> Result<Option<(String, Vec<i64>)>, DatabaseError> {
+        let sql = "SELECT revision, coalesce((
+                SELECT CASE cell_index WHEN 0 THEN ARRAY[restored_at_us, catalog_revision[2]] ELSE catalog_revision END
+                FROM clonesafe.cell, clonesafe.history), '{}')
+            FROM clonesafe.credential_revision
+            WHERE EXISTS (SELECT FROM clonesafe.cell) = EXISTS (SELECT FROM clonesafe.current_cell)";
+        let rows = self.query_rows(sql, parameters![], READ_TIMEOUT).await?;
+        Ok(rows.first().map(|row| (row.get(0), row.get(1))))
     }
 
     pub async fn list_credentials(&self) -> Result<Vec<CredentialStatus>, DatabaseError> {

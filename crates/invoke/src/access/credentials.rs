@@ -78,15 +78,20 @@ pub struct StaleCopy;
 #[derive(Clone, Default)]
 struct Snapshot {
     revision: String,
+    catalog_revision: Vec<i64>,
     by_key_id: HashMap<String, Arc<Credential>>,
     /// The start of the last successful poll.
     polled_at: Option<Instant>,
 }
 
-/// A change returns only once every cell has it, so any recent copy will do. The catalog's comes first.
+/// A change returns only once every cell has it, so one recent poll is enough. But a cell that was down
+/// lacks the changes that the others have applied, so this returns the newest copy.
 fn find_recent(snapshots: &[Snapshot], time: Instant, max_age: Duration) -> Option<&Snapshot> {
     let is_recent = |polled_at| polled_at + max_age > time;
-    (snapshots.iter()).find(|snapshot| snapshot.polled_at.is_some_and(is_recent))
+    let is_current = (snapshots.iter()).any(|snapshot| snapshot.polled_at.is_some_and(is_recent));
+    // Of equal revisions, that of cell 0 can have later changes.
+    let newest = (snapshots.iter().rev()).max_by_key(|snapshot| &snapshot.catalog_revision);
+    newest.filter(|_| is_current)
 }
 
 pub struct CredentialDirectory {
@@ -149,9 +154,7 @@ impl CredentialDirectory {
     pub fn has_ended(&self, credential: &Credential) -> bool {
         let key_id = &credential.status.access_key_id;
         let snapshots = self.snapshots.borrow();
-        let is_valid = [PROPAGATION_DELAY, MAX_COPY_AGE]
-            .into_iter()
-            .find_map(|max_age| find_recent(&snapshots, Instant::now(), max_age))
+        let is_valid = find_recent(&snapshots, Instant::now(), MAX_COPY_AGE)
             .and_then(|snapshot| snapshot.by_key_id.get(key_id))
             .is_some_and(|current| !current.status.is_revoked);
         key_id != API_TOKEN_NAME && (credential.has_expired() || !is_valid)
@@ -205,11 +208,14 @@ impl CredentialDirectory {
     ) -> Result<(), DatabaseError> {
         let polled_at = Some(Instant::now());
         let database = database.with_barrier().without_marker_sync();
-        let Some(revision) = database.get_credential_revision().await? else {
+        let Some((revision, catalog_revision)) = database.get_credential_revision().await? else {
             return Ok(());
         };
         if revision == self.snapshots.borrow()[cell_index].revision {
-            (self.snapshots).send_modify(|snapshots| snapshots[cell_index].polled_at = polled_at);
+            (self.snapshots).send_modify(|snapshots| {
+                snapshots[cell_index].polled_at = polled_at;
+                snapshots[cell_index].catalog_revision = catalog_revision;
+            });
             return Ok(());
         }
         let credentials = database.load_credentials(&keys.get_ring()).await?;
@@ -221,6 +227,7 @@ impl CredentialDirectory {
         });
         let snapshot = Snapshot {
             revision,
+            catalog_revision,
             by_key_id: by_key_id.collect(),
             polled_at,
         };
@@ -280,5 +287,22 @@ mod tests {
             !directory.has_ended(&directory.api_token),
             "the API token needs the database"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cell_that_returns_with_an_older_copy_undoes_no_change() {
+        let create_snapshot = |revision: &str, export_number| Snapshot {
+            revision: revision.to_owned(),
+            catalog_revision: vec![0, export_number],
+            polled_at: Some(Instant::now()),
+            ..Snapshot::default()
+        };
+        let catalog = create_snapshot("revoked", 2);
+        sleep(PROPAGATION_DELAY).await;
+        for export_number in [1, 2] {
+            let snapshots = [catalog.clone(), create_snapshot("valid", export_number)];
+            let found = find_recent(&snapshots, Instant::now(), PROPAGATION_DELAY);
+            assert_eq!(found.unwrap().revision, "revoked");
+        }
     }
 }
