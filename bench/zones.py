@@ -60,7 +60,7 @@ class ZonedCluster(Cluster):
         self.run_local_command("init-cluster --secrets-dir=secrets")
         service = "--secrets-dir=secrets --database-url-file=database-url"
         for index, zone in enumerate(ZONES):
-            member = f"--member-index={index} --data-dir=member-{zone}"
+            member = f"--member-index={index} --data-dir=member-{zone} --zone={zone}"
             self.start_node(zone, f"database run --config=replication.json {member}")
         for zone, address in ZONES.items():
             options = f"{service} --zone={zone} --listen={address}"

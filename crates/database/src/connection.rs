@@ -9,6 +9,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{AsyncMessage, Client, Error, Row, Statement};
 
 use crate::DatabaseError;
+use crate::member_list::MemberList;
 use crate::members::Member;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,7 +43,8 @@ const SESSION_SETTINGS: &str = "
 /// Clearing `synchronous_standby_names` ends every replication wait without a warning. A backend
 /// reloads its configuration between statements, so only the next statement can tell.
 const SETTINGS_CHECK_SQL: &str =
-    "SELECT current_setting('synchronous_standby_names') <> '' AND current_setting('fsync') = 'on'";
+    "SELECT current_setting('synchronous_standby_names') <> '' AND current_setting('fsync') = 'on',
+        current_setting('clonesafe.member_addresses', true)";
 
 type Messages = BoxStream<'static, Result<AsyncMessage, Error>>;
 
@@ -52,7 +54,7 @@ pub(crate) struct Connection {
     messages: Messages,
     statements: HashMap<String, Statement>,
     /// Follows each prepared statement, if commits must wait for a standby.
-    settings_check: Option<Statement>,
+    settings_check: Option<(Statement, MemberList)>,
 }
 
 impl Connection {
@@ -77,9 +79,12 @@ impl Connection {
     }
 
     /// Makes the outcome of later statements unknown if the server stops waiting for standbys.
-    pub(crate) async fn require_replication(&mut self) -> Result<(), DatabaseError> {
+    pub(crate) async fn require_replication(
+        &mut self,
+        members: MemberList,
+    ) -> Result<(), DatabaseError> {
         let request = self.client.prepare(SETTINGS_CHECK_SQL);
-        self.settings_check = Some(drive_request(&mut self.messages, request).await?);
+        self.settings_check = Some((drive_request(&mut self.messages, request).await?, members));
         Ok(())
     }
 
@@ -114,12 +119,14 @@ impl Connection {
             self.statements.insert(sql.to_owned(), statement);
         }
         let request = self.client.query(&self.statements[sql], parameters);
-        let Some(check) = &self.settings_check else {
+        let Some((check, members)) = &self.settings_check else {
             return drive_request(&mut self.messages, request).await;
         };
         // Both are sent at once and in this order, so the check adds no round trip.
         let requests = futures::future::try_join(request, self.client.query_one(check, &[]));
         let (rows, check_row) = drive_request(&mut self.messages, requests).await?;
+        // A read must not be confirmed by a machine that its primary has replaced.
+        members.adopt_addresses(check_row.get(1));
         if !check_row.get::<_, bool>(0) {
             let cause = "synchronous_standby_names or fsync was turned off";
             return Err(DatabaseError::Connection(cause.into()));

@@ -21,6 +21,7 @@ mod job_queue;
 mod keys;
 mod lock_monitor;
 mod marker_log;
+mod member_list;
 mod members;
 mod migrations;
 mod mutation;

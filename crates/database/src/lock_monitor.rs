@@ -188,7 +188,7 @@ impl Database {
         primary: Primary,
         roles: &PendingRoles,
     ) -> Result<Infallible, DatabaseError> {
-        let member = &self.tracker.members[primary.member_index];
+        let member = &self.tracker.members.get_member(primary.member_index);
         let mut connection = Connection::open(member).await?;
         loop {
             connection.execute_script(BEGIN_SQL).await?;

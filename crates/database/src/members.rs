@@ -1,6 +1,6 @@
 //! Splits a database URL into the members that it lists.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use tokio_postgres::Config;
@@ -21,6 +21,29 @@ pub(crate) struct Member {
     pub(crate) address: String,
     pub(crate) config: Config,
     pub(crate) tls: TlsSource,
+}
+
+impl Member {
+    pub(crate) fn has_address(&self, address: SocketAddr) -> bool {
+        self.address == format!("{}:{}", address.ip(), address.port())
+    }
+
+    pub(crate) fn replace_address(&self, address: SocketAddr) -> Self {
+        let (host, port) = (address.ip().to_string(), address.port());
+        let mut config = copy_shared_options(&self.config);
+        config
+            .host(&host)
+            .port(port)
+            .ssl_mode(match address.ip().is_loopback() {
+                true => self.config.get_ssl_mode(),
+                false => SslMode::Require,
+            });
+        Self {
+            address: format!("{host}:{port}"),
+            config,
+            tls: self.tls.clone(),
+        }
+    }
 }
 
 pub(crate) fn parse_members(url: &str) -> Result<Vec<Member>, DatabaseError> {

@@ -13,7 +13,7 @@ use crate::DatabaseError;
 use crate::connection::Connection;
 use crate::history::History;
 use crate::lock_monitor::MonitorState;
-use crate::members::Member;
+use crate::member_list::MemberList;
 use crate::migrations::apply_migrations;
 use crate::replication_wait::confirm_replication_wait;
 use crate::ring_copy::RingCopy;
@@ -37,6 +37,7 @@ const INSPECTION_SQL: &str = "
         END AS timeline,
         pg_postmaster_start_time() AS started_at,
         current_setting('clonesafe.incarnation', true) AS incarnation_id,
+        current_setting('clonesafe.member_addresses', true) AS member_addresses,
         current_setting('fsync') AS fsync,
         current_setting('full_page_writes') AS full_page_writes,
         current_setting('synchronous_commit') AS synchronous_commit,
@@ -66,7 +67,7 @@ struct Inspection {
 type Report = Result<Option<Primary>, DatabaseError>;
 
 pub(crate) struct PrimaryTracker {
-    pub(crate) members: Vec<Member>,
+    pub(crate) members: MemberList,
     pub(crate) history: History,
     pub(crate) ring_copies: Mutex<Vec<Weak<RingCopy>>>,
     pub(crate) selection: watch::Sender<Option<Primary>>,
@@ -112,14 +113,14 @@ impl Drop for StatementTimer<'_> {
 }
 
 impl PrimaryTracker {
-    pub(crate) fn new(members: Vec<Member>, history: History) -> Self {
+    pub(crate) fn new(members: MemberList, history: History) -> Self {
         // The first one is for the probe of the replication wait.
-        let spare_connections = members.iter().map(|_| SpareConnections::new(1));
+        let spare_connections = (0..members.count_members()).map(|_| SpareConnections::new(1));
         Self {
             spare_connections: spare_connections.collect(),
             report_change: Notify::new(),
             primary_answer_time: Mutex::default(),
-            reports: Mutex::new(vec![Ok(None); members.len()]),
+            reports: Mutex::new(vec![Ok(None); members.count_members()]),
             selection: watch::Sender::new(None),
             lock_monitor: watch::Sender::new(MonitorState::Absent),
             ring_copies: Mutex::default(),
@@ -146,9 +147,10 @@ impl PrimaryTracker {
     ) {
         let mut synchronous_primary = None;
         loop {
-            let Err(error) = self
-                .poll_until_failure(member_index, &mut synchronous_primary)
-                .await;
+            let error = tokio::select! {
+                error = self.members.wait_for_replacement(member_index) => error,
+                Err(error) = self.poll_until_failure(member_index, &mut synchronous_primary) => error,
+            };
             self.spare_connections[member_index].close_connections();
             if !is_unreachable(&error) {
                 synchronous_primary = None;
@@ -157,7 +159,7 @@ impl PrimaryTracker {
             if matches!(
                 error,
                 DatabaseError::UnsafeSetting { .. } | DatabaseError::UnreadableTimeline(_)
-            ) || (error.is_access_denied() && self.members.len() == 1)
+            ) || (error.is_access_denied() && self.members.count_members() == 1)
             {
                 fatal_errors.send_replace(Some(error.clone()));
             }
@@ -182,8 +184,8 @@ impl PrimaryTracker {
         }
         self.history.check_primary(&mut connection).await?;
         self.check_key_ring(&mut connection).await?;
-        if self.members.len() > 1 {
-            connection.require_replication().await?;
+        if self.members.count_members() > 1 {
+            connection.require_replication(self.members.clone()).await?;
         }
         Ok(connection)
     }
@@ -191,7 +193,7 @@ impl PrimaryTracker {
     async fn connect_member(&self, member_index: usize) -> Result<Connection, DatabaseError> {
         match self.spare_connections[member_index].take_connection() {
             Some(connection) => Ok(connection),
-            None => Connection::open(&self.members[member_index]).await,
+            None => Connection::open(&self.members.get_member(member_index)).await,
         }
     }
 
@@ -218,7 +220,7 @@ impl PrimaryTracker {
         member_index: usize,
         synchronous_primary: &mut Option<Primary>,
     ) -> Result<Infallible, DatabaseError> {
-        let member = &self.members[member_index];
+        let member = &self.members.get_member(member_index);
         let mut connection = Connection::open(member).await?;
         let mut is_migrated = false;
         loop {
@@ -260,7 +262,7 @@ impl PrimaryTracker {
             self.wait_for_next_poll(member_index, primary, &mut connection)
                 .await?;
             // A single address can lead to another server by now.
-            if !is_usable && self.members.len() == 1 {
+            if !is_usable && self.members.count_members() == 1 {
                 (connection, is_migrated) = (Connection::open(member).await?, false);
             }
         }
@@ -272,7 +274,7 @@ impl PrimaryTracker {
         primary: Option<Primary>,
         connection: &mut Connection,
     ) -> Result<(), DatabaseError> {
-        if primary.is_some() || self.members.len() == 1 {
+        if primary.is_some() || self.members.count_members() == 1 {
             if primary == *self.selection.borrow() {
                 *self.primary_answer_time.lock() = Some(Instant::now());
             }
@@ -284,7 +286,7 @@ impl PrimaryTracker {
             let interval = if self.is_failover_likely() {
                 FAILOVER_POLL_INTERVAL
             } else {
-                let member = &self.members[member_index];
+                let member = &self.members.get_member(member_index);
                 self.spare_connections[member_index]
                     .add_connection(member)
                     .await;
@@ -325,6 +327,7 @@ impl PrimaryTracker {
             }
             result => result?.remove(0),
         };
+        self.members.adopt_addresses(row.get("member_addresses"));
         let require = |name, requirement, is_safe: &dyn Fn(&str) -> bool| match row.get(name) {
             value if is_safe(value) => Ok(()),
             value => Err(DatabaseError::UnsafeSetting {
@@ -345,7 +348,7 @@ impl PrimaryTracker {
         require(
             "synchronous_standby_names",
             "a list of standbys, because the URL lists several members",
-            &|value| self.members.len() == 1 || !value.is_empty(),
+            &|value| self.members.count_members() == 1 || !value.is_empty(),
         )?;
         require("session_replication_role", "origin", &|value| {
             value != "replica"
@@ -369,11 +372,11 @@ impl PrimaryTracker {
         if reports[member_index] == report {
             return;
         }
-        let member = &self.members[member_index].address;
+        let member = &self.members.get_member(member_index).address;
         let has_successor = (reports.iter().enumerate())
             .any(|(index, other)| index != member_index && matches!(other, Ok(Some(_))));
         match &report {
-            Ok(None) if self.members.len() == 1 => {
+            Ok(None) if self.members.count_members() == 1 => {
                 tracing::warn!(member, "the database address leads to a standby");
             }
             Ok(_) => {}
@@ -393,7 +396,7 @@ impl PrimaryTracker {
         let selected = select_primary(&reports, current);
         if selected != current {
             if let Some(primary) = selected {
-                let member = &self.members[primary.member_index].address;
+                let member = &self.members.get_member(primary.member_index).address;
                 tracing::info!(member, primary.timeline, "following database primary");
             }
             self.selection.send_replace(selected);

@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 
 use crate::DatabaseError;
 use crate::history::History;
-use crate::members::parse_members;
+use crate::member_list::MemberList;
 use crate::primary::PrimaryTracker;
 use crate::state_directory::{StateDirectory, find_state_directory};
 
@@ -29,12 +29,17 @@ impl PrimaryView {
             return Ok(view);
         }
         let history = History::new(state_directory.map(|directory| directory.marker_log));
-        let tracker = Arc::new(PrimaryTracker::new(parse_members(url)?, history));
+        let members =
+            MemberList::load_addresses(url, state_directory.map(|directory| &*directory.path))?;
+        let save_changes = members.save_changes();
+        let tracker = Arc::new(PrimaryTracker::new(members, history));
         let fatal_errors = watch::Sender::new(None);
-        let monitors = (0..tracker.members.len())
+        let monitors = (0..tracker.members.count_members())
             .map(|index| Arc::clone(&tracker).monitor_member(index, fatal_errors.clone()));
+        let mut monitors = JoinSet::from_iter(monitors);
+        monitors.spawn(save_changes);
         let view = Arc::new(Self {
-            _monitors: monitors.collect(),
+            _monitors: monitors,
             state_directory,
             tracker,
             fatal_errors,

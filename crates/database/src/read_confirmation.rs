@@ -31,6 +31,8 @@ const UPSTREAM_PREFIX: &str = "clonesafe.upstream_incarnation=";
 struct Answer {
     /// The query was sent after the call with this number had started.
     call_number: u64,
+    /// The generation of the member list from before the connection was opened.
+    generation: u64,
     /// `None` if the member has no WAL receiver with an incarnation ID, or has not answered in time.
     upstream_id: Option<u64>,
 }
@@ -53,7 +55,7 @@ pub struct ReadConfirmer {
 
 impl ReadConfirmer {
     pub fn spawn(database: Database) -> Self {
-        let member_count = database.tracker.members.len();
+        let member_count = database.tracker.members.count_members();
         let call_number = watch::Sender::new(0);
         let answers = watch::Sender::new(vec![Answer::default(); member_count]);
         let mut tasks = JoinSet::new();
@@ -121,10 +123,11 @@ impl ReadConfirmer {
 
     /// Returns false once no member's last answer names `incarnation_id`.
     async fn wait_for_confirmation(&self, call_number: u64, incarnation_id: Option<u64>) -> bool {
+        let generation = self.database.tracker.members.get_generation();
         let find_last_number = |answers: &[Answer]| {
-            let answers = answers
-                .iter()
-                .filter(|answer| answer.has_upstream(incarnation_id));
+            let answers = answers.iter().filter(|answer| {
+                answer.has_upstream(incarnation_id) && answer.generation >= generation
+            });
             answers.map(|answer| answer.call_number).max()
         };
         let mut answers = self.answers.subscribe();
@@ -156,8 +159,13 @@ impl UpstreamReader {
     }
 
     async fn query_until_failure(&mut self) -> Result<Infallible, DatabaseError> {
-        let mut connection = Connection::open(&self.tracker.members[self.member_index]).await?;
+        let generation = self.tracker.members.get_generation();
+        let mut connection =
+            Connection::open(&self.tracker.members.get_member(self.member_index)).await?;
         loop {
+            if self.tracker.members.get_generation() != generation {
+                return Err(DatabaseError::Connection("a member was replaced".into()));
+            }
             let call_number = *self.call_number.borrow_and_update();
             let selection = *self.tracker.selection.borrow();
             let upstream_id = match selection {
@@ -166,6 +174,7 @@ impl UpstreamReader {
             };
             self.publish_answer(Answer {
                 call_number,
+                generation,
                 upstream_id,
             });
             tokio::select! {

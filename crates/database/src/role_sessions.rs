@@ -1,5 +1,6 @@
 //! Connections to the primary that log in as a function's role.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -45,7 +46,7 @@ impl Database {
         let (member, config, watch) = self.configure_login(login, options)?;
         let log_in = async {
             self.wait_for_lock_monitor().await;
-            let socket = open_socket(member).await;
+            let socket = open_socket(&member).await;
             let mut socket =
                 socket.map_err(|error| DatabaseError::Connection(error.to_string()))?;
             // The library authenticates. Its connection is never polled, so it sends nothing more.
@@ -60,11 +61,11 @@ impl Database {
         &self,
         login: &RoleLogin,
         options: &str,
-    ) -> Result<(&Member, Config, PrimaryWatch), DatabaseError> {
+    ) -> Result<(Arc<Member>, Config, PrimaryWatch), DatabaseError> {
         let mut selection = self.tracker.selection.subscribe();
         let primary = *selection.borrow_and_update();
         let primary = primary.ok_or(DatabaseError::Connection("no primary is known".into()))?;
-        let member = &self.tracker.members[primary.member_index];
+        let member = self.tracker.members.get_member(primary.member_index);
         let shared = &member.config;
         let database_name = shared.get_dbname().or(shared.get_user());
         let mut config = Config::new();

@@ -64,8 +64,18 @@ pub enum PostgresError {
          has started and stopped it, restore a base backup, or create {marker_path} to accept that loss"
     )]
     UnverifiableCopy { marker_path: PathBuf, cause: String },
-    #[error("a request to a peer's server failed: {0}")]
-    PeerRequestFailed(String),
+    #[error("cannot replace the member's machine: {0}")]
+    ReplacementFailed(String),
+    #[error(
+        "member {member_index} now runs at {address}, with the file that `clonesafe database replace-member` \
+         wrote; stop this service if its machine was the one replaced, and otherwise pass that file as --config"
+    )]
+    ReplacedMember {
+        member_index: usize,
+        address: std::net::SocketAddr,
+    },
+    #[error("a request to a member's server failed: {0}")]
+    ServerRequestFailed(String),
     #[error("{program} failed: {output}")]
     ProgramFailed { program: String, output: String },
     #[error("processes {pids:?} of the previous server did not exit after SIGKILL")]
@@ -76,6 +86,16 @@ pub enum PostgresError {
     InvalidConfig { reason: String },
     #[error("cannot generate a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
+}
+
+impl From<tokio_postgres::Error> for PostgresError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Self::ServerRequestFailed(
+            error
+                .as_db_error()
+                .map_or(error.to_string(), ToString::to_string),
+        )
+    }
 }
 
 pub(crate) type Result<T> = std::result::Result<T, PostgresError>;

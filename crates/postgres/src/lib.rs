@@ -24,8 +24,8 @@ pub use election::{DiskState, MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
 pub use installation::find_postgres_directory;
 pub use member::{
-    MemberAddress, ReplicationConfig, accept_data_loss, fetch_statuses, read_postmaster_pid,
-    run_member,
+    MemberAddress, MemberZones, ReplicationConfig, accept_data_loss, fetch_statuses,
+    read_postmaster_pid, replace_member, run_member,
 };
 pub use readiness::identify_server;
 pub use restore::RestoreServer;

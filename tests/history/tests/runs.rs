@@ -157,6 +157,22 @@ fn commit_in_two_cells_is_caught() {
     );
 }
 
+/// After the restart, no address in the nodes' URL has a server.
+#[test]
+fn promises_hold_through_the_replacement_of_every_member_under_load() {
+    let (has_passed, output) = run_with_options(
+        &[SQL_LOAD],
+        "",
+        &[
+            "replace-member:database-0:2s:1",
+            "replace-member:database-1:2s:2",
+            "replace-member:database-2:2s:3",
+            "restart-cluster:all:1s:4",
+        ],
+    );
+    assert_run_passed(has_passed, &output);
+}
+
 /// Each fault hits the new primary while the former one is still rewinding or catching up.
 #[test]
 fn promises_hold_through_faults_during_recoveries_at_full_size() {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clonesafe_postgres::{
-    MEMBER_COUNT, MemberAddress, ReplicationConfig, Role, ServerSize, accept_data_loss,
-    fetch_statuses, run_member,
+    MEMBER_COUNT, MemberAddress, MemberZones, ReplicationConfig, Role, ServerSize,
+    accept_data_loss, fetch_statuses, replace_member, run_member,
 };
+use clonesafe_transport::parse_zone;
 
 use crate::node::listen_for_shutdown;
 use crate::output::{print_json, print_line};
@@ -60,6 +61,29 @@ enum Command {
         /// The directory for the member's files
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
+        /// The availability zone of this machine [default: none]
+        #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+        zone: Option<String>,
+        /// The zone to which the primary returns once all members work; pass the same to each member
+        #[arg(long, value_name = "NAME", value_parser = parse_zone, requires = "zone")]
+        preferred_zone: Option<String>,
+    },
+    /// Move a member to a new machine, while the other two keep working
+    ///
+    /// This updates --config, and has both other members fence the old machine. Then copy that file to the new
+    /// machine, and start `clonesafe database run` there. Repeat the command if it was interrupted.
+    ReplaceMember {
+        #[command(flatten)]
+        config: ConfigOption,
+        /// The index of the member whose machine is replaced
+        #[arg(long, value_name = "INDEX")]
+        member_index: usize,
+        /// The IP address of the new machine
+        #[arg(long, value_name = "IP")]
+        address: IpAddr,
+        /// PostgreSQL's port there; the member also uses the next one [default: the old machine's]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65000))]
+        port: Option<u16>,
     },
     /// Print the URL that reaches the current primary; it contains the password
     Url(ConfigOption),
@@ -120,14 +144,38 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             config,
             member_index,
             data_dir,
+            zone,
+            preferred_zone,
         } => {
             run_member(
                 config.load_config()?,
                 member_index,
+                MemberZones {
+                    zone,
+                    preferred_zone,
+                },
                 &data_dir,
                 listen_for_shutdown()?,
             )
             .await?;
+        }
+        Command::ReplaceMember {
+            config: ConfigOption { config },
+            member_index,
+            address,
+            port,
+        } => {
+            replace_member(
+                &config,
+                member_index,
+                address,
+                port.map(|port| [port, port + 1]),
+            )
+            .await?;
+            print_line!(
+                "Member {member_index}'s old machine is fenced. Copy {} to {address}, and start the member there.",
+                config.display()
+            );
         }
         Command::Url(config) => print_line!("{}", config.load_config()?.format_url()),
         Command::Status { config, json } => print_status(&config.load_config()?, json).await?,

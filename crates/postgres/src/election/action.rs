@@ -34,6 +34,8 @@ pub(crate) enum Action {
         term: u32,
         required_lsn: u64,
     },
+    /// Like `Restart`, but first let both standbys receive all WAL, so that the preferred one wins.
+    HandOver,
     /// Stop the server and start it as a standby.
     Restart,
 }

@@ -22,6 +22,7 @@ mod action;
 mod elector;
 #[cfg(test)]
 mod leader_timeout_tests;
+mod membership;
 mod quorum;
 mod server_state;
 #[cfg(test)]
@@ -32,6 +33,7 @@ mod status;
 
 pub(crate) use action::Action;
 pub(crate) use elector::{Elector, Safeguards};
+pub(crate) use membership::Generations;
 pub(crate) use server_state::{RetainedWal, ServerState, StandbyState, WalEnd};
 #[cfg(test)]
 pub(crate) use stalled_replay_tests::create_standby_and_primary;

@@ -28,6 +28,7 @@ pub(super) fn select_candidate<'a>(voters: &[&'a Status]) -> Option<&'a Status> 
     let rank = |member: &&Status| {
         (
             member.get_position(),
+            member.is_preferred,
             Reverse(member.incarnation.member_index),
         )
     };
@@ -138,6 +139,8 @@ mod tests {
             has_unreadable_page: false,
             has_orphaned_pages: false,
             is_replaying: false,
+            is_preferred: false,
+            requests_handover: false,
         })
     }
 

@@ -1,7 +1,9 @@
 //! Runs three real [`Elector`]s against a model of PostgreSQL, under seeded random faults: stale
 //! and lost statuses, pauses, restarts, and one old, empty or corrupt disk at a time.
 
+mod handover;
 mod read_confirmation;
+mod replacement;
 
 use std::time::Duration;
 
@@ -84,6 +86,7 @@ struct Simulation {
     checks_flushed_lsn: Option<bool>,
     /// Whether standbys suspect working primaries at random.
     has_false_refusals: bool,
+    preferred_index: Option<usize>,
     members: Vec<Member>,
     /// The member whose disk was replaced and that has not caught up since.
     damaged_index: Option<usize>,
@@ -243,6 +246,7 @@ impl Simulation {
             retains_damaged_wal: None,
             checks_flushed_lsn: None,
             has_false_refusals: false,
+            preferred_index: None,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
             damaged_index: None,
             acknowledged_wal: Wal::new(),
@@ -252,6 +256,7 @@ impl Simulation {
 
     fn run_step(&mut self, index: usize) {
         let member = &mut self.members[index];
+        (member.elector).set_is_preferred(self.preferred_index == Some(index));
         (member.elector).set_has_unreadable_page(member.has_unreadable_page);
         (member.elector)
             .set_is_upstream_refusing(self.has_false_refusals && self.random.u8(..10) == 0);
@@ -319,7 +324,7 @@ impl Simulation {
                 member.permitted_term = Some(term);
                 member.required_lsn = required_lsn * u64::from(self.safeguards.verifies_fork);
             }
-            Some(Action::Restart) => member.restart_server(),
+            Some(Action::Restart | Action::HandOver) => member.restart_server(),
             Some(Action::Initialize) => {
                 member.restart_server();
                 member.disk = Some(Disk {

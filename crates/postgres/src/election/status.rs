@@ -100,6 +100,11 @@ pub struct Status {
     /// cannot be copied.
     #[serde(default)]
     pub(crate) is_replaying: bool,
+    /// Whether the member is in the preferred zone. That decides only between equal positions.
+    #[serde(default)]
+    pub(crate) is_preferred: bool,
+    #[serde(default)]
+    pub(crate) requests_handover: bool,
 }
 
 /// The recent status of each member that is reachable, by member index.
@@ -122,6 +127,14 @@ impl Status {
 
     pub(crate) fn is_leader(&self) -> bool {
         matches!(self.role, Role::Elected | Role::Primary { .. })
+    }
+
+    pub(crate) fn is_working(&self) -> bool {
+        matches!(
+            self.role,
+            Role::Primary { .. } | Role::Standby { is_caught_up: true }
+        ) && self.disk_state == DiskState::Healthy
+            && !self.suspects_leader
     }
 
     pub(crate) fn is_seed(&self) -> bool {

@@ -10,7 +10,7 @@ use clonesafe_transport::write_private_file;
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
 use serde::{Deserialize, Serialize};
 
-use crate::election::MEMBER_COUNT;
+use crate::election::{Generations, MEMBER_COUNT};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::generate_secret;
 use crate::readiness::wait_for_connection;
@@ -19,7 +19,7 @@ use crate::settings::{ServerSize, USER_NAME};
 /// Where one member listens. Only `heartbeat` is UDP.
 ///
 /// Files of releases up to 0.2.0 have three more addresses, which are ignored.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberAddress {
     pub postgres: SocketAddr,
     pub heartbeat: SocketAddr,
@@ -49,7 +49,36 @@ pub(super) struct MemberConfig {
     pub(super) address: MemberAddress,
     /// Self-signed, so that a standby can trust one member and not the other.
     pub(super) certificate: String,
+    /// Empty for a machine of which a peer has told.
     pub(super) private_key: String,
+    /// The count of replacements in the high half, and random bits that order concurrent ones.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(super) generation: u64,
+}
+
+impl MemberConfig {
+    pub(super) fn remove_private_key(self) -> Self {
+        Self {
+            private_key: String::new(),
+            ..self
+        }
+    }
+}
+
+/// Release 0.2.0 refuses an unknown field.
+fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
+}
+
+pub(super) fn list_generations(members: &[MemberConfig; MEMBER_COUNT]) -> Generations {
+    Generations(members.each_ref().map(|member| member.generation))
+}
+
+/// A member's own zone, and the one to which the primary returns. Each is a result of `parse_zone`.
+#[derive(Clone, Debug, Default)]
+pub struct MemberZones {
+    pub zone: Option<String>,
+    pub preferred_zone: Option<String>,
 }
 
 /// The addresses and secrets of a replicated database.
@@ -65,14 +94,7 @@ pub struct ReplicationConfig {
 impl ReplicationConfig {
     /// Generates the secrets of a new database whose members listen on `addresses`.
     pub fn generate(addresses: [MemberAddress; MEMBER_COUNT], size: ServerSize) -> Result<Self> {
-        let mut used_addresses = BTreeSet::new();
-        for address in addresses.iter().flat_map(MemberAddress::list_addresses) {
-            let is_reachable = !address.ip().is_unspecified() && address.port() != 0;
-            if !is_reachable || !used_addresses.insert(address) {
-                let reason = format!("{address} is not a specific address of exactly one member");
-                return Err(PostgresError::InvalidConfig { reason });
-            }
-        }
+        check_addresses(&addresses)?;
         let [first, second, third] =
             [0, 1, 2].map(|index| generate_member(index, addresses[index]));
         Ok(Self {
@@ -81,6 +103,40 @@ impl ReplicationConfig {
             heartbeat_secret: generate_secret()?,
             members: [first?, second?, third?],
         })
+    }
+
+    pub(super) fn get_member(&self, member_index: usize) -> Result<&MemberConfig> {
+        let reason = format!("member index {member_index} is not below {MEMBER_COUNT}");
+        (self.members.get(member_index)).ok_or(PostgresError::InvalidConfig { reason })
+    }
+
+    pub(super) fn get_generations(&self) -> Generations {
+        list_generations(&self.members)
+    }
+
+    /// Gives the member `member_index` a new address, key and generation.
+    pub(super) fn assign_machine(
+        &mut self,
+        member_index: usize,
+        address: MemberAddress,
+    ) -> Result<()> {
+        let mut addresses = self.members.each_ref().map(|member| member.address);
+        let [old_ip, new_ip] =
+            [addresses[member_index], address].map(|address| address.postgres.ip());
+        if (old_ip.is_ipv4(), old_ip.is_loopback()) != (new_ip.is_ipv4(), new_ip.is_loopback()) {
+            let reason = format!(
+                "the peers of {old_ip} cannot reach {new_ip}, which is another kind of address"
+            );
+            return Err(PostgresError::InvalidConfig { reason });
+        }
+        addresses[member_index] = address;
+        check_addresses(&addresses)?;
+        let replacement_count = (self.members[member_index].generation >> 32) + 1;
+        self.members[member_index] = MemberConfig {
+            generation: replacement_count << 32 | u64::from(fastrand::u32(..)),
+            ..generate_member(member_index, address)?
+        };
+        Ok(())
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -118,7 +174,7 @@ impl ReplicationConfig {
         wait_for_connection(&self.format_url(), timeout).await
     }
 
-    fn format_hosts_url(&self, hosts: &str) -> String {
+    pub(super) fn format_hosts_url(&self, hosts: &str) -> String {
         format!(
             "postgresql://{USER_NAME}:{}@{hosts}/postgres",
             self.password
@@ -145,5 +201,18 @@ fn generate_member(member_index: usize, address: MemberAddress) -> Result<Member
         address,
         certificate: parameters.self_signed(&key)?.pem(),
         private_key: key.serialize_pem(),
+        generation: 0,
     })
+}
+
+fn check_addresses(addresses: &[MemberAddress]) -> Result<()> {
+    let mut used_addresses = BTreeSet::new();
+    for address in addresses.iter().flat_map(MemberAddress::list_addresses) {
+        let is_reachable = !address.ip().is_unspecified() && address.port() != 0;
+        if !is_reachable || !used_addresses.insert(address) {
+            let reason = format!("{address} is not a specific address of exactly one member");
+            return Err(PostgresError::InvalidConfig { reason });
+        }
+    }
+    Ok(())
 }

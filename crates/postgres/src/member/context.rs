@@ -4,12 +4,16 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use parking_lot::Mutex;
 use tokio_postgres::{Client, Config, NoTls};
 
-use super::config::{MemberAddress, ReplicationConfig};
+use super::config::{
+    MemberAddress, MemberConfig, MemberZones, ReplicationConfig, list_generations,
+};
 use super::process_group::ProcessGroup;
+use super::replacement::read_adopted_members;
 use crate::account::Account;
-use crate::election::MEMBER_COUNT;
+use crate::election::{Generations, MEMBER_COUNT};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{LockedDirectory, create_private_directory, remove_path, stage_file};
 pub(super) use crate::initdb::DATA_DIRECTORY;
@@ -34,7 +38,11 @@ pub(super) const PASSFILE: &str = "run/passfile";
 const SESSION_OPTIONS: &str = r"-c default_transaction_isolation=read\ committed";
 
 pub(super) struct Context {
+    /// Its members are those of the operator's file.
     pub(super) config: ReplicationConfig,
+    /// The machines that this member has adopted since.
+    members: Mutex<[MemberConfig; MEMBER_COUNT]>,
+    pub(super) zones: MemberZones,
     pub(super) member_index: usize,
     pub(super) account: Account,
     pub(super) program_directory: PathBuf,
@@ -47,18 +55,35 @@ impl Context {
     pub(super) fn prepare(
         config: ReplicationConfig,
         member_index: usize,
+        zones: MemberZones,
         directory: &Path,
     ) -> Result<Self> {
-        let Some(member) = config.members.get(member_index).cloned() else {
-            let reason = format!("member index {member_index} is not below {MEMBER_COUNT}");
-            return Err(PostgresError::InvalidConfig { reason });
-        };
+        let member = config.get_member(member_index)?.clone();
         let directory = LockedDirectory::open(directory)?;
+        let mut members = config.members.clone();
+        let adopted_members = read_adopted_members(&directory.path, &config);
+        for (member, adopted) in members
+            .iter_mut()
+            .zip(adopted_members.into_iter().flatten())
+        {
+            if adopted.generation > member.generation {
+                *member = adopted;
+            }
+        }
+        if members[member_index].private_key.is_empty() {
+            let address = members[member_index].address.postgres;
+            return Err(PostgresError::ReplacedMember {
+                member_index,
+                address,
+            });
+        }
         let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
         let account = Account::select(&program_directory, [directory.path.clone()])?;
         let context = Self {
             guard_library: GuardLibrary::prepare(&program_directory, &account)?,
             config,
+            zones,
+            members: Mutex::new(members.clone()),
             member_index,
             account,
             program_directory,
@@ -68,9 +93,7 @@ impl Context {
         create_private_directory(&context.get_path(RUN_DIRECTORY), &context.account)?;
         context.write_file(CERTIFICATE_FILE, &member.certificate)?;
         context.write_file(KEY_FILE, &member.private_key)?;
-        let members = context.config.members.iter();
-        let certificates: String = members.map(|member| member.certificate.as_str()).collect();
-        context.write_file(MEMBERS_FILE, &certificates)?;
+        context.set_members(members)?;
         context.write_file(PASSWORD_FILE, &context.config.password)?;
         context.write_file(PASSFILE, &format!("*:*:*:*:{}\n", context.config.password))?;
         Ok(context)
@@ -107,7 +130,22 @@ impl Context {
     }
 
     pub(super) fn get_address(&self, member_index: usize) -> MemberAddress {
-        self.config.members[member_index].address
+        self.members.lock()[member_index].address
+    }
+
+    pub(super) fn get_members(&self) -> [MemberConfig; MEMBER_COUNT] {
+        self.members.lock().clone()
+    }
+
+    pub(super) fn get_generations(&self) -> Generations {
+        list_generations(&self.members.lock())
+    }
+
+    pub(super) fn set_members(&self, members: [MemberConfig; MEMBER_COUNT]) -> Result<()> {
+        let certificates = members.each_ref().map(|member| member.certificate.as_str());
+        self.write_file(MEMBERS_FILE, &certificates.concat())?;
+        *self.members.lock() = members;
+        Ok(())
     }
 
     pub(super) fn list_peer_indexes(&self) -> [usize; MEMBER_COUNT - 1] {
@@ -119,7 +157,8 @@ impl Context {
         &self,
         server_index: usize,
     ) -> std::result::Result<Client, tokio_postgres::Error> {
-        let mut config: Config = self.config.format_member_url(server_index).parse()?;
+        let address = self.get_address(server_index).postgres.to_string();
+        let mut config: Config = self.config.format_hosts_url(&address).parse()?;
         let (client, connection) = config.options(SESSION_OPTIONS).connect(NoTls).await?;
         tokio::spawn(connection);
         Ok(client)

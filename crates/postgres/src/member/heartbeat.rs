@@ -10,13 +10,14 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::config::ReplicationConfig;
-use crate::election::{MEMBER_COUNT, Status, Statuses};
+use super::config::{MemberConfig, ReplicationConfig, list_generations};
+use crate::election::{Generations, MEMBER_COUNT, Status, Statuses};
 use crate::error::{IoContext, Result};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
@@ -41,6 +42,22 @@ pub(super) struct Report {
     /// Only members of release 0.2.0 read it.
     #[serde(default)]
     pub(super) etcd_epoch: u64,
+    /// The member has fenced each machine of an earlier generation.
+    #[serde(default)]
+    pub(super) generations: Generations,
+    #[serde(default)]
+    pub(super) zone: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Datagram {
+    Message(Message),
+    /// Answers a message whose sender does not know of this machine.
+    Replacement {
+        member_index: usize,
+        member: MemberConfig,
+    },
 }
 
 /// A request, or with `report` its response.
@@ -53,6 +70,9 @@ struct Message {
     /// Orders the responses to one request.
     #[serde(default)]
     response_index: u64,
+    /// The newest generations of which the sender knows. `None` for release 0.2.0.
+    #[serde(default)]
+    generations: Option<Generations>,
 }
 
 /// A member's latest response.
@@ -67,7 +87,9 @@ struct Response {
 pub(super) struct Heartbeat {
     socket: UdpSocket,
     key: [u8; blake3::KEY_LEN],
-    peer_addresses: Vec<SocketAddr>,
+    own_address: SocketAddr,
+    /// The newest machine of each member of which anyone has told.
+    members: watch::Sender<[MemberConfig; MEMBER_COUNT]>,
     session_id: u64,
     session_start: Instant,
     responses: Mutex<[Option<Response>; MEMBER_COUNT]>,
@@ -76,15 +98,13 @@ pub(super) struct Heartbeat {
 
 impl Heartbeat {
     pub(super) async fn bind(config: &ReplicationConfig, address: SocketAddr) -> Result<Self> {
-        let addresses = config.members.iter().map(|member| member.address.heartbeat);
         Ok(Self {
             socket: UdpSocket::bind(address)
                 .await
                 .with_path("bind", address.to_string())?,
             key: blake3::derive_key("clonesafe heartbeat 1", config.heartbeat_secret.as_bytes()),
-            peer_addresses: addresses
-                .filter(|peer_address| *peer_address != address)
-                .collect(),
+            own_address: address,
+            members: watch::Sender::new(config.members.clone()),
             session_id: fastrand::u64(..),
             session_start: Instant::now(),
             responses: Mutex::default(),
@@ -103,6 +123,85 @@ impl Heartbeat {
             (request_time >= start_time && request_time.elapsed() < MAX_STATUS_AGE)
                 .then_some(report)
         })
+    }
+
+    pub(super) fn get_members(&self) -> [MemberConfig; MEMBER_COUNT] {
+        self.members.borrow().clone()
+    }
+
+    pub(super) fn get_generations(&self) -> Generations {
+        list_generations(&self.members.borrow())
+    }
+
+    /// Completes once the member `member_index` has a later machine than that of `generation`.
+    pub(super) async fn wait_for_replacement(&self, member_index: usize, generation: u64) {
+        let mut members = self.members.subscribe();
+        _ = members
+            .wait_for(|members| members[member_index].generation > generation)
+            .await;
+    }
+
+    /// Returns the zone that each peer has last reported, at any time, or an empty text.
+    pub(super) fn get_zones(&self) -> [String; MEMBER_COUNT] {
+        let get_zone = |response: &Option<Response>| response.as_ref()?.report.zone.clone();
+        self.responses
+            .lock()
+            .each_ref()
+            .map(|response| get_zone(response).unwrap_or_default())
+    }
+
+    fn list_peer_addresses(&self) -> Vec<SocketAddr> {
+        let addresses = self
+            .members
+            .borrow()
+            .each_ref()
+            .map(|member| member.address.heartbeat);
+        addresses
+            .into_iter()
+            .filter(|address| *address != self.own_address)
+            .collect()
+    }
+
+    /// Exchanges newer machines with the sender at `address`. Returns the message, if it needs handling.
+    fn receive_datagram(&self, bytes: &[u8], address: SocketAddr) -> Option<Message> {
+        match decode_datagram(&self.key, bytes)? {
+            Datagram::Replacement {
+                member_index,
+                member,
+            } => {
+                if member.generation > *self.get_generations().0.get(member_index)? {
+                    self.responses.lock()[member_index] = None;
+                    self.members
+                        .send_modify(|members| members[member_index] = member);
+                    self.state_change.notify_one();
+                }
+                None
+            }
+            Datagram::Message(message) => {
+                let own_generations = self.get_generations();
+                let Some(generations) = message.generations else {
+                    return (own_generations == Generations::default()).then_some(message);
+                };
+                for member_index in (0..MEMBER_COUNT)
+                    .filter(|index| generations.0[*index] < own_generations.0[*index])
+                {
+                    let member = self.members.borrow()[member_index]
+                        .clone()
+                        .remove_private_key();
+                    self.send_message(
+                        &Datagram::Replacement {
+                            member_index,
+                            member,
+                        },
+                        address,
+                    );
+                }
+                Some(Message {
+                    generations: Some(own_generations),
+                    ..message
+                })
+            }
+        }
     }
 
     /// Returns the round trip to the most distant peer.
@@ -136,16 +235,16 @@ impl Heartbeat {
             tokio::select! {
                 _ = interval.tick() => {
                     let request_time = self.session_start.elapsed();
-                    let request = Message { session_id: self.session_id, request_time, report: None, response_index: 0 };
-                    self.peer_addresses.iter().for_each(|address| self.send_message(&request, *address));
+                    let request = Message { session_id: self.session_id, request_time, report: None, response_index: 0, generations: Some(self.get_generations()) };
+                    self.list_peer_addresses().iter().for_each(|address| self.send_message(&request, *address));
                 }
                 Some(report) = receive_update => self.repeat_responses(&mut last_responses, &report),
                 Ok((length, address)) = self.socket.recv_from(&mut buffer) => {
-                    match (decode_message(&self.key, &buffer[..length]), &own_report) {
+                    match (self.receive_datagram(&buffer[..length], address), &own_report) {
                         (Some(request @ Message { report: None, .. }), Some(own_report)) => {
                             let response = Message { report: Some(own_report.borrow().clone()), ..request };
                             self.send_message(&response, address);
-                            if self.peer_addresses.contains(&address) {
+                            if self.list_peer_addresses().contains(&address) {
                                 last_responses.insert(address, response);
                             }
                         }
@@ -175,10 +274,10 @@ impl Heartbeat {
     }
 
     /// A datagram that cannot be sent is as good as lost, and the next request replaces it.
-    fn send_message(&self, message: &Message, address: SocketAddr) {
+    fn send_message(&self, message: &impl Serialize, address: SocketAddr) {
         let _ = self
             .socket
-            .try_send_to(&encode_message(&self.key, message), address);
+            .try_send_to(&encode_datagram(&self.key, message), address);
     }
 
     fn record_response(&self, response: Message) {
@@ -190,9 +289,13 @@ impl Heartbeat {
         };
         let request_time = self.session_start + response.request_time;
         let mut responses = self.responses.lock();
-        let Some(entry) = responses.get_mut(report.status.incarnation.member_index) else {
+        let member_index = report.status.incarnation.member_index;
+        let Some(entry) = responses.get_mut(member_index) else {
             return;
         };
+        if report.generations.0[member_index] != self.get_generations().0[member_index] {
+            return;
+        }
         let order = (request_time, response.response_index);
         if entry
             .as_ref()
@@ -222,31 +325,46 @@ impl Heartbeat {
 
 /// Returns the status of each member that responds within `timeout`.
 pub async fn fetch_statuses(config: &ReplicationConfig, timeout: Duration) -> Result<Statuses> {
+    let mut config = config.clone();
+    let reports = exchange_until(&mut config, timeout, |_, reports| !reports.contains(&None));
+    Ok(reports.await?.map(|report| Some(report?.status)))
+}
+
+/// Requests reports until `is_complete` or the `timeout`. The members learn each newer machine in `config`,
+/// and `config` gets theirs.
+pub(super) async fn exchange_until(
+    config: &mut ReplicationConfig,
+    timeout: Duration,
+    is_complete: impl Fn(&ReplicationConfig, &[Option<Report>; MEMBER_COUNT]) -> bool,
+) -> Result<[Option<Report>; MEMBER_COUNT]> {
     let ip_address = match config.members[0].address.heartbeat.ip() {
         address if address.is_loopback() => address,
         address if address.is_ipv4() => Ipv4Addr::UNSPECIFIED.into(),
         _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     let heartbeat = Heartbeat::bind(config, SocketAddr::new(ip_address, 0)).await?;
-    let get_reports = || heartbeat.get_reports(heartbeat.session_start);
     let wait_for_reports = async {
-        while get_reports().contains(&None) && heartbeat.session_start.elapsed() < timeout {
+        loop {
+            config.members = heartbeat.get_members();
+            let reports = heartbeat.get_reports(heartbeat.session_start);
+            if is_complete(config, &reports) || heartbeat.session_start.elapsed() >= timeout {
+                return reports;
+            }
             tokio::time::sleep(REQUEST_INTERVAL / 5).await;
         }
     };
     tokio::select! {
-        () = heartbeat.exchange_reports(None) => {}
-        () = wait_for_reports => {}
+        () = heartbeat.exchange_reports(None) => unreachable!("the exchange never returns"),
+        reports = wait_for_reports => Ok(reports),
     }
-    Ok(get_reports().map(|report| Some(report?.status)))
 }
 
-fn encode_message(key: &[u8; blake3::KEY_LEN], message: &Message) -> Vec<u8> {
+fn encode_datagram(key: &[u8; blake3::KEY_LEN], message: &impl Serialize) -> Vec<u8> {
     let body = serde_json::to_vec(message).expect("a message has only string keys");
     [blake3::keyed_hash(key, &body).as_bytes(), body.as_slice()].concat()
 }
 
-fn decode_message(key: &[u8; blake3::KEY_LEN], datagram: &[u8]) -> Option<Message> {
+fn decode_datagram<T: DeserializeOwned>(key: &[u8; blake3::KEY_LEN], datagram: &[u8]) -> Option<T> {
     let (tag, body) = datagram.split_first_chunk::<{ blake3::OUT_LEN }>()?;
     // `Hash` compares in constant time.
     (blake3::keyed_hash(key, body) == *tag).then(|| serde_json::from_slice(body).ok())?
@@ -280,13 +398,15 @@ mod tests {
             has_had_data: true,
             controls_server: true,
             etcd_epoch: 0,
+            generations: Generations::default(),
+            zone: None,
         });
         let reports = report.subscribe();
         tokio::spawn(async move { responder.exchange_reports(Some(reports)).await });
         let receive_response = async || loop {
             let mut buffer = [0; MAX_DATAGRAM_BYTES];
             let length = observer.socket.recv(&mut buffer).await.unwrap();
-            let message = decode_message(&observer.key, &buffer[..length]).unwrap();
+            let message = decode_datagram::<Message>(&observer.key, &buffer[..length]).unwrap();
             if message.report.is_some() {
                 break message;
             }
@@ -297,8 +417,9 @@ mod tests {
             request_time: Duration::ZERO,
             report: None,
             response_index: 0,
+            generations: None,
         };
-        let datagram = encode_message(&observer.key, &request);
+        let datagram = encode_datagram(&observer.key, &request);
         observer
             .socket
             .send_to(&datagram, addresses[1].heartbeat)
@@ -325,15 +446,21 @@ mod tests {
             request_time: Duration::ZERO,
             report: None,
             response_index: 0,
+            generations: None,
         };
-        let datagram = encode_message(&[1; 32], &message);
-        assert_eq!(decode_message(&[1; 32], &datagram).unwrap().session_id, 7);
-        assert!(decode_message(&[2; 32], &datagram).is_none());
+        let datagram = encode_datagram(&[1; 32], &message);
+        assert_eq!(
+            decode_datagram::<Message>(&[1; 32], &datagram)
+                .unwrap()
+                .session_id,
+            7
+        );
+        assert!(decode_datagram::<Message>(&[2; 32], &datagram).is_none());
         for index in 0..datagram.len() {
             let mut altered = datagram.clone();
             altered[index] ^= 1;
-            assert!(decode_message(&[1; 32], &altered).is_none());
-            assert!(decode_message(&[1; 32], &datagram[..index]).is_none());
+            assert!(decode_datagram::<Message>(&[1; 32], &altered).is_none());
+            assert!(decode_datagram::<Message>(&[1; 32], &datagram[..index]).is_none());
         }
     }
 }

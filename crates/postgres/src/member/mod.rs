@@ -19,6 +19,7 @@ mod postmaster;
 mod probe;
 mod process_group;
 mod promotion;
+mod replacement;
 mod replay_stall;
 mod retained_wal;
 mod term_record;
@@ -33,7 +34,7 @@ use std::path::Path;
 use tokio_util::sync::CancellationToken;
 
 use self::agent::Agent;
-pub use self::config::{MemberAddress, ReplicationConfig};
+pub use self::config::{MemberAddress, MemberZones, ReplicationConfig};
 pub(crate) use self::context::DATA_MARKER;
 use self::context::{Context, DATA_DIRECTORY, SEED_MARKER};
 use self::heartbeat::Heartbeat;
@@ -41,6 +42,8 @@ pub use self::heartbeat::fetch_statuses;
 pub(crate) use self::identity::start_restored_history;
 use self::identity::{Contents, inspect_contents, is_seed};
 pub use self::postmaster::read_postmaster_pid;
+use self::replacement::record_adopted_members;
+pub use self::replacement::replace_member;
 use crate::account::Account;
 use crate::error::{PostgresError, Result};
 use crate::files::write_private_file;
@@ -53,11 +56,12 @@ use crate::restore::origin::check_data_origin;
 pub async fn run_member(
     config: ReplicationConfig,
     member_index: usize,
+    zones: MemberZones,
     directory: &Path,
     shutdown: CancellationToken,
 ) -> Result<()> {
     while !shutdown.is_cancelled() {
-        let context = Context::prepare(config.clone(), member_index, directory)?;
+        let context = Context::prepare(config.clone(), member_index, zones.clone(), directory)?;
         run_agent(&context, &shutdown).await?;
     }
     Ok(())
@@ -66,7 +70,11 @@ pub async fn run_member(
 /// Returns at `shutdown`, or once `context` is outdated. To its peers, the next agent is a restart.
 async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()> {
     let address = context.get_address(context.member_index).heartbeat;
-    let heartbeat = std::sync::Arc::new(Heartbeat::bind(&context.config, address).await?);
+    let config = ReplicationConfig {
+        members: context.get_members(),
+        ..context.config.clone()
+    };
+    let heartbeat = std::sync::Arc::new(Heartbeat::bind(&config, address).await?);
     let mut agent = Agent::new(context, &heartbeat)?;
 
     // A task of its own, so that a slow disk operation of the agent delays no response.
@@ -74,13 +82,25 @@ async fn run_agent(context: &Context, shutdown: &CancellationToken) -> Result<()
     let (responder, reports) = (heartbeat.clone(), agent.subscribe_to_reports());
     tasks.spawn(async move { responder.exchange_reports(Some(reports)).await });
 
+    let member_index = context.member_index;
+    let generation = config.members[member_index].generation;
     tokio::select! {
         () = shutdown.cancelled() => {}
+        () = heartbeat.wait_for_replacement(member_index, generation) => {}
         () = agent.run_incarnations() => {}
         () = legacy_peers::control_legacy_peers(context, &heartbeat) => {}
     }
     agent.shut_down().await;
     tasks.shutdown().await;
+    let members = heartbeat.get_members();
+    if members[member_index].generation != generation {
+        let address = members[member_index].address.postgres;
+        record_adopted_members(context, members)?;
+        return Err(PostgresError::ReplacedMember {
+            member_index,
+            address,
+        });
+    }
     Ok(())
 }
 

@@ -23,11 +23,14 @@ use crate::settings::build_settings;
 use crate::writeback::TableWriteback;
 
 const HBA_FILE: &str = "data/pg_hba.conf";
+/// Has the members' addresses and zones.
+pub(super) const MEMBER_SETTINGS_FILE: &str = "run/members.conf";
 const PROMOTION_FILE: &str = "data/promote";
 pub(super) const SETTINGS_FILE: &str = "data/postgresql.conf";
 /// Prefixes of the settings in a backup or from `ALTER SYSTEM` that would name another upstream or a
-/// missing slot, end the recovery without an election, or override the agent's retention.
-const RESERVED_SETTINGS: [&str; 4] = [
+/// missing slot, end the recovery without an election, or override the agent's retention or its list of certificates.
+const RESERVED_SETTINGS: [&str; 5] = [
+    "ssl_ca_file",
     "primary_",
     "promote_trigger_file",
     "recovery_target",
@@ -194,7 +197,9 @@ pub fn read_postmaster_pid(directory: &Path) -> Option<u32> {
 
 fn write_settings(context: &Context, upstream_setting: &str) -> Result<()> {
     // A backup has this file too, but not the included one.
-    let text = format!("include_if_exists '../{RETENTION_FILE}'\n{upstream_setting}");
+    let text = format!(
+        "include_if_exists '../{RETENTION_FILE}'\ninclude_if_exists '../{MEMBER_SETTINGS_FILE}'\n{upstream_setting}"
+    );
     context.write_file(SETTINGS_FILE, &text)
 }
 

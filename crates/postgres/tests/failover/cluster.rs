@@ -7,8 +7,8 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use clonesafe_postgres::{
-    MEMBER_COUNT, MemberAddress, ReplicationConfig, Role, ServerSize, Status, fetch_statuses,
-    read_postmaster_pid,
+    MEMBER_COUNT, MemberAddress, PostgresError, ReplicationConfig, Role, ServerSize, Status,
+    fetch_statuses, read_postmaster_pid, replace_member,
 };
 use clonesafe_test_support::Poller;
 use clonesafe_transport::ReservedPort;
@@ -28,6 +28,9 @@ const RELEASED_ADDRESS_NAMES: [&str; 3] = ["patroni", "etcd_client", "etcd_peer"
 const TIMEOUT: Duration = Duration::from_secs(120);
 pub const POLLER: Poller = Poller::new(TIMEOUT, Duration::from_millis(50));
 
+/// Stands for a member index in the methods that signal, kill or inspect a replaced machine.
+pub const OLD_MACHINE: usize = MEMBER_COUNT;
+
 pub type Statuses = [Option<Status>; MEMBER_COUNT];
 
 pub struct Cluster {
@@ -35,7 +38,11 @@ pub struct Cluster {
     pub addresses: [MemberAddress; MEMBER_COUNT],
     /// Whether each member's next start runs the released version.
     pub is_released: [bool; MEMBER_COUNT],
-    agents: [Option<Child>; MEMBER_COUNT],
+    /// For each member's next start. Member N is then in the zone `zone-N`.
+    pub preferred_zone: Option<String>,
+    /// The last one runs on a machine that was replaced.
+    agents: [Option<Child>; OLD_MACHINE + 1],
+    replaced_indexes: Vec<usize>,
     pub fault_names: &'static str,
     directory: TempDir,
     ports: Vec<ReservedPort>,
@@ -78,7 +85,9 @@ impl Cluster {
             config,
             addresses,
             is_released: [false; MEMBER_COUNT],
+            preferred_zone: None,
             agents: Default::default(),
+            replaced_indexes: Vec::new(),
             fault_names,
             directory,
             ports: ports.into_iter().flatten().collect(),
@@ -106,6 +115,9 @@ impl Cluster {
             command = Command::new("setpriv");
             command.args(["--pdeathsig=KILL", RELEASED_PROGRAM, "database", "run"]);
         }
+        let zone_arguments = (self.preferred_zone.iter()).flat_map(|zone| {
+            ["--zone", &format!("zone-{index}"), "--preferred-zone", zone].map(str::to_owned)
+        });
         let agent = command
             .arg("--config")
             .arg(self.get_config_path())
@@ -113,10 +125,30 @@ impl Cluster {
             .arg(index.to_string())
             .arg("--data-dir")
             .arg(self.get_directory(index))
+            .args(zone_arguments)
             .env("CLONESAFE_FAULTS", self.fault_names)
             .stderr(log.expect("log"))
             .spawn();
         self.agents[index] = Some(agent.expect("spawn"));
+    }
+
+    /// Has the other members fence the member `index`, whose processes become [`OLD_MACHINE`]'s. Its next
+    /// start has new ports and an empty directory.
+    pub async fn replace_machine(&mut self, index: usize) -> Result<(), PostgresError> {
+        let ports = [(); MemberAddress::PORT_COUNT].map(|()| ReservedPort::pick().expect("port"));
+        let numbers = ports.each_ref().map(|port| port.get_address().port());
+        self.ports.extend(ports);
+        replace_member(
+            &self.get_config_path(),
+            index,
+            Ipv4Addr::LOCALHOST.into(),
+            Some(numbers),
+        )
+        .await?;
+        self.config = ReplicationConfig::load(&self.get_config_path())?;
+        self.agents.swap(index, OLD_MACHINE);
+        self.replaced_indexes.push(index);
+        Ok(())
     }
 
     /// Kills every process of a member at one instant, as the loss of its machine would.
@@ -275,14 +307,21 @@ impl Cluster {
     }
 
     pub fn get_directory(&self, index: usize) -> PathBuf {
-        self.directory.path().join(format!("member-{index}"))
+        let suffix = if self.replaced_indexes.contains(&index) {
+            "-new"
+        } else {
+            ""
+        };
+        self.directory
+            .path()
+            .join(format!("member-{index}{suffix}"))
     }
 
     pub fn read_log(&self, index: usize) -> String {
         fs::read_to_string(self.get_log_path(index)).expect("log")
     }
 
-    fn get_config_path(&self) -> PathBuf {
+    pub fn get_config_path(&self) -> PathBuf {
         self.directory.path().join("config.json")
     }
 
@@ -293,6 +332,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        self.kill_member(OLD_MACHINE);
         for index in 0..MEMBER_COUNT {
             // An immediate shutdown releases the server's shared memory, which SIGKILL would leak.
             self.signal_member(index, Signal::CONT);

@@ -1,8 +1,8 @@
-//! Runs one member: `test-member --config FILE --member-index INDEX --data-dir DIR`.
+//! Runs one member: `test-member --config FILE --member-index INDEX --data-dir DIR [--zone NAME --preferred-zone NAME]`.
 
 use std::path::Path;
 
-use clonesafe_postgres::{ReplicationConfig, run_member};
+use clonesafe_postgres::{MemberZones, ReplicationConfig, run_member};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -28,6 +28,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     Ok(run_member(
         config,
         arguments[4].parse()?,
+        MemberZones {
+            zone: arguments.get(8).cloned(),
+            preferred_zone: arguments.get(10).cloned(),
+        },
         Path::new(&arguments[6]),
         shutdown,
     )

@@ -42,6 +42,9 @@ const MEMBER_COUNT: usize = 3;
 /// A cluster that needs longer after its last fault has ended has an outage that does not heal.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The default port of a member's server, and that of its replacement.
+const MEMBER_PORTS: [u16; 2] = [5440, 5442];
+
 /// Returns the role and the index in a name such as `host-2`.
 pub fn split_name(name: &str) -> (&str, u8) {
     let (role, index) = name.split_once('-').unwrap_or((name, ""));
@@ -157,6 +160,11 @@ impl Cluster {
             format!("{RUN_DIRECTORY}/database-url"),
             database_urls.join("\n"),
         )?;
+        // Unlike the nodes, the checker does not learn a replacement's address.
+        let hosts = list_addresses("database", &format!(":{},", MEMBER_PORTS[1]));
+        for (url, hosts) in database_urls.iter_mut().zip(hosts.chunks(MEMBER_COUNT)) {
+            *url = url.replace('@', &format!("@{}", hosts.concat()));
+        }
         run("init-cluster --secrets-dir secrets").await?;
 
         let mut machines = Vec::new();
@@ -170,7 +178,7 @@ impl Cluster {
                 arguments +=
                     &format!(" --store-listen {address}:9011 --join-listen {address}:9051");
             }
-            if has_zones && split_name(name).0 != "database" {
+            if has_zones {
                 arguments += &format!(" --zone {}", get_zone(name));
             }
             let machine = Machine::create_machine(
@@ -247,6 +255,28 @@ impl Cluster {
         let result = run_command(command.arg(&self.gateway_urls[index])).await;
         (self.command_failure_count).fetch_add(result.is_err().into(), Ordering::Relaxed);
         result
+    }
+
+    /// Moves the member on `machine` to the port that it does not use.
+    pub async fn replace_member(&self, machine: &Machine) -> Result<()> {
+        let run = async |arguments: &str| {
+            run_command(&mut create_client_command(&self.program, arguments)).await
+        };
+        let (address, index) = (
+            &machine.address,
+            usize::from(split_name(&machine.name).1) % MEMBER_COUNT,
+        );
+        let config = format!(
+            "--config replication-{}.json",
+            get_cell_index(&machine.name)
+        );
+        let url = run(&format!("database url {config}")).await?;
+        let port =
+            MEMBER_PORTS[usize::from(url.contains(&format!("{address}:{}", MEMBER_PORTS[0])))];
+        let arguments = format!(
+            "database replace-member {config} --member-index {index} --address {address} --port {port}"
+        );
+        wait_until(async || run(&arguments).await).await.map(drop)
     }
 
     /// Fails if the product's own audit finds a violation.

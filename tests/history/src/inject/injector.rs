@@ -71,6 +71,14 @@ impl Injector<'_> {
                 machine.restore_disk().await?;
                 machine.start_node()?;
             }
+            FaultKind::ReplaceMember => {
+                send_signal(&[machine.get_pid()?], Signal::STOP);
+                self.cluster.replace_member(machine).await?;
+                sleep(fault.duration).await;
+                machine.kill_node().await?;
+                machine.erase_disk().await?;
+                machine.start_node()?;
+            }
             FaultKind::KillChild => {
                 let tree = list_process_tree(machine.get_pid()?);
                 send_signal(

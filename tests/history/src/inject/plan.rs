@@ -65,6 +65,8 @@ pub enum FaultKind {
     IsolateZone,
     /// `LoseMachine` for every machine in the target's zone.
     LoseZone,
+    /// A member gets other ports and an empty disk. Its old server keeps running for the duration.
+    ReplaceMember,
     /// SIGTERM, and a start of `--next-program` once the node has exited.
     Upgrade,
     /// This kind and the later ones are an operator's commands. The target is a key's purpose.
@@ -100,7 +102,7 @@ impl FaultKind {
     }
 
     fn damages_disk(self) -> bool {
-        matches!(self, Self::OldDisk | Self::EmptyDisk)
+        matches!(self, Self::OldDisk | Self::EmptyDisk | Self::ReplaceMember)
     }
 }
 

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use super::{Elector, Phase};
 use crate::election::quorum::is_diverged;
-use crate::election::{
-    Action, DiskState, MEMBER_COUNT, Position, Role, ServerState, StandbyState, Status,
-};
+use crate::election::{Action, MEMBER_COUNT, Position, Role, ServerState, StandbyState, Status};
 
 /// How long a standby may lag without progress, for instance because the primary removed its WAL.
 const STREAMING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -97,19 +95,12 @@ impl Elector {
         peers: &[&Status],
         elapsed: Duration,
     ) -> Option<Action> {
-        let is_working = |member: &Status| {
-            matches!(
-                member.role,
-                Role::Primary { .. } | Role::Standby { is_caught_up: true }
-            ) && member.disk_state == DiskState::Healthy
-                && !member.suspects_leader
-        };
         let get_order = |member: &Status| (member.is_leader(), member.incarnation.member_index);
         let is_earlier =
             |peer: &&Status| peer.has_unreadable_page && get_order(peer) < get_order(&self.status);
         let is_due = self.status.has_unreadable_page
-            && is_working(&self.status)
-            && peers.iter().filter(|peer| is_working(peer)).count() == MEMBER_COUNT - 1
+            && self.status.is_working()
+            && peers.iter().filter(|peer| peer.is_working()).count() == MEMBER_COUNT - 1
             && peers.iter().any(|peer| !peer.has_unreadable_page)
             && !peers.iter().any(is_earlier);
         self.replacement_wait = match is_due {

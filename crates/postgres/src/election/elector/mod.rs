@@ -2,6 +2,7 @@
 
 mod failure_detection;
 mod following;
+mod handover;
 mod intermittence;
 mod leader_timeout;
 mod repair;
@@ -9,6 +10,7 @@ mod voting;
 
 use std::time::Duration;
 
+use self::handover::HandoverTimer;
 use self::intermittence::Intermittence;
 use self::leader_timeout::AdaptiveTimeout;
 use super::quorum::is_diverged;
@@ -76,6 +78,7 @@ pub(crate) struct Elector {
     stall_duration: Duration,
     /// For how long data with an unreadable page could have been replaced.
     replacement_wait: Duration,
+    handover_timer: HandoverTimer,
 }
 
 impl Elector {
@@ -101,6 +104,8 @@ impl Elector {
                 has_unreadable_page: false,
                 has_orphaned_pages: false,
                 is_replaying: false,
+                is_preferred: false,
+                requests_handover: false,
             },
             phase: Phase::Detached,
             safeguards,
@@ -118,6 +123,7 @@ impl Elector {
             standby_activity: Default::default(),
             stall_duration: Duration::ZERO,
             replacement_wait: Duration::ZERO,
+            handover_timer: HandoverTimer::default(),
         }
     }
 
@@ -127,6 +133,10 @@ impl Elector {
 
     pub(crate) fn set_disk_state(&mut self, disk_state: DiskState) {
         self.status.disk_state = disk_state;
+    }
+
+    pub(crate) fn set_is_preferred(&mut self, is_preferred: bool) {
+        self.status.is_preferred = is_preferred;
     }
 
     pub(crate) fn set_round_trip(&mut self, round_trip: Duration) {
@@ -221,6 +231,9 @@ impl Elector {
             self.stall_duration += elapsed;
         }
         if let Some(action) = self.replace_unreadable_data(&peers, elapsed) {
+            return Some(action);
+        }
+        if let Some(action) = self.plan_handover(&peers, elapsed) {
             return Some(action);
         }
         if let Phase::Leading { required_end } = self.phase {

@@ -33,6 +33,11 @@ impl Agent<'_> {
         replay_end: Option<WalEnd>,
     ) -> Result<Action> {
         let (context, reports) = (self.context, self.report.subscribe());
+        // Without a server, the fence needs no connection.
+        if self.heartbeat.get_generations() != self.adopted_generations {
+            self.adopt_members().await?;
+        }
+        self.write_member_settings()?;
         let store = &self.integrity.get_checker().store;
         let is_hot_standby = !std::mem::take(&mut self.is_lowering_limits);
         let (retention_sender, retention_mib) =
@@ -164,7 +169,12 @@ impl Agent<'_> {
                     return Ok(action);
                 }
             }
+            // A full disk must not stop the server for the sake of a zone's name.
+            let has_new_settings = self.write_member_settings().unwrap_or(false);
             let postmaster = self.postmaster.as_mut().expect("a running server");
+            if has_new_settings {
+                postmaster.send_signal(Signal::HUP);
+            }
             if let Some(upstream) = &mut pending_upstream
                 && upstream.prepare_streaming(self.context).await
             {

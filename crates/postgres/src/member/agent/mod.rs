@@ -4,6 +4,7 @@ mod condition;
 mod confirmation;
 mod control;
 mod integrity;
+mod membership;
 mod origin;
 mod rebuild;
 mod report;
@@ -26,7 +27,7 @@ use super::identity::{Contents, read_identity};
 use super::postmaster::Postmaster;
 use super::term_record::read_voted_term;
 use super::timeline;
-use crate::election::{Action, Elector, Incarnation, Safeguards, Statuses};
+use crate::election::{Action, Elector, Generations, Incarnation, Safeguards, Statuses};
 use crate::error::Result;
 use crate::orphans::kill_server_processes;
 
@@ -55,6 +56,14 @@ pub(super) struct Agent<'a> {
     is_lowering_limits: bool,
     /// A reachable member whose data belongs to another database or history.
     foreign_index: Option<usize>,
+    /// Each machine of an earlier generation is fenced.
+    adopted_generations: Generations,
+    /// What was fenced before the probe on which the elector's status is based.
+    status_generations: Generations,
+    /// The member's choice at the time when that machine was replaced.
+    replaced_leader: Option<Incarnation>,
+    /// The text of the server's file with the members' addresses and zones.
+    member_settings: String,
     /// The statuses on which the elector's last step was based.
     peers: Statuses,
     /// When the previous server was known to have stopped.
@@ -81,7 +90,9 @@ impl<'a> Agent<'a> {
             Some(id) => timeline::trim_history_files(context)?.max(read_voted_term(context, id)),
             None => 1,
         };
-        let elector = Elector::new(incarnation, term, safeguards);
+        let mut elector = Elector::new(incarnation, term, safeguards);
+        let (zones, generations) = (&context.zones, context.get_generations());
+        elector.set_is_preferred(zones.zone.is_some() && zones.zone == zones.preferred_zone);
         Ok(Self {
             context,
             heartbeat,
@@ -91,6 +102,8 @@ impl<'a> Agent<'a> {
                 has_had_data: context.get_path(DATA_MARKER).exists(),
                 controls_server: true,
                 etcd_epoch: 0,
+                generations,
+                zone: zones.zone.clone(),
             }),
             elector,
             postmaster: None,
@@ -104,6 +117,10 @@ impl<'a> Agent<'a> {
             has_new_data: false,
             is_lowering_limits: false,
             foreign_index: None,
+            adopted_generations: generations,
+            status_generations: generations,
+            replaced_leader: None,
+            member_settings: String::new(),
             peers: Statuses::default(),
             incarnation_start: Instant::now(),
             step_time: Instant::now(),
@@ -117,13 +134,18 @@ impl<'a> Agent<'a> {
     /// Runs one incarnation after another. Returns when the member needs a new agent, because its
     /// programs, files or data have changed: the term belongs to the data that was there.
     pub(super) async fn run_incarnations(&mut self) {
+        while let Err(error) = self.wait_for_admission().await {
+            tracing::error!(%error, "cannot record the members' addresses");
+            sleep(RETRY_DELAY).await;
+        }
         while !self.context.is_outdated(self.has_new_data) && !self.has_data_changed() {
             self.incarnation_start = Instant::now();
             if !self.condition.is_damaged() {
                 self.condition = DataCondition::Usable;
             }
             let action = self.run_incarnation().await;
-            let is_replacing_data = !matches!(action, Ok(Action::Restart) | Err(_));
+            let is_replacing_data =
+                !matches!(action, Ok(Action::Restart | Action::HandOver) | Err(_));
             if let Err(error) = self.end_incarnation(action).await {
                 tracing::error!(%error, "the member failed and starts again");
                 sleep(RETRY_DELAY).await;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use super::condition::DataCondition;
-use super::{Agent, STEP_INTERVAL};
+use super::{Agent, SHUTDOWN_GRACE_PERIOD, STEP_INTERVAL};
 use crate::election::{Action, Incarnation, Role};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::member::context::DATA_DIRECTORY;
@@ -17,26 +18,32 @@ use crate::orphans::kill_server_processes;
 
 /// A rewind needs a clean shutdown, and the alternative is a full copy.
 const REWIND_GRACE_PERIOD: Duration = Duration::from_secs(120);
+/// How long the standbys get to flush the last WAL, beyond a round trip.
+const HANDOVER_DELAY: Duration = Duration::from_millis(40);
 /// How long the source of a copy may be unreachable before the copy is abandoned.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Agent<'_> {
     /// Stops the server, and then performs the `action` that ended the incarnation.
     pub(super) async fn end_incarnation(&mut self, action: Result<Action>) -> Result<()> {
+        if let (Ok(Action::HandOver), Some(postmaster)) = (&action, &mut self.postmaster) {
+            tracing::info!("handing over to the preferred zone");
+            // This ends the sessions at once, and the WAL senders last.
+            postmaster.send_signal(Signal::INT);
+            sleep(HANDOVER_DELAY + self.heartbeat.get_round_trip()).await;
+        }
         self.elector.start_incarnation();
         if self.condition == DataCondition::Missing {
             self.condition = DataCondition::Usable;
         }
         self.publish_report();
         if let Some(postmaster) = &mut self.postmaster {
-            let is_rewind = matches!(action, Ok(Action::Rewind { .. }));
-            postmaster
-                .stop_server(if is_rewind {
-                    REWIND_GRACE_PERIOD
-                } else {
-                    Duration::ZERO
-                })
-                .await;
+            let grace_period = match action {
+                Ok(Action::Rewind { .. }) => REWIND_GRACE_PERIOD,
+                Ok(Action::HandOver) => SHUTDOWN_GRACE_PERIOD,
+                _ => Duration::ZERO,
+            };
+            postmaster.stop_server(grace_period).await;
             self.postmaster = None;
         }
         let context = self.context;

@@ -18,11 +18,26 @@ const MIN_CONNECT_TIMEOUT: Duration = Duration::from_millis(5);
 
 impl Agent<'_> {
     pub(super) async fn run_step(&mut self, state: &ServerState) -> Result<Option<Action>> {
-        let is_upstream_refusing =
-            state.is_disconnected_standby() && self.is_upstream_refusing().await;
+        // `state` predates the fence, so a primary's LSN in it could lack commits that the old machine acknowledged.
+        if self.heartbeat.get_generations() != self.adopted_generations {
+            return self.adopt_members().await.map(|()| None);
+        }
+        self.status_generations = self.adopted_generations;
+        let is_upstream_refusing = (self.replaced_leader.is_some()
+            && self.replaced_leader == self.elector.get_status().vote)
+            || (state.is_disconnected_standby() && self.is_upstream_refusing().await);
         self.elector.set_is_upstream_refusing(is_upstream_refusing);
         self.elector.set_round_trip(self.heartbeat.get_round_trip());
+        let is_accepted = |report: &Report| {
+            let peer_index = report.status.incarnation.member_index;
+            (self.adopted_generations).accepts_status(
+                self.context.member_index,
+                peer_index,
+                report.generations,
+            )
+        };
         let reports = self.heartbeat.get_reports(self.incarnation_start);
+        let reports = reports.map(|report| report.filter(is_accepted));
         let mut peer_ids = reports
             .iter()
             .flatten()
@@ -96,6 +111,7 @@ impl Agent<'_> {
             tracing::info!(member_index = self.context.member_index, "{status}");
         }
         self.report.send_modify(|report| {
+            report.generations = self.status_generations;
             report.etcd_epoch = compute_etcd_epoch(status.term);
             (report.status, report.database_id) = (status, self.database_id);
         });

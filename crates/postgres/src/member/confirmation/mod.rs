@@ -126,7 +126,7 @@ impl Peer {
         let output = timeout(QUERY_TIMEOUT, ProcessGroup::run_command("psql", command));
         let output = output.await.with_path("fetch", path)??;
         hex::decode(output.trim())
-            .map_err(|error| PostgresError::PeerRequestFailed(error.to_string()))
+            .map_err(|error| PostgresError::ServerRequestFailed(error.to_string()))
     }
 
     /// Returns the LSN up to which this peer's timeline has the same WAL as the local `timeline`.
@@ -149,14 +149,8 @@ async fn limit_request<T>(
     duration: Duration,
     request: impl Future<Output = std::result::Result<T, tokio_postgres::Error>>,
 ) -> Result<T> {
-    let reason = match timeout(duration, request).await {
-        Ok(Ok(value)) => return Ok(value),
-        Ok(Err(error)) => error
-            .as_db_error()
-            .map_or(error.to_string(), ToString::to_string),
-        Err(_) => format!("no answer within {duration:?}"),
-    };
-    Err(PostgresError::PeerRequestFailed(reason))
+    let cause = |_| PostgresError::ServerRequestFailed(format!("no answer within {duration:?}"));
+    Ok(timeout(duration, request).await.map_err(cause)??)
 }
 
 /// Compares the files of the local server, which must not stream, with those of each peer that answers.

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use self::position::PositionState;
 use self::processes::inspect_processes;
+pub(super) use self::processes::list_possible_senders;
 use self::replication_session::ReplicationSession;
 use self::sql::SqlSession;
 use self::stall_timer::StallTimer;

@@ -1,5 +1,6 @@
 //! Reads the titles of a standby's processes, which needs no connection to it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 
@@ -26,13 +27,7 @@ pub(super) fn inspect_processes(
     wal_files: &WalFiles,
 ) -> Result<RecoveryProcesses> {
     let mut processes = RecoveryProcesses::default();
-    for pid in list_possible_children(postmaster_pid)? {
-        let stat = read_process_file(pid, "stat")?;
-        let parent_pid = (stat.rsplit_once(") ")).and_then(|(_, fields)| fields.split(' ').nth(1));
-        if parent_pid.and_then(|text| text.parse().ok()) != Some(postmaster_pid) {
-            continue;
-        }
-        let title = read_process_file(pid, "cmdline")?;
+    for (pid, title) in list_titles(postmaster_pid)? {
         let words: Vec<&str> = title.trim_end_matches('\0').split_whitespace().collect();
         match words[..] {
             // A session's title starts with the name that its client gave, and has the client's port.
@@ -51,6 +46,28 @@ pub(super) fn inspect_processes(
         }
     }
     Ok(processes)
+}
+
+/// Returns the WAL senders, and the processes that have not yet read what their clients request.
+pub(in crate::member) fn list_possible_senders(postmaster_pid: u32) -> Result<BTreeSet<i32>> {
+    let mut titles = list_titles(postmaster_pid)?;
+    titles.retain(|(_, title)| !title.starts_with("postgres: ") || title.contains(" walsender "));
+    Ok(titles.into_iter().map(|(pid, _)| pid).collect())
+}
+
+/// Returns the PID and the title of each child.
+fn list_titles(postmaster_pid: u32) -> Result<Vec<(i32, String)>> {
+    let mut titles = Vec::new();
+    for pid in list_possible_children(postmaster_pid)? {
+        let stat = read_process_file(pid, "stat")?;
+        let parent_pid = (stat.rsplit_once(") ")).and_then(|(_, fields)| fields.split(' ').nth(1));
+        if parent_pid.and_then(|text| text.parse().ok()) != Some(postmaster_pid) {
+            continue;
+        }
+        let title = read_process_file(pid, "cmdline")?;
+        titles.push((pid, title));
+    }
+    Ok(titles)
 }
 
 /// The kernel's list of children can omit one if another that it has listed is reaped during the read.

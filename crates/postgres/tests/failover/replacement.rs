@@ -1,0 +1,98 @@
+//! A member's machine is replaced by one with another address.
+
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, OLD_MACHINE, POLLER, find_primary};
+use crate::damaged_files::query_text;
+use crate::writer::{Writer, start_writing};
+
+/// Replaces a standby whose agent is paused, so that its server keeps reconnecting. Also returns whether that
+/// server streams again, and the members' indexes.
+async fn replace_paused_standby(fault_names: &'static str) -> (Cluster, Writer, bool, [usize; 3]) {
+    let (mut cluster, writer, indexes @ [primary, replaced, _]) = start_writing(fault_names).await;
+    cluster.signal_agent(replaced, Signal::STOP);
+    cluster.replace_machine(replaced).await.unwrap();
+    let client = cluster.connect_member(primary).await;
+    let query = format!(
+        "SELECT count(*)::text FROM pg_stat_replication WHERE application_name = 'member_{replaced}'"
+    );
+    let find_outcome = async || {
+        let is_streaming = query_text(&client, &query).await == "1";
+        (is_streaming
+            || cluster
+                .read_log(primary)
+                .contains("certificate verify failed"))
+        .then_some(is_streaming)
+    };
+    let is_streaming = POLLER
+        .wait_for_value("the old machine's connection", find_outcome)
+        .await;
+    (cluster, writer, is_streaming, indexes)
+}
+
+#[tokio::test]
+async fn replaced_standby_is_fenced_without_a_failover_and_exits_when_it_returns() {
+    let (mut cluster, writer, is_streaming, indexes @ [primary, replaced, standby]) =
+        replace_paused_standby("").await;
+    assert!(!is_streaming, "the old machine can acknowledge commits");
+    let error = cluster
+        .replace_machine(standby)
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains(&format!("member {replaced} is unreachable")),
+        "{error}"
+    );
+    cluster.start_member(replaced);
+    writer.assert_recovery(&cluster).await;
+    assert_eq!(cluster.wait_until_healthy().await, indexes);
+    cluster.signal_agent(OLD_MACHINE, Signal::CONT);
+    assert!(
+        !cluster.wait_for_exit(OLD_MACHINE),
+        "the old machine reported no error"
+    );
+
+    cluster.isolate_standby(standby, primary).await;
+    writer.wait_for_writes().await;
+    cluster.kill_member(primary);
+    cluster.signal_member(standby, Signal::CONT);
+    assert_eq!(
+        cluster.wait_for_statuses("a primary", find_primary).await,
+        replaced
+    );
+    assert_eq!(writer.count_lost_rows(&cluster).await, 0);
+}
+
+#[tokio::test]
+async fn replaced_standby_streams_without_the_fence() {
+    assert!(replace_paused_standby("skip_replacement_fence").await.2);
+}
+
+#[tokio::test]
+async fn running_primary_is_replaced_although_the_others_restart_before_its_replacement_starts() {
+    let (mut cluster, writer, [primary, first, second]) = start_writing("").await;
+    let old_config = cluster.config.clone();
+    cluster.replace_machine(primary).await.unwrap();
+    assert!(
+        !cluster.wait_for_exit(OLD_MACHINE),
+        "the old machine reported no error"
+    );
+    writer.wait_for_writes().await;
+    cluster.kill_all_members();
+    // Neither has the new file, and one has also lost its record of the replacement.
+    old_config.save_file(&cluster.get_config_path()).unwrap();
+    let record_path = cluster.get_directory(first).join("members.json");
+    std::fs::remove_file(&record_path).unwrap();
+    cluster.start_member(first);
+    cluster.start_member(second);
+    POLLER
+        .wait_until("the record", async || record_path.exists())
+        .await;
+    cluster
+        .config
+        .save_file(&cluster.get_config_path())
+        .unwrap();
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+}

@@ -1,0 +1,41 @@
+# Replacing a member's machine
+
+## Problem
+
+A lost machine needed a successor with the same address. If the old one returned, two servers could acknowledge commits as one member.
+
+## Rule
+
+Each member has a generation. Agents tell each other of any higher one, so an interrupted replacement completes by itself. The new machine does nothing until both peers
+report its list, which they do after fencing the old one. To the election it is then a member with an empty disk, so the elector did not change.
+
+## The fence
+
+The old machine must stop acknowledging commits even if its agent is paused. The options were compared by reasoning, not measured.
+
+| Option | Verdict |
+|---|---|
+| Restart the survivors | They lose their trust, so commits stop until the new machine runs. |
+| A generation in `synchronous_standby_names` | The setting would leave the command line, and `ALTER SYSTEM` could override it. |
+| Reject the old address in `pg_hba.conf` | A machine's source address need not be the one on which it listens. |
+| `clientcert` for replication | Breaks operators' `pg_basebackup`. |
+| **`ssl_ca_file` alone** | Chosen. PostgreSQL then verifies any certificate that is presented, and each WAL receiver presents one. |
+
+After the reload, the agent ends each earlier process that is or can become the old machine's WAL sender. It reports the new list only with a later probe, because the
+new machine is trusted once it reaches the reported LSN. Release 0.2.0 presents no certificate, so its servers cannot be fenced.
+
+A replaced standby can still show a WAL receiver, which would confirm a stale read. The settings check that follows each statement therefore returns the member
+list, and a node ignores answers from connections that predate it.
+
+## The preferred zone
+
+Preference decides only between equal positions, so it cannot lose WAL. For a handover, the primary ends its sessions and waits 40 ms and a round trip before it
+resigns, so that both standbys have its last record. If the other standby wins all the same, the next attempt follows after twice the delay.
+
+## Outages that still need an operator
+
+| Outage | Why it stays |
+|---|---|
+| The successor fails before the former primary has caught up | A restarted member can have an old disk. Trusting it loses commits in the simulation. |
+| The longest WAL has a gap, or its server fails on a copy too | That WAL can have the only copy of a commit, so only the operator may give it up. |
+| No primary after `PREPARE TRANSACTION` and a restart of all members | The winner restarts with `max_prepared_transactions = 0`, with which it cannot recover that transaction. Not tried: keep that one limit raised after such a failure. |
