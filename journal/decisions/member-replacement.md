@@ -38,4 +38,6 @@ resigns, so that both standbys have its last record. If the other standby wins a
 |---|---|
 | The successor fails before the former primary has caught up | A restarted member can have an old disk. Trusting it loses commits in the simulation. |
 | The longest WAL has a gap, or its server fails on a copy too | That WAL can have the only copy of a commit, so only the operator may give it up. |
-| No primary after `PREPARE TRANSACTION` and a restart of all members | The winner restarts with `max_prepared_transactions = 0`, with which it cannot recover that transaction. Not tried: keep that one limit raised after such a failure. |
+
+One is fixed. After `PREPARE TRANSACTION` and a restart of all members, the winner restarted with `max_prepared_transactions = 0`, and exited at that transaction.
+After one such exit it is now promoted with its raised limits.

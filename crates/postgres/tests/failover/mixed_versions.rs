@@ -72,3 +72,37 @@ async fn released_members_follow_an_upgraded_successor_of_their_primary() {
     cluster.signal_member(former, Signal::CONT);
     writer.assert_recovery(&cluster).await;
 }
+
+#[tokio::test]
+async fn prepared_transaction_of_the_released_version_survives_a_restart_of_all_members() {
+    let mut cluster = Cluster::start_released().await;
+    for index in 0..3 {
+        let statement = "ALTER SYSTEM SET max_prepared_transactions = 5";
+        cluster
+            .connect_member(index)
+            .await
+            .batch_execute(statement)
+            .await
+            .unwrap();
+    }
+    cluster.kill_all_members();
+    (0..3).for_each(|index| cluster.start_member(index));
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    let statements = "BEGIN; CREATE TABLE payments (); PREPARE TRANSACTION 'payment'";
+    cluster
+        .connect_member(primary)
+        .await
+        .batch_execute(statements)
+        .await
+        .unwrap();
+    cluster.kill_all_members();
+    cluster.is_released = [false; 3];
+    (0..3).for_each(|index| cluster.start_member(index));
+    let [primary, ..] = cluster.wait_until_healthy().await;
+    cluster
+        .connect_member(primary)
+        .await
+        .batch_execute("COMMIT PREPARED 'payment'")
+        .await
+        .unwrap();
+}

@@ -72,6 +72,7 @@ impl Agent<'_> {
         let mut step_timer = StepTimer::new(self.elector.get_status());
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
+                self.needs_raised_limits |= !is_hot_standby;
                 self.start_failure_count += u32::from(!self.elector.get_status().is_trusted);
                 break;
             }
@@ -100,8 +101,10 @@ impl Agent<'_> {
                 false => probe.read_state(is_trusted).await,
             };
             // A restart ends the trust, and a server with orphaned pages must accept connections.
-            let can_lower_limits =
-                postmaster.has_raised_limits && !is_trusted && !has_orphaned_pages(self.context);
+            let can_lower_limits = postmaster.has_raised_limits
+                && !self.needs_raised_limits
+                && !is_trusted
+                && !has_orphaned_pages(self.context);
             let unreadable_page = self.integrity.inspect_state(&mut state).await;
             self.elector
                 .set_has_unreadable_page(unreadable_page.is_some());

@@ -54,6 +54,8 @@ pub(super) struct Agent<'a> {
     has_new_data: bool,
     /// Whether the last incarnation has won an election with higher limits than the configured ones.
     is_lowering_limits: bool,
+    /// Whether a server with the configured limits has exited, as it does at a prepared transaction.
+    needs_raised_limits: bool,
     /// A reachable member whose data belongs to another database or history.
     foreign_index: Option<usize>,
     /// Each machine of an earlier generation is fenced.
@@ -116,6 +118,7 @@ impl<'a> Agent<'a> {
             start_failure_count: 0,
             has_new_data: false,
             is_lowering_limits: false,
+            needs_raised_limits: false,
             foreign_index: None,
             adopted_generations: generations,
             status_generations: generations,
