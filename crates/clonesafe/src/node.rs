@@ -232,5 +232,9 @@ pub fn bind_lifetime_to_supervisor() -> Result<()> {
         std::os::unix::process::parent_id().to_string() == supervisor_pid,
         "the supervisor with PID {supervisor_pid} has exited"
     );
+    // Ctrl-C then reaches only the supervisor, which stops the nodes in order. And with autogroups, all
+    // nodes of one session would weigh as much as one database backend. See journal/decisions/burst-bottlenecks.md.
+    // The call fails only in the leader of a process group.
+    let _ = rustix::process::setsid();
     Ok(())
 }

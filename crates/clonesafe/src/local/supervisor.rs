@@ -203,8 +203,6 @@ async fn spawn_node(spec: Arc<NodeSpec>, log_path: PathBuf) -> Result<Child> {
     };
     let child = tokio::process::Command::from(spawn_blocking(prepare_command).await??)
         .env(SUPERVISOR_PID_VARIABLE, std::process::id().to_string())
-        // Ctrl-C reaches only the supervisor, which then stops the nodes in order.
-        .process_group(0)
         .stdin(Stdio::null())
         .kill_on_drop(true)
         .spawn()?;
