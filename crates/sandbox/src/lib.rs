@@ -34,6 +34,7 @@ mod socket_memory;
 mod socket_queues;
 mod subordinate_ids;
 mod tcp_info;
+mod tcp_settings;
 mod usage;
 mod writable_directory;
 

@@ -13,8 +13,9 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space}
 
 use crate::error::{Context, SystemError};
 use crate::handshake::{HandshakeSocket, defer_handshakes};
-use crate::host::{unshare_namespaces, write_setting};
-use crate::socket_memory::limit_tcp_buffers;
+use crate::host::unshare_namespaces;
+use crate::socket_memory::list_tcp_buffer_limits;
+use crate::tcp_settings::write_tcp_settings;
 
 /// The address is part of every image's memory, so it can never change.
 pub const RUNTIME_API_ADDRESS: SocketAddr =
@@ -56,8 +57,9 @@ impl NetworkNamespace {
         }
         // Keeps a dead worker's connections out of TIME_WAIT. Where /proc/sys is read-only they
         // linger for a minute, which costs memory only.
-        let _ = write_setting("/proc/sys/net/ipv4/tcp_max_tw_buckets", "0");
-        limit_tcp_buffers();
+        let mut settings = vec![("tcp_max_tw_buckets", "0".to_owned())];
+        settings.extend(list_tcp_buffer_limits());
+        let _ = write_tcp_settings(&settings);
         Ok(Self {
             file: File::open("/proc/thread-self/ns/net").context("open the network namespace")?,
             extra_addresses: extra_addresses.to_vec(),

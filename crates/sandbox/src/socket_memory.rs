@@ -6,7 +6,6 @@
 
 use std::fs;
 
-use crate::host::write_setting;
 use crate::layout::{GUEST_FD_LIMIT, PAGE_SIZE};
 use crate::procfs::{read_proc_field, read_proc_file, read_proc_number};
 
@@ -20,15 +19,17 @@ pub(crate) const GUARANTEED_SOCKET_COUNT: u64 = 32;
 
 /// Applies to the calling thread's network namespace. Where `/proc/sys` is read-only, only
 /// [`SocketBudget`] bounds the memory.
-pub(crate) fn limit_tcp_buffers() {
-    if clonesafe_faults::is_injected("skip_socket_bounds") {
-        return;
-    }
+pub(crate) fn list_tcp_buffer_limits() -> impl Iterator<Item = (&'static str, String)> {
     // The minimum and the initial size are the kernel's defaults.
-    for (name, initial_bytes) in [("tcp_rmem", 128 << 10), ("tcp_wmem", 16 << 10)] {
-        let sizes = format!("{PAGE_SIZE} {initial_bytes} {MAX_BUFFER_BYTES}");
-        let _ = write_setting(format!("/proc/sys/net/ipv4/{name}"), &sizes);
-    }
+    [("tcp_rmem", 128 << 10), ("tcp_wmem", 16 << 10)]
+        .into_iter()
+        .filter(|_| !clonesafe_faults::is_injected("skip_socket_bounds"))
+        .map(|(name, initial_bytes)| {
+            (
+                name,
+                format!("{PAGE_SIZE} {initial_bytes} {MAX_BUFFER_BYTES}"),
+            )
+        })
 }
 
 /// Returns the number of sockets of all families in the network namespace of `pid`.
