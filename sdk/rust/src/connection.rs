@@ -58,7 +58,7 @@ impl<'a> Request<'a> {
 }
 
 pub(crate) struct Response {
-    status: u16,
+    pub(crate) status: u16,
     bytes: Vec<u8>,
     /// The name and the value of each header, as ranges of `bytes`.
     headers: Vec<[Range<usize>; 2]>,

@@ -125,20 +125,26 @@ pub(crate) fn call_handler<Input: DeserializeOwned, Output: Serialize>(
 pub(crate) fn serve_invocations<Input: DeserializeOwned, Output: Serialize>(
     mut handler: impl FnMut(Input, &Context) -> Result<Output, Error>,
 ) -> Result<(), Error> {
-    while !are_nonces_exhausted() {
-        let event = call_host(&Request::create_get("/2018-06-01/runtime/invocation/next"))?;
+    let mut next_event = None;
+    while next_event.is_some() || !are_nonces_exhausted() {
+        let event = match next_event.take() {
+            Some(event) => event,
+            None => call_host(&Request::create_get("/2018-06-01/runtime/invocation/next"))?,
+        };
         accept_credential(&event);
         let context = Context::parse(&event)?;
         let outcome = call_handler(event.get_body(), |input| handler(input, &context));
         let resource = format!("invocation/{}", context.execution_id);
         let delivery = match &outcome {
             Ok(body) => {
-                let path = format!("{RUNTIME_PATH}/{resource}/response");
+                let requests_next = !are_nonces_exhausted();
+                let path = format!("{RUNTIME_PATH}/{resource}/response?next={requests_next}");
                 call_host(&Request::create_post(&path, body))
             }
             Err(failure) => failure.report_to_host(&resource),
         };
         match delivery {
+            Ok(response) if response.status == 200 => next_event = Some(response),
             // The host has answered the client itself, for example about an oversized response.
             Ok(_) | Err(SdkError::Refused { .. }) => {}
             Err(error) => return Err(error.into()),

@@ -42,6 +42,8 @@ pub enum Call {
     Finished {
         execution_id: String,
         result: HandlerResult,
+        /// The call is also the next `invocation/next`.
+        requests_next: bool,
     },
     /// The credential is already verified.
     StageEntries {
@@ -106,7 +108,7 @@ impl Session {
 
     /// Returns the call, or the response to a request that needs no more than that.
     fn route_request(&mut self, request: Request) -> Result<Call, Response> {
-        let path = request.path.split('?').next().unwrap_or_default();
+        let (path, query) = request.path.split_once('?').unwrap_or((&request.path, ""));
         let mut segments = [""; 6];
         let count = segments
             .iter_mut()
@@ -130,6 +132,7 @@ impl Session {
             ) => Ok(Call::Finished {
                 execution_id: (*id).to_owned(),
                 result: read_handler_result(&request, *kind == "error"),
+                requests_next: query == "next=true" && !request.is_oversized,
             }),
             ("GET", [RUNTIME, "runtime", "restore", "next"]) => Ok(Call::NextRestore {
                 reseed_thread_id: request.reseed_thread_id,

@@ -440,6 +440,7 @@ impl Worker {
             Call::Finished {
                 execution_id,
                 result,
+                requests_next,
             } => match self.execution.take_if(|running| running.id == execution_id) {
                 Some(Execution {
                     entries, messages, ..
@@ -459,6 +460,11 @@ impl Worker {
                         messages,
                         transaction: None,
                     });
+                    if requests_next && !self.is_terminated() {
+                        self.apply_input(Input::Polled)?;
+                        self.pending_poll = Some(connection);
+                        return Ok(output);
+                    }
                     Response::create_accepted()
                 }
                 None => Response::create_not_running(),

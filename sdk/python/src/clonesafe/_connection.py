@@ -67,7 +67,7 @@ class Connection:
         """Send a GET request, or a POST request if there is a `body`, and read the response."""
         try:
             self.send_message(encode_request(path, body, headers))
-            return self._read_response()
+            return self.read_response()
         except BaseException:
             self.close()
             raise
@@ -75,7 +75,7 @@ class Connection:
     def send_message(self, message: bytes) -> None:
         self._socket.sendall(message, socket.MSG_NOSIGNAL)
 
-    def _read_response(self) -> Response:
+    def read_response(self) -> Response:
         received = self._receive_bytes(_RECEIVE_SIZE)
         while b"\r\n\r\n" not in received:
             received += self._receive_bytes(_RECEIVE_SIZE)

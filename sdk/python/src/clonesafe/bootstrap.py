@@ -14,7 +14,15 @@ from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from . import _hooks, _multiprocessing, _reseeding
-from ._connection import Connection, Response, call_host, release_blocking_connection
+from ._connection import (
+    Connection,
+    Response,
+    acquire_connection,
+    call_host,
+    encode_request,
+    release_blocking_connection,
+    release_connection,
+)
 from ._context import Context
 from ._credential import accept_credential
 from ._errors import HostRefusedError
@@ -40,6 +48,21 @@ class LambdaRuntimeClient:
 
     execution_id = ""
     trace_header: str | None = None
+    requests_next = False
+    """Whether a result also asks for the next invocation, which saves a round trip."""
+    pending_connection: Connection | None = None
+
+    def wait_next_invocation(self) -> Response:
+        connection, self.pending_connection = self.pending_connection, None
+        if connection:
+            response = connection.read_response()
+            if response.status < 300:
+                release_connection(connection)
+            else:
+                connection.close()
+            if response.status == 200:
+                return response
+        return call_host(_NEXT_INVOCATION_PATH)
 
     def post_init_error(self, body: bytes, headers: str) -> None:
         call_host(f"{_RUNTIME_PATH}/init/error", body, headers)
@@ -48,7 +71,12 @@ class LambdaRuntimeClient:
         call_host(f"{_RUNTIME_PATH}/restore/error", body, headers)
 
     def post_invocation_result(self, execution_id: str, body: bytes) -> None:
-        call_host(f"{_RUNTIME_PATH}/invocation/{execution_id}/response", body)
+        path = f"{_RUNTIME_PATH}/invocation/{execution_id}/response"
+        if self.requests_next:
+            self.pending_connection = acquire_connection()
+            self.pending_connection.send_message(encode_request(f"{path}?next=true", body))
+        else:
+            call_host(path, body)
 
     def post_invocation_error(self, execution_id: str, body: bytes) -> None:
         call_host(f"{_RUNTIME_PATH}/invocation/{execution_id}/error", body)
@@ -89,8 +117,9 @@ def _configure_logging() -> None:
 
 
 def _serve_invocations(handler: Handler) -> NoReturn:
+    _client.requests_next = True
     while True:
-        handle_event_request(_client, handler, call_host(_NEXT_INVOCATION_PATH))
+        handle_event_request(_client, handler, _client.wait_next_invocation())
 
 
 def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
