@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rustix::process::{Pid, getpriority_process};
+use rustix::process::{Pid, getpriority_process, getsid};
 use rustix::thread::sched_getaffinity;
 
 use crate::harness::{Cluster, build_payment, wait_until};
@@ -63,17 +63,16 @@ fn has_bound_thread(pid: u32) -> bool {
 }
 
 #[tokio::test]
-async fn cpu_affinity_binds_no_thread_of_a_gateway() {
+async fn each_node_leads_a_session_and_has_no_bound_thread() {
     let builder = Cluster::create_builder().set_variable("CLONESAFE_CPU_AFFINITY", "on");
     let cluster = builder.start_cluster().await;
-    let [ledger_pid, gateway_pid] =
-        ["ledger-0", "gateway-0"].map(|name| cluster.get_node(name).pid);
     let has_one_cpu = clonesafe_sandbox::list_process_cpus().len() == 1;
-    wait_until("a thread of the ledger node is bound", async || {
-        has_bound_thread(ledger_pid)
-    })
-    .await;
-    assert_eq!(has_bound_thread(gateway_pid), has_one_cpu);
+    for name in ["gateway-0", "host-0", "lease-0", "ledger-0"] {
+        let raw_pid = cluster.get_node(name).pid;
+        let pid = Pid::from_raw(raw_pid.cast_signed());
+        assert_eq!(getsid(pid).ok(), pid, "{name} shares its session");
+        assert_eq!(has_bound_thread(raw_pid), has_one_cpu, "{name}");
+    }
 }
 
 /// Returns the weight of the CPU cgroup at `path` in threads, or `None` for another controller's.

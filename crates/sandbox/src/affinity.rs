@@ -1,6 +1,6 @@
 //! CPU masks, for kernels whose scheduler queues woken tasks on busy CPUs while others are idle.
 //!
-//! A node's thread is bound only while it waits, and a worker only until its first response.
+//! A worker is bound only until its first response.
 
 use std::sync::LazyLock;
 
@@ -10,7 +10,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::procfs::{list_children, list_threads};
 use crate::program::{Program, Routine};
 
-/// Returns whether to choose the CPUs on which slots and the nodes' threads wake.
+/// Returns whether to choose the CPUs on which workers are restored.
 ///
 /// It is on by default only if the kernel packs wakeups. Other kernels look for an idle CPU at each
 /// wakeup, which no fixed choice can do. `journal/decisions/cpu-affinity.md` has the gains.
@@ -52,11 +52,6 @@ fn build_mask(cpus: &[usize]) -> CpuSet {
     let mut mask = CpuSet::new();
     cpus.iter().for_each(|cpu| mask.set(*cpu));
     mask
-}
-
-/// Gives the calling thread the mask of the process's main thread.
-pub fn unbind_thread() {
-    let _ = sched_getaffinity(Some(getpid())).and_then(|mask| sched_setaffinity(None, &mask));
 }
 
 /// Gives the mask of the process's main thread to the worker's init process, and to every other

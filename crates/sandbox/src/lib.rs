@@ -40,9 +40,7 @@ mod writable_directory;
 
 pub mod layout;
 
-pub use affinity::{
-    bind_to_cpus, is_cpu_affinity_enabled, list_process_cpus, unbind_guest, unbind_thread,
-};
+pub use affinity::{bind_to_cpus, is_cpu_affinity_enabled, list_process_cpus, unbind_guest};
 pub use control::{ExitStatus, Report, WorkerProcess};
 pub use cpu_info::limit_cpu_info;
 pub use error::{Context, SandboxError, SystemError};

@@ -10,12 +10,13 @@ use rustix::process::Signal;
 
 use super::cells::LocalCell;
 use super::data_directory::DataDirectory;
-use super::host_share::HostShare;
+use super::host_share::{HostShare, divide_threads};
 use super::ports::PortTable;
 use super::supervisor::{NodeSpec, Tier};
 use crate::commands::WorkerOptions;
 use crate::lambda_options::LambdaOptions;
 use crate::node::CertificateOptions;
+use crate::runtime::{THREAD_COUNT_VARIABLE, choose_thread_count};
 use crate::secrets::{DATABASE_URL_VARIABLE, JOIN_TOKEN_VARIABLE};
 use crate::state_directory::STATE_DIRECTORY_VARIABLE;
 use crate::store_options::S3Options;
@@ -186,8 +187,14 @@ impl Services {
                 let path = directory.create_subdirectory(&format!("state/{}", node.name))?;
                 variables.push((STATE_DIRECTORY_VARIABLE, path.into()));
             }
-            let host_share = self.host_share.iter().filter(|_| role == Role::Host);
-            variables.extend(host_share.flat_map(HostShare::list_variables));
+            if role == Role::Host && self.host_share.is_some() {
+                variables.extend(HostShare::list_variables());
+            }
+            if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
+                let thread_count = divide_threads(role, self.list_nodes(role).count());
+                let thread_count = thread_count.min(choose_thread_count());
+                variables.push((THREAD_COUNT_VARIABLE, thread_count.to_string().into()));
+            }
             specs.push(NodeSpec {
                 name: node.name.clone(),
                 role: role.as_str(),
