@@ -299,15 +299,12 @@ async fn misbehaving_guest_harms_only_itself_and_its_output_is_sanitized() {
     wait_for_log(&cluster, "xxx [truncated]").await;
     let log = cluster.read_log("host-0");
     let line = log.lines().find(|line| line.contains("pan=")).unwrap();
-    let expected_parts = [
-        r"pan=[redacted] \u{1b}[31m\rred",
-        "function=noisy",
-        &worker_id,
-    ];
+    let expected_parts = [r"pan=[redacted] \u{1b}[31m ", "function=noisy", &worker_id];
     assert!(
         expected_parts.iter().all(|part| line.contains(part)),
         "{line}"
     );
+    assert!(log.contains("guest: red function=noisy") && !log.contains('\r'));
 
     assert_eq!(function.commit_action("send-garbage").await.body, "400");
     let Outcome::FunctionError(document) = function.invoke_action("exceed-response-limit").await
