@@ -24,7 +24,7 @@ const BATCH_LIMITS: BatchLimits = BatchLimits {
     max_in_flight: 4,
     extra_batches: ExtraBatches {
         max_count: 12,
-        step_bytes: 2048,
+        step_bytes: 16 * 1024,
     },
     queue_capacity: 65_536,
 };
