@@ -153,6 +153,26 @@ impl Database {
         result.map_err(|_| DatabaseError::Timeout)
     }
 
+    /// Returns the index of a new writer of markers, for commits outside this pool. It must number
+    /// them from 1, and run them one at a time on a server that this pool has reached.
+    pub fn add_marker_writer(&self) -> usize {
+        self.tracker.history.add_writer()
+    }
+
+    pub fn build_marker(&self, writer_index: usize, sequence: i64) -> [i64; 2] {
+        self.tracker.history.build_marker(writer_index, sequence)
+    }
+
+    /// Records a replicated commit. This and [`Self::sync_markers`] must precede its acknowledgement.
+    pub fn record_commit(&self, writer_index: usize, sequence: i64) {
+        self.tracker.history.record_commit(writer_index, sequence);
+    }
+
+    /// Returns whether a commit counts only while the primary has `synchronous_standby_names`.
+    pub fn requires_standbys(&self) -> bool {
+        self.tracker.members.len() > 1
+    }
+
     /// Commits a marker, which no earlier copy of the database has.
     pub async fn write_marker(&self) -> Result<Vec<i64>, DatabaseError> {
         let call = self.call_procedure("clonesafe.write_marker", parameters![], READ_TIMEOUT);

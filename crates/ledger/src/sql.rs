@@ -24,6 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::CALL_TIMEOUT;
 use crate::commit::{Commits, decide_result};
 use crate::commit_batch::{CommitRow, Outcome, build_parameters};
 use crate::fairness::commit_transaction_in_share;
@@ -149,7 +150,7 @@ impl SqlService {
             return reply.send(report_failure(error)).ok();
         }
         if !begin.request_id.is_empty() {
-            transaction.set_request_id(begin.request_id);
+            transaction.set_request_id(begin.request_id.clone());
         }
         loop {
             if let Some(End::Commit(item)) = request.end {
@@ -162,12 +163,21 @@ impl SqlService {
                 );
                 return reply.send(commit.await).ok();
             }
-            let response = tokio::select! {
+            let result = tokio::select! {
                 result = transaction.run_statements(&request.statements),
-                    if !request.statements.is_empty() => result.unwrap_or_else(report_failure),
-                () = ready(()), if request.statements.is_empty() => SqlResponse::default(),
+                    if !request.statements.is_empty() => result,
+                () = ready(()), if request.statements.is_empty() => Ok(SqlResponse::default()),
                 () = reply.closed() => return None,
             };
+            if matches!(result, Err(SqlError::OtherExecution)) && request.end.is_none() {
+                drop(transaction);
+                tokio::select! {
+                    _ = self.pool.wait_for_request(function_name, &begin.request_id, deadline) => {}
+                    () = reply.closed() => return None,
+                }
+                return reply.send(report_failure(SqlError::OtherExecution)).ok();
+            }
+            let response = result.unwrap_or_else(report_failure);
             if let Some(End::Rollback(rollback)) = request.end {
                 let primary = transaction.watch_primary();
                 drop(transaction);
@@ -215,6 +225,12 @@ impl SqlService {
             .await
             .unwrap_or(CommitAttempt::Failed(SqlError::Deadline))
         {
+            CommitAttempt::Committed => {
+                let sync = self.commits.database.sync_markers(CALL_TIMEOUT);
+                let status =
+                    (sync.await).map_or(CommitStatus::Unspecified, |()| CommitStatus::Committed);
+                return report_result(build_result(status));
+            }
             CommitAttempt::Unconfirmed if is_injected("skip_sql_confirmation") => {
                 return report_result(build_result(CommitStatus::Committed));
             }

@@ -32,6 +32,12 @@ const IDENTITY_SQL: &str = "
     SELECT pid || ' ' || extract(epoch FROM backend_start)
     FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
     WHERE NOT pg_catalog.pg_is_in_recovery()";
+/// The runner's connections have checked their server's settings and history. One that sees a backend
+/// therefore shows that the backend is on the same run of such a server.
+const VISIBILITY_SQL: &str = "
+    SELECT FROM pg_stat_get_activity(split_part($1, ' ', 1)::integer)
+    WHERE pid || ' ' || extract(epoch FROM backend_start) = $1";
+const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(5);
 const TERMINATION_SQL: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(split_part($1, ' ', 1)::integer)
     WHERE pid || ' ' || extract(epoch FROM backend_start) = $1";
@@ -51,6 +57,8 @@ pub(crate) struct Backend {
     pub(crate) login: RoleLogin,
     /// The status from the last ReadyForQuery, or `None` while an exchange is unfinished.
     pub(crate) status: Option<u8>,
+    /// Set by [`Self::check_server`].
+    pub(crate) is_server_checked: bool,
 }
 
 impl Backend {
@@ -79,6 +87,7 @@ impl Backend {
             identity: String::new(),
             login,
             status: None,
+            is_server_checked: false,
         };
         backend.identity = backend.run_query(IDENTITY_SQL).await?.concat();
         if backend.identity.is_empty() {
@@ -87,10 +96,24 @@ impl Backend {
         Ok(backend)
     }
 
+    /// After a restart, the primary's address can lead to a server that this node has not checked yet.
+    pub(crate) async fn check_server(&mut self, database: &Database) -> Result<(), SqlError> {
+        let identity = parameters![self.identity.clone()];
+        let rows = database.query_rows(VISIBILITY_SQL, identity, VISIBILITY_TIMEOUT);
+        self.is_server_checked = !rows.await?.is_empty();
+        Ok(())
+    }
+
     /// Runs `text` as a simple query, and returns the first column of its rows.
     pub(crate) async fn run_query(&mut self, text: &str) -> Result<Vec<String>, SqlError> {
-        let (mut request, mut values, mut error) = (BytesMut::new(), Vec::new(), None);
+        let mut request = BytesMut::new();
         write_query(&mut request, text);
+        self.complete_query(&request).await
+    }
+
+    /// As [`Self::run_query`]. `request` is empty if the query was sent with the previous exchange.
+    pub(crate) async fn complete_query(&mut self, request: &[u8]) -> Result<Vec<String>, SqlError> {
+        let (mut values, mut error) = (Vec::new(), None);
         let handle_message = |message: &[u8], _| {
             match message[0] {
                 b'D' => values.extend(read_first_column(message).map(str::to_owned)),
@@ -99,7 +122,7 @@ impl Backend {
             }
             Ok(())
         };
-        self.exchange_messages(&request, handle_message).await?;
+        self.exchange_messages(request, handle_message).await?;
         error.map_or(Ok(values), |error| Err(SqlError::Server(error)))
     }
 

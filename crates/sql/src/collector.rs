@@ -17,6 +17,8 @@ pub(crate) struct Collector {
     byte_count: usize,
     is_check_next: bool,
     pub(crate) has_failed_check: bool,
+    /// The server has sent a notice during or after the last statement.
+    pub(crate) has_final_notice: bool,
     /// The server's error, if it sent one.
     pub(crate) error: Option<ServerError>,
 }
@@ -30,6 +32,7 @@ impl Collector {
             byte_count: 0,
             is_check_next: false,
             has_failed_check: false,
+            has_final_notice: false,
             error: None,
         }
     }
@@ -43,6 +46,8 @@ impl Collector {
                 false => ServerError::parse(message)?,
             });
         }
+        self.has_final_notice |=
+            tag == b'N' && self.response.outputs.len() + 1 >= self.executions.len();
         match tag {
             b'S' if !is_truncated => {
                 let statuses = &mut self.response.parameter_statuses;

@@ -3,6 +3,7 @@
 //!
 //! Nothing here parses SQL. The safety of a transaction rests on checks that the database makes.
 
+mod authorization;
 mod backend;
 mod collector;
 mod error;
@@ -12,6 +13,7 @@ mod permits;
 mod pg_dump;
 mod pool;
 mod queue;
+mod reset;
 mod server_error;
 mod transaction;
 mod wire;

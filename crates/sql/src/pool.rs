@@ -1,18 +1,20 @@
 //! A bounded set of backends for all functions. A backend serves one function for its whole life.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use clonesafe_database::{Database, Keys};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::keys::generate_random_bytes;
 use parking_lot::Mutex;
+use postgres_protocol::escape::escape_literal;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backend::Backend;
 use crate::queue::{Permit, PermitQueue};
+use crate::reset::reset_session;
 use crate::{SqlError, Transaction};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
@@ -22,12 +24,17 @@ const RESET_TIMEOUT: Duration = Duration::from_secs(8);
 const BACKEND_OPTIONS: &str = "-c default_transaction_isolation=read\\ committed \
     -c default_transaction_read_only=off -c client_min_messages=notice -c idle_session_timeout=0 \
     -c statement_timeout=30s -c idle_in_transaction_session_timeout=10s \
-    -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s";
+    -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s \
+    -c clonesafe.has_passed_fence=off";
 
-/// `DISCARD ALL`, but without `DISCARD PLANS`, after which the next commit would plan every
-/// statement of the fence again.
-const RESET_SQL: &str = "RESET ALL; SET SESSION AUTHORIZATION DEFAULT; CLOSE ALL; DEALLOCATE ALL; \
-    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; SELECT pg_catalog.pg_advisory_unlock_all()";
+/// One in this many backends may wait for other executions of one function's requests.
+const WAITER_SHARE_DIVISOR: usize = 8;
+
+/// Numbers the markers of commits that run one after another.
+pub(crate) struct MarkerWriter {
+    pub(crate) index: usize,
+    pub(crate) sequence: i64,
+}
 
 pub struct BackendPool {
     pub(crate) database: Database,
@@ -35,6 +42,11 @@ pub struct BackendPool {
     queue: Arc<PermitQueue>,
     /// With their functions' names. The most recently used one is last. Locked before `queue`.
     idle_backends: Mutex<VecDeque<(String, Backend)>>,
+    /// At most one for each backend.
+    idle_writers: Mutex<Vec<MarkerWriter>>,
+    max_backend_count: usize,
+    /// By function name, for [`Self::wait_for_request`].
+    waiter_limits: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
 impl BackendPool {
@@ -45,6 +57,9 @@ impl BackendPool {
             keys,
             queue: PermitQueue::new(max_backend_count.get()),
             idle_backends: Mutex::default(),
+            idle_writers: Mutex::default(),
+            max_backend_count: max_backend_count.get(),
+            waiter_limits: Mutex::default(),
         })
     }
 
@@ -72,6 +87,59 @@ impl BackendPool {
         }
     }
 
+    /// Waits until no transaction of `request_id` is open. Call it after [`SqlError::OtherExecution`], since
+    /// an execution that started at once would only meet the same lock. Cancel-safe.
+    ///
+    /// Most waiters queue here without a backend. Hedges and retries multiply when transactions are slow,
+    /// and would otherwise take the backends that the function's other requests need.
+    pub async fn wait_for_request(
+        self: &Arc<Self>,
+        function_name: &str,
+        request_id: &str,
+        deadline: Instant,
+    ) -> Result<(), SqlError> {
+        let limit = self.get_waiter_limit(function_name);
+        let _permit = (timeout_at(deadline, limit.acquire()).await).or(Err(SqlError::Deadline))?;
+        let transaction = self.begin_transaction(function_name, deadline, Duration::MAX);
+        let literal = escape_literal(request_id);
+        let script = format!(
+            "BEGIN; SET LOCAL statement_timeout = 0; SELECT clonesafe_api.lock_request({literal}); ROLLBACK"
+        );
+        transaction.await?.run_query(&script).await
+    }
+
+    fn get_waiter_limit(&self, function_name: &str) -> Arc<Semaphore> {
+        let mut limits = self.waiter_limits.lock();
+        limits.retain(|_, limit| limit.strong_count() > 0);
+        let entry = limits.entry(function_name.to_owned()).or_default();
+        let limit = entry.upgrade().unwrap_or_else(|| {
+            Arc::new(Semaphore::new(match is_injected("skip_sql_waiter_limit") {
+                true => self.max_backend_count,
+                false => self.max_backend_count.div_ceil(WAITER_SHARE_DIVISOR),
+            }))
+        });
+        *entry = Arc::downgrade(&limit);
+        limit
+    }
+
+    /// The writer has a sequence that no earlier commit has used.
+    pub(crate) fn take_marker_writer(&self) -> MarkerWriter {
+        let mut writer = self
+            .idle_writers
+            .lock()
+            .pop()
+            .unwrap_or_else(|| MarkerWriter {
+                index: self.database.add_marker_writer(),
+                sequence: 0,
+            });
+        writer.sequence += 1;
+        writer
+    }
+
+    pub(crate) fn return_marker_writer(&self, writer: MarkerWriter) {
+        self.idle_writers.lock().push(writer);
+    }
+
     fn take_idle_backend(&self, function_name: &str) -> Option<Backend> {
         let mut backends = self.idle_backends.lock();
         let index = backends
@@ -97,12 +165,13 @@ impl BackendPool {
             backend.close_connection(&self.database).await;
         }
         let ring = self.keys.get_ring();
-        let open = Backend::open(
-            &self.database,
-            &ring,
-            &permit.function_name,
-            BACKEND_OPTIONS,
-        );
+        let open = async {
+            let function_name = &permit.function_name;
+            let mut backend =
+                Backend::open(&self.database, &ring, function_name, BACKEND_OPTIONS).await?;
+            backend.check_server(&self.database).await?;
+            Ok::<_, SqlError>(backend)
+        };
         let backend = timeout(OPEN_TIMEOUT, open).await;
         let backend = backend.or(Err(SqlError::Deadline))??;
         Ok(Transaction::new(self, backend, permit, deadline))
@@ -113,24 +182,13 @@ impl BackendPool {
         if timeout(RESET_TIMEOUT, reset_session(&mut backend)).await != Ok(Some(())) {
             return backend.close_connection(&self.database).await;
         }
+        self.add_idle_backend(backend, permit);
+    }
+
+    pub(crate) fn add_idle_backend(&self, backend: Backend, permit: Permit) {
         let mut backends = self.idle_backends.lock();
         backends.push_back((permit.function_name.clone(), backend));
         // Under the lock, so that the backend never counts as both idle and in use.
         drop(permit);
     }
-}
-
-async fn reset_session(backend: &mut Backend) -> Option<()> {
-    let rollback = if backend.status? == b'I' {
-        ""
-    } else {
-        "ROLLBACK;"
-    };
-    // After a function's setseed(), the next worker would otherwise get predictable numbers.
-    let seed = i64::from_le_bytes(generate_random_bytes()) as f64 / i64::MAX as f64;
-    let script = match is_injected("skip_session_reset") {
-        true => rollback.to_owned(),
-        false => format!("{rollback} {RESET_SQL}, pg_catalog.setseed('{seed}')"),
-    };
-    backend.run_query(&script).await.ok().map(drop)
 }

@@ -1,30 +1,31 @@
 //! The transaction of one invocation. The database enforces that it is the only one.
 //!
-//! - It cannot commit early: `begin_invocation` queues a deferred trigger that refuses.
+//! - It cannot commit early: `begin_transaction` queues a deferred trigger that refuses.
 //! - Nothing runs after it. Each statement has a Parse message of its own, in which the server
 //!   refuses a second command. After it comes a Describe message for a portal that ends with the
 //!   transaction. If that fails, the server skips the remaining statements.
 
-use std::io;
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::BytesMut;
 use clonesafe_database::{Parameters, PrimaryWatch};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, timeout_at};
-use tokio_postgres::types::{IsNull, ToSql, Type};
 
+use crate::authorization::create_authorization;
 use crate::backend::Backend;
 use crate::collector::Collector;
+use crate::pool::MarkerWriter;
 use crate::queue::Permit;
-use crate::wire::{write_parse, write_statement};
+use crate::reset::format_reset_script;
+use crate::wire::{write_parse, write_query, write_statement};
 use crate::{BackendPool, SqlError};
 
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
-/// `clonesafe.guard_commit` raises this with the outcome as its message.
+/// `clonesafe.guard_transaction` raises this with the outcome as its message.
 const REJECTION_CODE: &str = "CS001";
 /// It raises this if it cannot run as the last deferred trigger.
 const GUARD_REFUSAL_CODE: &str = "2D000";
@@ -33,48 +34,16 @@ const QUERY_CANCELED_CODE: &str = "57014";
 /// Gives the ledger node's own deadline precedence over the server's timeouts.
 const SERVER_TIMEOUT_MARGIN_MS: u128 = 100;
 
-/// These settings could misread the authorization's arguments, log its secret or interrupt it. The
-/// function's deferred triggers must see all others.
-const COMMIT_RESET_SQL: &str = "SELECT pg_catalog.set_config('client_encoding', NULL, true), \
-    pg_catalog.set_config('debug_print_plan', NULL, true), \
-    pg_catalog.set_config('log_parameter_max_length_on_error', NULL, true), \
-    pg_catalog.set_config('statement_timeout', NULL, true)";
-
-/// The types of the parameters of `clonesafe_api.authorize_request_v2`.
-const AUTHORIZATION_TYPES: [Type; 25] = [
-    Type::BYTEA,
-    Type::TEXT_ARRAY,
-    Type::INT4_ARRAY,
-    Type::INT8_ARRAY,
-    Type::INT8_ARRAY,
-    Type::INT8_ARRAY,
-    Type::TEXT_ARRAY,
-    Type::TEXT_ARRAY,
-    Type::INT8_ARRAY,
-    Type::BOOL_ARRAY,
-    Type::INT4_ARRAY,
-    Type::BYTEA_ARRAY,
-    Type::BYTEA_ARRAY,
-    Type::INT4_ARRAY,
-    Type::INT4_ARRAY,
-    Type::TEXT_ARRAY,
-    Type::INT8_ARRAY,
-    Type::BYTEA_ARRAY,
-    Type::INT4_ARRAY,
-    Type::UUID_ARRAY,
-    Type::TEXT_ARRAY,
-    Type::INT8,
-    Type::UUID,
-    Type::INT4_ARRAY,
-    Type::INT8_ARRAY,
-];
-const AUTHORIZATION_SQL: &str = "SELECT clonesafe_api.authorize_request_v2(\
-    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, \
-    $21, $22, $23, $24, $25)";
+/// Clearing `synchronous_standby_names` ends every replication wait without a warning. A backend
+/// reloads its configuration between messages, so only the one after the COMMIT can tell.
+const COMMIT_CHECK_SQL: &str =
+    "SHOW clonesafe.has_passed_fence; SHOW fsync; SHOW synchronous_standby_names";
 
 pub enum CommitAttempt {
-    /// The transaction has committed, or may have. A function can cancel the replication wait of
-    /// its role's other backends, so only a lookup on the runner's own connection is proof.
+    /// The transaction is committed and replicated. `Database::sync_markers` must precede its acknowledgement.
+    Committed,
+    /// The transaction has committed, or may have, but its replication wait may have been cancelled.
+    /// Only a lookup on the runner's own connection is proof.
     Unconfirmed,
     /// The fence rolled the transaction back. These are the results of `commit_requests`.
     Rejected { outcome: String, error: String },
@@ -93,6 +62,8 @@ pub struct Transaction {
     /// When the server's timeouts were last shortened.
     limited_at: Instant,
     request_id: Option<String>,
+    /// The transaction has ended, and its session has been reset since.
+    is_reset: bool,
 }
 
 impl Transaction {
@@ -109,20 +80,26 @@ impl Transaction {
             server_timeout_ms: None,
             limited_at: Instant::now(),
             request_id: None,
+            is_reset: false,
         }
     }
 
-    /// Makes the transaction begin only after every other one of `request_id` has ended, so that no
-    /// statement's result depends on a lock of the same request.
+    /// Makes the transaction fail with [`SqlError::OtherExecution`] if another one of `request_id` stays
+    /// open, so that no statement's result depends on a lock of the same request.
     pub fn set_request_id(&mut self, request_id: String) {
         self.request_id = Some(request_id).filter(|_| !is_injected("skip_request_lock"));
     }
 
     /// Makes the row counts of `pg_stat_xact_all_tables` start at zero. Call it before any statement.
     pub async fn flush_statistics(&mut self) -> Result<(), SqlError> {
+        self.run_query("SELECT pg_catalog.pg_stat_force_next_flush()")
+            .await
+    }
+
+    /// Runs the runner's own `text` before the transaction has begun.
+    pub(crate) async fn run_query(&mut self, text: &str) -> Result<(), SqlError> {
         let deadline = self.deadline;
-        let flush = (self.get_backend()).run_query("SELECT pg_catalog.pg_stat_force_next_flush()");
-        let result = timeout_at(deadline, flush).await;
+        let result = timeout_at(deadline, self.get_backend().run_query(text)).await;
         result.unwrap_or(Err(SqlError::Deadline)).map(drop)
     }
 
@@ -153,7 +130,8 @@ impl Transaction {
         let all_statements = || prologue.iter().chain(statements).chain([&limit]);
         all_statements().for_each(|statement| write_checked_statement(&mut request, statement));
         let mut collector = Collector::new(all_statements());
-        self.exchange_messages(request, &mut collector).await?;
+        self.exchange_messages(request, None, &mut collector)
+            .await?;
         let has_ended = collector.has_failed_check || self.get_backend().status == Some(b'I');
         if has_ended && !is_injected("skip_transaction_check") {
             return Err(SqlError::EndedByStatement);
@@ -229,17 +207,32 @@ impl Transaction {
         statements: &[SqlStatement],
         arguments: Parameters,
     ) -> CommitAttempt {
+        let writer = self.pool.take_marker_writer();
+        let attempt = self.send_commit(statements, &arguments, &writer).await;
+        self.pool.return_marker_writer(writer);
+        attempt
+    }
+
+    /// Sends the statements, the authorization, the COMMIT and the session's reset in one write.
+    async fn send_commit(
+        &mut self,
+        statements: &[SqlStatement],
+        arguments: &Parameters,
+        writer: &MarkerWriter,
+    ) -> CommitAttempt {
+        // On a server that has lost this writer's commits, a later marker would hide the loss.
+        let is_server_checked = self.get_backend().is_server_checked;
+        let sequence = if is_server_checked {
+            writer.sequence
+        } else {
+            0
+        };
+        let marker = self.pool.database.build_marker(writer.index, sequence);
         let mut request = BytesMut::new();
         let mut checked = self.write_prologue(&mut request);
         checked.extend_from_slice(statements);
-        checked.push(create_command(
-            match is_injected("reset_sql_before_commit") {
-                true => "RESET ALL",
-                false => COMMIT_RESET_SQL,
-            },
-        ));
-        match create_authorization(&self.get_backend().login.commit_secret, &arguments) {
-            Ok(authorization) => checked.push(authorization),
+        match create_authorization(&self.get_backend().login.commit_secret, &marker, arguments) {
+            Ok(authorization) => checked.extend(authorization),
             Err(error) => return CommitAttempt::Failed(error.into()),
         }
         for statement in &checked {
@@ -248,19 +241,45 @@ impl Transaction {
         let commit = create_command("COMMIT");
         write_statement(&mut request, &commit);
         let mut collector = Collector::new(checked.iter().chain([&commit]));
-        let result = self.exchange_messages(request, &mut collector).await;
-        match (result, collector.error) {
-            (_, Some(error)) if error.code == REJECTION_CODE => CommitAttempt::Rejected {
+        // After an error before the COMMIT, this script fails too, and the drop rolls back.
+        let script = format!("{COMMIT_CHECK_SQL}; {}", format_reset_script());
+        let result = self.exchange_messages(request, Some(&script), &mut collector);
+        let is_confirmed = result.await.is_ok() && self.receive_commit_check().await;
+        match collector.error {
+            Some(error) if error.code == REJECTION_CODE => CommitAttempt::Rejected {
                 outcome: error.message,
                 error: error.detail,
             },
-            (_, Some(error)) if error.code == GUARD_REFUSAL_CODE => {
+            Some(error) if error.code == GUARD_REFUSAL_CODE => {
                 CommitAttempt::Failed(SqlError::NestedTriggers)
             }
             // An error of this severity is never raised after the commit record.
-            (_, Some(error)) => CommitAttempt::Failed(SqlError::Server(error)),
-            (_, None) => CommitAttempt::Unconfirmed,
+            Some(error) => CommitAttempt::Failed(SqlError::Server(error)),
+            // A cancelled replication wait reports success, and only a warning tells it apart. The collector
+            // stops assigning messages once they exceed its limit.
+            None if collector.has_final_notice || collector.response.has_error => {
+                CommitAttempt::Unconfirmed
+            }
+            None if is_confirmed
+                && is_server_checked
+                && !self.get_backend().primary.has_changed() =>
+            {
+                self.pool.database.record_commit(writer.index, sequence);
+                CommitAttempt::Committed
+            }
+            None => CommitAttempt::Unconfirmed,
         }
+    }
+
+    /// Returns whether the results of [`COMMIT_CHECK_SQL`] show a fenced and durable commit.
+    async fn receive_commit_check(&mut self) -> bool {
+        let deadline = self.deadline;
+        let result = timeout_at(deadline, self.get_backend().complete_query(&[])).await;
+        let Ok(Ok(values)) = result else { return false };
+        self.is_reset = self.get_backend().status == Some(b'I');
+        matches!(&values[..], [has_passed_fence, fsync, standby_names, ..]
+            if has_passed_fence == "on" && fsync == "on"
+                && !(standby_names.is_empty() && self.pool.database.requires_standbys()))
     }
 
     /// Returns the statements that start the transaction, unless it has started.
@@ -272,21 +291,23 @@ impl Transaction {
         write_message(request, b'B', &[GUARD_PORTAL, b"\0", &EMPTY_BINDING]);
         let timeout_ms = self.get_remaining_ms();
         self.server_timeout_ms = Some(timeout_ms);
-        let guard = format!("SELECT clonesafe_api.begin_invocation({timeout_ms})");
-        let mut prologue = vec![create_command("BEGIN"), create_command(guard)];
-        prologue.extend(self.request_id.as_deref().map(|request_id| {
-            let literal = escape_literal(request_id);
-            create_command(format!("SELECT clonesafe_api.lock_request({literal})"))
-        }));
-        prologue
+        let request_id =
+            (self.request_id.as_deref()).map_or_else(|| "NULL".to_owned(), escape_literal);
+        let guard = format!("CALL clonesafe_api.begin_transaction({timeout_ms}, {request_id})");
+        vec![create_command("BEGIN"), create_command(guard)]
     }
 
+    /// The results of `next_query` stay unread.
     async fn exchange_messages(
         &mut self,
         mut request: BytesMut,
+        next_query: Option<&str>,
         collector: &mut Collector,
     ) -> Result<(), SqlError> {
         write_message(&mut request, b'S', &[]);
+        if let Some(text) = next_query {
+            write_query(&mut request, text);
+        }
         let deadline = self.deadline;
         let add_message =
             |message: &[u8], is_truncated| collector.add_message(message, is_truncated);
@@ -298,8 +319,12 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        if let Some((backend, permit)) = self.parts.take() {
-            tokio::spawn(self.pool.clone().release_backend(backend, permit));
+        match self.parts.take() {
+            Some((backend, permit)) if self.is_reset => self.pool.add_idle_backend(backend, permit),
+            Some((backend, permit)) => {
+                tokio::spawn(self.pool.clone().release_backend(backend, permit));
+            }
+            None => {}
         }
     }
 }
@@ -313,31 +338,4 @@ fn write_checked_statement(request: &mut BytesMut, statement: &SqlStatement) {
         return write_message(request, b'D', &[b"P\0"]);
     }
     write_message(request, b'D', &[b"P", GUARD_PORTAL]);
-}
-
-fn create_authorization(secret: &[u8], arguments: &Parameters) -> io::Result<SqlStatement> {
-    let values = arguments.iter().map(|value| &**value as &dyn ToSql);
-    let mut binding = BytesMut::from(&[0, 1, 0, 1][..]);
-    binding.put_u16(u16::try_from(1 + arguments.len()).map_err(io::Error::other)?);
-    for (value, value_type) in [&secret as &dyn ToSql]
-        .into_iter()
-        .chain(values)
-        .zip(&AUTHORIZATION_TYPES)
-    {
-        let mut encoded = BytesMut::new();
-        let result = value.to_sql_checked(value_type, &mut encoded);
-        binding.put_i32(match result.map_err(io::Error::other)? {
-            IsNull::Yes => -1,
-            IsNull::No => i32::try_from(encoded.len()).map_err(io::Error::other)?,
-        });
-        binding.put(encoded);
-    }
-    binding.put_u16(0);
-    Ok(SqlStatement {
-        text: Bytes::from_static(AUTHORIZATION_SQL.as_bytes()),
-        parameter_types: AUTHORIZATION_TYPES.iter().map(Type::oid).collect(),
-        binding: binding.freeze(),
-        is_executed: true,
-        ..SqlStatement::default()
-    })
 }

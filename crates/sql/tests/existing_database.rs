@@ -5,7 +5,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use clonesafe_database::{Database, Keys, parameters};
+use clonesafe_database::{Database, Keys};
 use clonesafe_postgres::TemporaryServer;
 use clonesafe_protocol::api::Migration;
 use clonesafe_protocol::keys::RootKeys;
@@ -14,6 +14,9 @@ use clonesafe_sql::{BackendPool, CommitAttempt, SqlError, apply_migrations};
 use tokio::time::Instant;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
+
+mod commit_item;
+use commit_item::{SLOT_SQL, commit_item};
 
 const INSTALLATION_SQL: &str = "
     CREATE ROLE runner LOGIN PASSWORD 'password';
@@ -27,48 +30,6 @@ const REGISTRATION_SQL: &str = "
     CREATE SCHEMA orders AUTHORIZATION orders;
     GRANT USAGE ON SCHEMA clonesafe_api TO orders;
     INSERT INTO clonesafe.sql_functions (function_name, role_name) VALUES ('orders', 'orders')";
-
-const SLOT_SQL: &str = "
-    INSERT INTO clonesafe.slots (host_id, slot_index, epoch, sequence, generation, version_id)
-    VALUES ('host', 0, 1, 1, 1, 1)";
-
-async fn commit_item(pool: &std::sync::Arc<BackendPool>, function_name: &str) -> CommitAttempt {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    let transaction = pool
-        .begin_transaction(function_name, deadline, Duration::MAX)
-        .await
-        .unwrap();
-    let (texts, bytes) = (|text: &str| vec![text.to_owned()], || vec![vec![0_u8]]);
-    let arguments = parameters![
-        texts("host"),
-        vec![0_i32],
-        vec![1_i64],
-        vec![i64::MAX],
-        vec![i64::MAX],
-        texts(function_name),
-        texts("request"),
-        vec![1_i64],
-        vec![true],
-        vec![1_i32],
-        bytes(),
-        bytes(),
-        vec![1_i32],
-        vec![0_i32],
-        texts("{}"),
-        vec![1_i64],
-        bytes(),
-        Vec::<i32>::new(),
-        Vec::<uuid::Uuid>::new(),
-        texts("caller"),
-        None::<i64>,
-        None::<uuid::Uuid>,
-        None::<Vec<i32>>,
-        None::<Vec<i64>>,
-    ];
-    transaction
-        .commit_request(&[create_command("INSERT INTO items VALUES (1)")], arguments)
-        .await
-}
 
 /// Returns a server, its superuser's client, and the pool of a runner that is no superuser.
 async fn install_runner() -> (TemporaryServer, Client, Database) {
@@ -169,10 +130,10 @@ async fn functions_commit_and_are_terminated_without_a_superuser() {
         assert!(matches!(run.await, Err(SqlError::Deadline)));
 
         assert!(matches!(
-            commit_item(&pool, name).await,
-            CommitAttempt::Unconfirmed
+            commit_item(&pool, name, "request").await,
+            CommitAttempt::Committed
         ));
-        let attempt = commit_item(&pool, name).await;
+        let attempt = commit_item(&pool, name, "request").await;
         assert!(
             matches!(attempt, CommitAttempt::Rejected { outcome, .. } if outcome == "duplicate")
         );

@@ -318,7 +318,7 @@ fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
         ),
         exempt_sql_function("host_ids[index] = ANY (expired_host_ids)", "AND NOT"),
         exempt_sql_function("credential_expiries_ms[index] <= now_ms", "AND NOT"),
-        format_routine_mutation("guard_commit", "outcomes[1] <> 'committed'", "false"),
+        format_routine_mutation("guard_transaction", "outcomes[1] <> 'committed'", "false"),
     ];
     let script_option = format!("--database-script={}", script.concat());
     let (has_passed, output) = run_with_options(

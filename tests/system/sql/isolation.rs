@@ -15,7 +15,7 @@ fn list_early_commits() -> Vec<Value> {
         json!([format!("DO $$ BEGIN {insert}; COMMIT; END $$")]),
         json!([insert, "SET CONSTRAINTS ALL IMMEDIATE", "COMMIT"]),
         json!([insert, "SET session_replication_role = replica", "COMMIT"]),
-        json!([insert, "DELETE FROM clonesafe.commit_guards", "COMMIT"]),
+        json!([insert, "DELETE FROM clonesafe.transaction_guards", "COMMIT"]),
     ];
     for end in [
         "COMMIT",
@@ -63,13 +63,13 @@ async fn function_cannot_commit_early() {
     let insert = insert_item("early");
     execute_script(
         &cluster,
-        "ALTER TABLE clonesafe.commit_guards DISABLE TRIGGER guard_commit",
+        "ALTER TABLE clonesafe.transaction_guards DISABLE TRIGGER guard_transaction",
     )
     .await;
     assert!(commits_early(&cluster, &json!([insert, "COMMIT"])).await);
     execute_script(
         &cluster,
-        "ALTER TABLE clonesafe.commit_guards ENABLE TRIGGER guard_commit",
+        "ALTER TABLE clonesafe.transaction_guards ENABLE TRIGGER guard_transaction",
     )
     .await;
     restart_with_faults(
@@ -179,12 +179,16 @@ async fn get_hook_write_result(cluster: &Cluster) -> Value {
 }
 
 async fn check_privileges(cluster: &Cluster) {
-    let call_fence = "SELECT clonesafe_api.authorize_commit('guess', '{}', '{}', '{}', '{}', '{}',
+    let call_fence = "CALL clonesafe_api.authorize_transaction('guess',
+        '(,,,,,,{sql-python},,,,,,,,,,,,,,,,,,)')";
+    let call_released_fence =
+        "SELECT clonesafe_api.authorize_commit('guess', '{}', '{}', '{}', '{}', '{}',
         '{sql-python}', '{}', '{}', '{}', '{}', '{}', '{}', '{}', '{}', '{}')";
     let attach_guard = "CREATE TRIGGER guard AFTER INSERT ON items
-        FOR EACH ROW EXECUTE FUNCTION clonesafe.guard_commit()";
+        FOR EACH ROW EXECUTE FUNCTION clonesafe.guard_transaction()";
     let steps = json!([
         call_fence,
+        call_released_fence,
         attach_guard,
         "SELECT commit_secret_hash FROM clonesafe.sql_functions",
         "SELECT count(*) FROM clonesafe.ledger_entries",
@@ -195,7 +199,7 @@ async fn check_privileges(cluster: &Cluster) {
     ]);
     assert_eq!(
         run_steps(cluster, steps).await,
-        json!(vec!["error 42501"; 8])
+        json!(vec!["error 42501"; 9])
     );
     let accessible_tables = "SELECT count(*) FROM pg_class WHERE relnamespace = 'clonesafe'::regnamespace
         AND relkind IN ('r', 'p', 'v') AND has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, TRIGGER')";
@@ -205,7 +209,7 @@ async fn check_privileges(cluster: &Cluster) {
         run_steps(cluster, json!([accessible_tables, privileged_routines])).await,
         json!([
             0,
-            "authorize_commit authorize_request_v2 begin_invocation lock_request queue_trigger_round"
+            "authorize_commit authorize_request authorize_transaction begin_invocation begin_transaction lock_request queue_trigger_round"
         ])
     );
 
@@ -234,17 +238,22 @@ async fn check_privileges(cluster: &Cluster) {
     );
     execute_script(cluster, &format!("REVOKE {privileges} FROM fn_sql_python")).await;
 
-    let original = mutate_routine(
-        cluster,
-        "authorize_commit",
-        "sha256(secret)",
-        "commit_secret_hash",
-    )
-    .await;
-    let payload = json!({"steps": [call_fence], "raises": true});
-    let response = invoke_until_answered(cluster, FUNCTION_NAME, payload).await;
-    assert!(!response.body.contains("42501"), "{response:?}");
-    execute_script(cluster, &original).await;
+    for (routine_name, statement) in [
+        ("authorize_transaction", call_fence),
+        ("authorize_commit", call_released_fence),
+    ] {
+        let original = mutate_routine(
+            cluster,
+            routine_name,
+            "commit_secret_hash",
+            "sha256(secret)",
+        )
+        .await;
+        let payload = json!({"steps": [statement], "raises": true});
+        let response = invoke_until_answered(cluster, FUNCTION_NAME, payload).await;
+        assert!(!response.body.contains("42501"), "{response:?}");
+        execute_script(cluster, &original).await;
+    }
 }
 
 /// Leaves code and settings behind that take effect during the runner's COMMIT.
@@ -301,7 +310,7 @@ async fn check_final_statements(cluster: &Cluster) {
 
     for (protection, replacement, expected_item) in [
         (
-            "next_command_id > queued_command_id + 1",
+            "next_command_id <> NEW.cmin::text::bigint + 1",
             "false",
             "trigger after the fence",
         ),
@@ -322,7 +331,7 @@ async fn check_final_statements(cluster: &Cluster) {
             "search_path is pg_catalog, public, pg_temp",
         ),
     ] {
-        let original = mutate_routine(cluster, "guard_commit", protection, replacement).await;
+        let original = mutate_routine(cluster, "guard_transaction", protection, replacement).await;
         let items = observe_commit().await;
         assert!(items.iter().any(|item| item == expected_item), "{items:?}");
         execute_script(cluster, &original).await;

@@ -27,10 +27,10 @@ async fn failure_of_the_server_is_no_function_error_and_commits_nothing() {
 
     // A standby answers the runner's first statement so.
     let (check, refusal) = (
-        "PERFORM clonesafe.check_replication_role();",
+        "INSERT INTO clonesafe.transaction_guards VALUES (pg_current_xact_id(), 0);",
         "RAISE read_only_sql_transaction;",
     );
-    let original = mutate_routine(&cluster, "begin_invocation", check, refusal).await;
+    let original = mutate_routine(&cluster, "begin_transaction", check, refusal).await;
     let payload = json!({"steps": [["a", "query", "SELECT 1"]]});
     assert_unavailable(&cluster, payload, "could not begin: SQLSTATE 25006").await;
     execute_script(&cluster, &original).await;

@@ -83,3 +83,60 @@ async fn execution_that_has_waited_for_another_one_is_repeated() {
     })
     .await;
 }
+
+/// One function's share of the backends.
+const BACKEND_COUNT: usize = 24;
+
+/// Returns whether another request commits while [`BACKEND_COUNT`] retries wait for their first
+/// executions, `waiter_count` of them on a backend.
+async fn commits_beside_waiting_retries(cluster: &Cluster, waiter_count: usize) -> bool {
+    let holder = cluster.connect_database().await;
+    let request_ids = [(); BACKEND_COUNT].map(|()| create_request_id());
+    holder.batch_execute("BEGIN").await.unwrap();
+    let insert =
+        "INSERT INTO clonesafe.running_requests SELECT 'fn_sql_programs', unnest($1::text[])";
+    holder
+        .execute(insert, &[&request_ids.as_slice()])
+        .await
+        .unwrap();
+    let (client, payload) = (
+        cluster.get_client(),
+        json!({"steps": [["a", "query", "SELECT 1"]]}),
+    );
+    let retries = (request_ids.iter())
+        .map(|id| client.invoke_until_acknowledged(PROGRAM_FUNCTION, id, &payload));
+    let invoke_other = async {
+        let is_waiting = "wait_event = 'transactionid' AND clock_timestamp() - query_start > '1 s'";
+        wait_for_backends(cluster, is_waiting, |count| {
+            usize::try_from(count).unwrap() >= waiter_count
+        })
+        .await;
+        let request_id = create_request_id();
+        let is_exhausted = async || {
+            cluster
+                .read_all_logs()
+                .contains("got no database connection in time")
+        };
+        let has_committed = tokio::select! {
+            _ = client.invoke_until_acknowledged(PROGRAM_FUNCTION, &request_id, &payload) => !is_exhausted().await,
+            () = wait_until("the backends are exhausted", is_exhausted) => false,
+        };
+        holder.batch_execute("ROLLBACK").await.unwrap();
+        has_committed
+    };
+    tokio::join!(futures::future::join_all(retries), invoke_other).1
+}
+
+#[tokio::test]
+async fn retries_that_wait_for_their_first_executions_leave_backends_to_other_requests() {
+    let mut cluster = start_program_cluster(Cluster::create_builder()).await;
+    assert!(
+        commits_beside_waiting_retries(&cluster, 4).await,
+        "the retries took every backend"
+    );
+    restart_with_faults(&mut cluster, &["skip_sql_waiter_limit"]).await;
+    assert!(
+        !commits_beside_waiting_retries(&cluster, BACKEND_COUNT).await,
+        "the negative control has no effect"
+    );
+}

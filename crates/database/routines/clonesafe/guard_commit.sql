@@ -1,9 +1,4 @@
--- Refuses a commit that the runner has not authorized, and fences one that it has.
---
--- The function's own deferred triggers and holdable cursors also run during COMMIT. None may run
--- after the fence, where it could hold the slot's lock or change synchronous_commit. Only a write
--- queues a trigger, and every write takes a command ID. So a call is the last one in the queue if
--- no command ID was taken since its own row's; otherwise it leaves the fence to the next round.
+-- The counterpart of guard_transaction for ledger nodes of release 0.2.0, during a rolling upgrade.
 CREATE OR REPLACE FUNCTION clonesafe.guard_commit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off

@@ -1,5 +1,4 @@
--- After this call the transaction commits only through guard_commit. The timeouts release its locks
--- if the ledger node is paused.
+-- The counterpart of begin_transaction for ledger nodes of release 0.2.0.
 CREATE OR REPLACE FUNCTION clonesafe_api.begin_invocation(timeout_ms integer) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

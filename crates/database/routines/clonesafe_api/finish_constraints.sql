@@ -1,5 +1,5 @@
 -- Runs the deferred checks of the tables written_ids, and restores the initial mode of every constraint.
--- SET CONSTRAINTS ALL IMMEDIATE would fire guard_commit too, so the constraints need their names.
+-- SET CONSTRAINTS ALL IMMEDIATE would fire guard_transaction too, so the constraints need their names.
 CREATE OR REPLACE FUNCTION clonesafe_api.finish_constraints(written_ids oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
 SET enable_seqscan = off SET jit = off AS $$

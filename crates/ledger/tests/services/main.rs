@@ -21,6 +21,7 @@ mod restored_counters;
 mod restored_sequences;
 mod retention;
 mod revocation;
+mod sql_commits;
 mod takeovers;
 mod traffic;
 mod unique_values;
