@@ -88,6 +88,11 @@ impl SqlService {
         let (reply, response) = oneshot::channel();
         let id = request.transaction_id;
         if id == 0 {
+            let mut names = request.loaded_function_names;
+            names.retain(|name| is_valid_function_name(name));
+            if !names.is_empty() && !self.drain.shutdown.is_cancelled() {
+                self.pool.prepare_backends(names);
+            }
             let _ = reply.send(SqlResponse {
                 server_version: self.server_version.to_string(),
                 is_shutting_down: self.drain.shutdown.is_cancelled(),

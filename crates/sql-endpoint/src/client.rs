@@ -1,8 +1,8 @@
-//! One stream to each ledger node, shared by all workers of a host and opened on first use.
+//! One stream to each ledger node, shared by all workers of a host and opened once it has an image with SQL.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
@@ -11,13 +11,19 @@ use clonesafe_protocol::rpc::{SqlCall, SqlReply, SqlRequest, SqlResponse};
 use clonesafe_transport::{CallMessage, CallStream, ReplicaSet};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::transport::Channel;
 
+use crate::image_sessions::{ImageSessions, SavedSession};
+
 const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// One in this many pings names the host's functions.
+const PINGS_PER_FUNCTION_LIST: u64 = 5;
+const MAX_LISTED_FUNCTION_COUNT: usize = 32;
 /// The time to the next attempt when a stream is not open.
 const REOPEN_DELAY: Duration = Duration::from_millis(100);
 const OPEN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -50,6 +56,8 @@ struct Link {
 struct Links {
     current: watch::Sender<Vec<(Arc<Link>, Health)>>,
     server_version: OnceLock<String>,
+    /// The function of each image, oldest first. The sessions are dropped with their image.
+    images: Mutex<Vec<(String, Weak<Vec<SavedSession>>)>>,
 }
 
 pub struct SqlClient {
@@ -83,6 +91,12 @@ impl SqlClient {
             (links, task)
         };
         &self.started.get_or_init(start_links).0
+    }
+
+    /// Makes the ledger nodes keep backends open for the function, as long as the image has `sessions`.
+    pub fn register_image(&self, function_name: &str, sessions: &ImageSessions) {
+        let image = (function_name.to_owned(), Arc::downgrade(&sessions.0));
+        self.get_links().images.lock().push(image);
     }
 
     /// Waits only until the first ledger node has answered once.
@@ -207,8 +221,12 @@ impl Links {
     }
 
     async fn monitor_health(self: Arc<Self>, address: String, stream: Arc<SqlStream>) {
-        loop {
-            let mut ping = std::pin::pin!(stream.send_call(SqlRequest::default()));
+        for ping_index in 0_u64.. {
+            let mut request = SqlRequest::default();
+            if ping_index.is_multiple_of(PINGS_PER_FUNCTION_LIST) {
+                request.loaded_function_names = self.list_function_names();
+            }
+            let mut ping = std::pin::pin!(stream.send_call(request));
             let mut result = timeout(SLOW_PING_DURATION, &mut ping).await;
             if result.is_err() {
                 self.set_health(&address, Health::Slow);
@@ -231,6 +249,13 @@ impl Links {
                 sleep(OPEN_POLL_INTERVAL).await;
             }
         }
+    }
+
+    fn list_function_names(&self) -> Vec<String> {
+        let mut images = self.images.lock();
+        images.retain(|(_, sessions)| sessions.strong_count() > 0);
+        let names = images.iter().rev().map(|(name, _)| name.clone());
+        names.take(MAX_LISTED_FUNCTION_COUNT).collect()
     }
 
     fn set_health(&self, address: &str, health: Health) {

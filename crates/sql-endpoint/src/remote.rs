@@ -54,10 +54,10 @@ impl RemoteTransaction {
                 ),
             };
             let request = SqlRequest {
-                transaction_id: 0,
                 begin,
                 statements,
                 end,
+                ..SqlRequest::default()
             };
             let route = self.route.insert(route);
             let response = self.client.send_request(route, request).await?;

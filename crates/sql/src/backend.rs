@@ -11,7 +11,7 @@ use clonesafe_protocol::postgres::{
 };
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::wire::{read_first_column, write_query};
 use crate::{ServerError, SqlError};
@@ -59,6 +59,8 @@ pub(crate) struct Backend {
     pub(crate) status: Option<u8>,
     /// Set by [`Self::check_server`].
     pub(crate) is_server_checked: bool,
+    /// When its last transaction began. `None` for a spare backend.
+    pub(crate) last_used_at: Option<Instant>,
 }
 
 impl Backend {
@@ -88,6 +90,7 @@ impl Backend {
             login,
             status: None,
             is_server_checked: false,
+            last_used_at: None,
         };
         backend.identity = backend.run_query(IDENTITY_SQL).await?.concat();
         if backend.identity.is_empty() {

@@ -15,6 +15,7 @@ mod pool;
 mod queue;
 mod reset;
 mod server_error;
+mod spare_backends;
 mod transaction;
 mod wire;
 

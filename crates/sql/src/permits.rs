@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 /// A function gets another permit while it holds fewer than this many times the free ones. Alone it
 /// gets three quarters, a second function three quarters of the rest, and so on. So a function that
 /// holds none gets one at once, unless many others hold theirs for long.
-const SHARE_FACTOR: usize = 3;
+pub(crate) const SHARE_FACTOR: usize = 3;
 
 struct Share<Waiter> {
     held_count: usize,
@@ -31,6 +31,12 @@ impl<Waiter> Permits<Waiter> {
 
     pub(crate) fn count_free_permits(&self) -> usize {
         self.free_count
+    }
+
+    pub(crate) fn count_held_permits(&self, function_name: &str) -> usize {
+        self.shares
+            .get(function_name)
+            .map_or(0, |share| share.held_count)
     }
 
     /// Returns the number of the function's waiters, without those at the front for which `is_cancelled` holds.

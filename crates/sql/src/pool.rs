@@ -39,18 +39,20 @@ pub(crate) struct MarkerWriter {
 pub struct BackendPool {
     pub(crate) database: Database,
     keys: Keys,
-    queue: Arc<PermitQueue>,
+    pub(crate) queue: Arc<PermitQueue>,
     /// With their functions' names. The most recently used one is last. Locked before `queue`.
-    idle_backends: Mutex<VecDeque<(String, Backend)>>,
+    pub(crate) idle_backends: Mutex<VecDeque<(String, Backend)>>,
     /// At most one for each backend.
     idle_writers: Mutex<Vec<MarkerWriter>>,
-    max_backend_count: usize,
+    pub(crate) max_backend_count: usize,
+    /// Held while spare backends are opened.
+    pub(crate) preparation: Arc<tokio::sync::Mutex<()>>,
     /// By function name, for [`Self::wait_for_request`].
     waiter_limits: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
 impl BackendPool {
-    /// Opens backends on demand, so functions without SQL cost no connection.
+    /// Opens no backend yet, so functions without SQL cost no connection.
     pub fn new(database: Database, keys: Keys, max_backend_count: NonZero<usize>) -> Arc<Self> {
         Arc::new(Self {
             database,
@@ -59,6 +61,7 @@ impl BackendPool {
             idle_backends: Mutex::default(),
             idle_writers: Mutex::default(),
             max_backend_count: max_backend_count.get(),
+            preparation: Arc::default(),
             waiter_limits: Mutex::default(),
         })
     }
@@ -155,13 +158,13 @@ impl BackendPool {
         Some(backends.pop_front_if(|_| is_full)?.1)
     }
 
-    async fn open_backend(
+    pub(crate) async fn open_backend(
         self: Arc<Self>,
         permit: Permit,
-        unusable_backend: Option<Backend>,
+        replaced_backend: Option<Backend>,
         deadline: Instant,
     ) -> Result<Transaction, SqlError> {
-        if let Some(backend) = unusable_backend.or_else(|| self.take_surplus_backend()) {
+        if let Some(backend) = replaced_backend.or_else(|| self.take_surplus_backend()) {
             backend.close_connection(&self.database).await;
         }
         let ring = self.keys.get_ring();
@@ -187,7 +190,8 @@ impl BackendPool {
 
     pub(crate) fn add_idle_backend(&self, backend: Backend, permit: Permit) {
         let mut backends = self.idle_backends.lock();
-        backends.push_back((permit.function_name.clone(), backend));
+        let index = backend.last_used_at.map_or(0, |_| backends.len());
+        backends.insert(index, (permit.function_name.clone(), backend));
         // Under the lock, so that the backend never counts as both idle and in use.
         drop(permit);
     }

@@ -36,6 +36,10 @@ impl PermitQueue {
         self.0.lock().count_free_permits()
     }
 
+    pub(crate) fn count_held_permits(&self, function_name: &str) -> usize {
+        self.0.lock().count_held_permits(function_name)
+    }
+
     /// Waits for a part of the time until `deadline`, and for at most half of `handler_timeout`.
     /// Cancel-safe.
     pub(crate) async fn acquire_permit(

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use clonesafe_database::{Parameters, PrimaryWatch};
+use clonesafe_database::{Parameters, PrimaryWatch, parameters};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
@@ -69,10 +69,11 @@ pub struct Transaction {
 impl Transaction {
     pub(crate) fn new(
         pool: Arc<BackendPool>,
-        backend: Backend,
+        mut backend: Backend,
         permit: Permit,
         deadline: Instant,
     ) -> Self {
+        backend.last_used_at = Some(Instant::now());
         Self {
             pool,
             parts: Some((backend, permit)),
@@ -211,6 +212,18 @@ impl Transaction {
         let attempt = self.send_commit(statements, &arguments, &writer).await;
         self.pool.return_marker_writer(writer);
         attempt
+    }
+
+    /// Fills a spare backend's caches with a commit that the fence rejects, because it has no slot.
+    pub(crate) async fn warm_up_backend(mut self, function_name: &str) -> Result<(), SqlError> {
+        self.get_backend().last_used_at = None;
+        self.run_statements(&[]).await?;
+        let (zero, names) = (|| vec![0_i64], vec![function_name.to_owned()]);
+        let arguments = parameters![vec![""], vec![0_i32], zero(), zero(), zero(), names];
+        match self.commit_request(&[], arguments).await {
+            CommitAttempt::Failed(error) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Sends the statements, the authorization, the COMMIT and the session's reset in one write.

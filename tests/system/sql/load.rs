@@ -115,3 +115,29 @@ async fn blocked_function_starves_neither_another_one_nor_staged_commits_under_l
     })
     .await;
 }
+
+#[tokio::test]
+async fn backends_are_open_before_the_first_request_after_a_deploy_or_restart() {
+    let mut cluster = start_cluster(Cluster::create_builder()).await;
+    let wait_for_share = async |cluster: &Cluster, role_name: &str, expected_count| {
+        let condition = format!("usename = '{role_name}' AND state = 'idle'");
+        wait_for_backends(cluster, &condition, |count| count == expected_count).await;
+    };
+    wait_for_share(&cluster, "fn_sql_python", MAX_BACKEND_COUNT * 3 / 4).await;
+    cluster
+        .deploy_directory(programs::PROGRAM_DIRECTORY, &[])
+        .await;
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.restart_nodes().await;
+        }
+        wait_for_share(&cluster, "fn_sql_programs", MAX_BACKEND_COUNT / 2).await;
+        wait_for_share(&cluster, "fn_sql_python", MAX_BACKEND_COUNT / 2).await;
+    }
+    let query = "SELECT count(*) FROM clonesafe.requests";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "a warm-up has committed"
+    );
+}

@@ -167,7 +167,7 @@ impl Build {
 
     async fn load_image(&self, (directory, report): Checkpoint) -> Result<BuiltImage, BuildError> {
         let (engine, name) = (&self.images.engine, &self.function_name);
-        Ok(BuiltImage {
+        let image = BuiltImage {
             directory: directory.get_path().to_owned(),
             version: Version::load_image(
                 engine,
@@ -179,7 +179,13 @@ impl Build {
             )
             .await?,
             other_thread_names: report.other_thread_names,
-        })
+        };
+        if self.config.has_sql_endpoint {
+            self.pool
+                .sql
+                .register_image(name, &image.version.guest.sql_sessions);
+        }
+        Ok(image)
     }
 
     async fn report_progress(&self, step: &str) {

@@ -204,6 +204,11 @@ impl ImageCache {
             &config,
         )
         .await?;
+        if config.has_sql_endpoint {
+            self.pool
+                .sql
+                .register_image(function, &loaded.guest.sql_sessions);
+        }
         let _ = loaded.cached_tree.set(CachedTree {
             _tree: tree,
             _memory: memory,
