@@ -50,7 +50,10 @@ mod client {
     use clonesafe_protocol::postgres::{write_message, write_report};
     use clonesafe_protocol::rpc::{SqlRequest, SqlResponse};
 
-    pub struct SqlClient;
+    #[derive(Default)]
+    pub struct SqlClient {
+        pub descriptions: crate::transaction::descriptions::Descriptions,
+    }
 
     #[derive(Clone)]
     pub struct Route;
@@ -114,7 +117,7 @@ async fn exchange_messages(input: &[u8]) -> io::Result<()> {
         listener,
         Vec::new(),
         Default::default(),
-        Arc::new(SqlClient),
+        Arc::default(),
         "function",
     );
     if input.len().is_multiple_of(2) {

@@ -19,6 +19,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use crate::image_sessions::{ImageSessions, SavedSession};
+use crate::transaction::descriptions::Descriptions;
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// One in this many pings names the host's functions.
@@ -64,6 +65,7 @@ pub struct SqlClient {
     service: ReplicaSet,
     started: OnceLock<(Arc<Links>, JoinSet<()>)>,
     last_transaction_id: AtomicU64,
+    pub(crate) descriptions: Descriptions,
 }
 
 /// A transaction lives on one ledger node.
@@ -79,6 +81,7 @@ impl SqlClient {
             service: ledger_service,
             started: OnceLock::new(),
             last_transaction_id: AtomicU64::new(0),
+            descriptions: Descriptions::default(),
         })
     }
 

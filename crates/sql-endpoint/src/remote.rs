@@ -21,8 +21,8 @@ pub(crate) struct Begin {
 
 /// Its first request begins it. Dropping it rolls it back.
 pub(crate) struct RemoteTransaction {
-    client: Arc<SqlClient>,
-    function_name: String,
+    pub(crate) client: Arc<SqlClient>,
+    pub(crate) function_name: String,
     pub(crate) begin: Begin,
     /// Set while the ledger node has the transaction open.
     route: Option<Route>,

@@ -303,3 +303,49 @@ async fn session_lock_of_the_last_block_ends_with_the_invocation() {
     })
     .await;
 }
+
+/// Returns whether a new statement's parameter has `current_type`. The invocation then changes the type.
+async fn describes_current_type(cluster: &Cluster, [current_type, next_type]: [&str; 2]) -> bool {
+    const DESCRIBE_STATEMENT: &str = "44000000065300";
+    let text = "SELECT pg_typeof($1) FROM (SELECT coalesce($1, id) FROM typed) AS source";
+    let steps = json!([
+        [
+            "a",
+            "exchange",
+            ["parse", "", text],
+            ["bytes", DESCRIBE_STATEMENT],
+            ["bind", "", "", ["1"], []],
+            ["execute", "", 0]
+        ],
+        [
+            "a",
+            "query",
+            format!("ALTER TABLE typed ALTER id TYPE {next_type}")
+        ],
+    ]);
+    run_program(cluster, steps).await[0] == current_type
+}
+
+/// A description is shared for 1 s, so each part repeats until two invocations are that close.
+#[tokio::test]
+async fn shared_description_is_never_used_after_its_schema_has_changed() {
+    let mut cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script = "SET ROLE fn_sql_programs; CREATE TABLE typed AS SELECT 1 AS id";
+    execute_script(&cluster, script).await;
+    let mut types = ["integer", "bigint"];
+    wait_until("an execution is aborted", async || {
+        assert!(describes_current_type(&cluster, types).await);
+        types.reverse();
+        cluster
+            .read_all_logs()
+            .contains("has changed the description")
+    })
+    .await;
+    restart_with_faults(&mut cluster, &["trust_shared_descriptions"]).await;
+    wait_until("the negative control has an effect", async || {
+        let is_current = describes_current_type(&cluster, types).await;
+        types.reverse();
+        !is_current
+    })
+    .await;
+}

@@ -58,7 +58,9 @@ impl Session {
         let worker = self.worker.clone();
         let _statement = worker.boundary.begin_statement(self.id);
         let mut transaction = self.join_transaction().await?;
-        let result = transaction.run_isolated(&self.settings, statements).await;
+        let result = transaction
+            .describe_or_run_isolated(&self.settings, statements)
+            .await;
         self.transaction
             .take_if(|_| transaction.get_owner_id() != Some(self.id));
         result

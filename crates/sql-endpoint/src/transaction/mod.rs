@@ -4,6 +4,7 @@
 //! Outside an invocation, each block has a read-only transaction of its own.
 
 mod block;
+pub(crate) mod descriptions;
 pub(crate) mod outcome;
 mod queue;
 
@@ -20,6 +21,7 @@ use tokio::time::Instant;
 
 use self::block::Block;
 pub(crate) use self::block::Caller;
+use self::descriptions::UnverifiedDescription;
 use crate::endpoint::WorkerState;
 use crate::error::{GuestError, find_error_code, find_error_field};
 use crate::invocation_boundary::ConnectionId;
@@ -40,6 +42,7 @@ pub(crate) struct Transaction {
     remote: RemoteTransaction,
     /// They precede the next request's statements. The transaction fails if one of them does.
     pending_commands: Vec<SqlStatement>,
+    unverified_descriptions: Vec<UnverifiedDescription>,
     /// The backend closes these portals before its next statement.
     closed_portal_names: Arc<PortalNames>,
     /// The block that has the session.
@@ -92,6 +95,7 @@ impl Transaction {
         Self {
             remote: RemoteTransaction::new(worker, begin),
             pending_commands: Vec::from_iter(mode_command),
+            unverified_descriptions: Vec::new(),
             closed_portal_names: Arc::default(),
             block: None,
             last_owner_id: None,
@@ -213,6 +217,7 @@ impl Transaction {
         let (command_count, first_index) = (request.len(), request.len() + setup.len());
         request.extend(setup.into_iter().chain(statements));
         let mut response = self.send_request(request).await?;
+        self.verify_descriptions(&response.outputs)?;
         let output_count = response.outputs.len();
         let Some(output) = response.outputs.pop_if(|_| response.has_error) else {
             response.outputs.drain(..first_index.min(output_count));

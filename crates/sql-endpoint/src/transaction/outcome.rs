@@ -76,6 +76,10 @@ impl Transaction {
     }
 
     async fn send_end(&mut self, end: End) -> TransactionOutcome {
+        // The handler's result may depend on one, and `failure` records a difference.
+        if !self.unverified_descriptions.is_empty() {
+            let _ = self.send_pending_commands().await;
+        }
         self.pending_commands.extend(self.create_constraint_check());
         let mut failure = self.failure.clone();
         // A function error is final, so the ledger must confirm that the request is not committed.
