@@ -51,5 +51,6 @@ SCENARIOS: dict[str, Callable[[Settings], Metrics]] = {
     "sql-unnamed": sql.measure_unnamed_endpoint,
     "sql-pgbouncer": sql.measure_pgbouncer,
     "messages": messages.measure_messages,
+    "sql-ratio": sql.compare_peak_rates,
     "drift": endurance.measure_drift,
 }

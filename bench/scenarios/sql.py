@@ -6,14 +6,17 @@ import json
 import os
 import shutil
 import socket
+import statistics
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from bench.cluster import TOKENIZE, Cluster, start_cluster
+from bench.remote.cpu_time import measure_role_seconds
 from bench.scenarios.throughput import measure_peak_rate
 from bench.settings import REPOSITORY, BenchmarkError, Metrics, Settings, scale_load
 
@@ -22,6 +25,7 @@ MODEL_MIB = 64
 # What one function gets from two ledger nodes with their default of 32.
 BACKEND_COUNT = 48
 SETTLE_SECONDS = 3
+ENDPOINT_SETTINGS = f'[sql]\nmigrations = "{REPOSITORY / EXAMPLE}/migrations"'
 
 
 def query_database(cluster: Cluster, query: str) -> str:
@@ -113,16 +117,41 @@ def measure_endpoint(settings: Settings) -> Metrics:
 def measure_unnamed_endpoint(settings: Settings) -> Metrics:
     """The same insert as an unnamed statement, through the SQL endpoint"""
     with start_cluster(settings, "--ha") as cluster:
-        table = f'[sql]\nmigrations = "{REPOSITORY / EXAMPLE}/migrations"'
-        return measure_payments(cluster, write_rust_function(cluster, "tokenize-unnamed", table))
+        return measure_payments(cluster, write_rust_function(cluster, UNNAMED, ENDPOINT_SETTINGS))
+
+
+def format_pgbouncer_settings(port: int) -> str:
+    return (
+        '[env]\nDATABASE_URL = "postgresql://function@pgbouncer.internal:6432/payments"\n'
+        '[[outbound]]\ndestination = "pgbouncer.internal:6432"\n'
+        f'connect_to = "127.0.0.1:{port}"\nconnections_per_second = 100000\nallow_probes = true'
+    )
 
 
 def measure_pgbouncer(settings: Settings) -> Metrics:
     """That unnamed insert through PgBouncer, which commits it separately and unfenced"""
     with start_cluster(settings, "--ha") as cluster, start_pgbouncer(cluster) as port:
-        tables = (
-            '[env]\nDATABASE_URL = "postgresql://function@pgbouncer.internal:6432/payments"\n'
-            '[[outbound]]\ndestination = "pgbouncer.internal:6432"\n'
-            f'connect_to = "127.0.0.1:{port}"\nconnections_per_second = 100000\nallow_probes = true'
-        )
-        return measure_payments(cluster, write_rust_function(cluster, "tokenize-unnamed", tables))
+        directory = write_rust_function(cluster, UNNAMED, format_pgbouncer_settings(port))
+        return measure_payments(cluster, directory)
+
+
+def compare_peak_rates(settings: Settings) -> Metrics:
+    """Warm requests/s and CPU time of that insert, alternately through the endpoint and PgBouncer"""
+    with start_cluster(settings, "--ha") as cluster, start_pgbouncer(cluster) as port:
+        manifests = {"endpoint": ENDPOINT_SETTINGS, "pgbouncer": format_pgbouncer_settings(port)}
+        for name, manifest in manifests.items():
+            directory = write_rust_function(cluster, UNNAMED, manifest)
+            cluster.deploy_function(name, directory, is_cold=False, MODEL_MIB=MODEL_MIB)
+        concurrency, request_count = scale_load(256), scale_load(20_000)
+        rounds = [
+            {name: measure_peak_rate(cluster, name, concurrency) for name in manifests}
+            for _ in range(3)
+        ]
+        metrics = {}
+        for name in manifests:
+            metrics[f"{name}_per_s"] = statistics.median(rates[name] for rates in rounds)
+            options = f"--sequential {request_count} --concurrency {concurrency}"
+            seconds = measure_role_seconds(cluster, partial(cluster.send_load, name, options))
+            for role, value in seconds.items():
+                metrics[f"{name}_{role}_us"] = 1e6 * value / request_count
+        return {"ratio": metrics["endpoint_per_s"] / metrics["pgbouncer_per_s"], **metrics}
