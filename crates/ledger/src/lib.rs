@@ -30,7 +30,7 @@ use clonesafe_protocol::rpc::sql_server::SqlServer;
 use clonesafe_sql::BackendPool;
 use clonesafe_telemetry::publish_probe;
 use clonesafe_transport::{
-    NodeIdentity, ReplicaSet, accept_connections, build_server, limit_shutdown,
+    NodeIdentity, ReplicaSet, accept_connections, build_pinging_server, limit_shutdown,
 };
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -124,7 +124,7 @@ pub async fn run_service(
             keys: keys.clone(),
         };
         let service = LedgerServer::new(service).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES);
-        let server = build_server()
+        let server = build_pinging_server()
             .add_service(service)
             .add_service(telemetry)
             .add_service(ReservationsServer::new(home))

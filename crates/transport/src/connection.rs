@@ -18,7 +18,10 @@ use crate::{NodeIdentity, Peer, Role, TransportError};
 const MAX_HANDSHAKE_COUNT: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// HTTP/2 pings find a stalled process. A client sends them only while it has an open call.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Most servers hold only a connection for a stalled client, and each ping wakes both processes.
+const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A payload of the largest size needs no window update.
 const STREAM_WINDOW_BYTES: u32 = 8 * 1024 * 1024;
@@ -40,7 +43,6 @@ pub fn connect_lazily(
     let endpoint = parse_address(address)?
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-        .keep_alive_while_idle(true)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
@@ -67,7 +69,7 @@ fn parse_address(address: &str) -> Result<tonic::transport::Endpoint, TransportE
 /// Returns a server for the connections of [`accept_connections`].
 pub fn build_server() -> Server {
     Server::builder()
-        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .http2_keepalive_interval(Some(SERVER_KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -75,6 +77,11 @@ pub fn build_server() -> Server {
         .max_concurrent_streams(u32::from(MAX_STREAM_COUNT))
         .http2_max_pending_accept_reset_streams(Some(MAX_STREAM_COUNT.into()))
         .http2_max_local_error_reset_streams(Some(MAX_STREAM_COUNT.into()))
+}
+
+/// Like [`build_server`], for clients that hold locks. It disconnects a stalled one within 12 s.
+pub fn build_pinging_server() -> Server {
+    build_server().http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
 }
 
 pub type Connections = BoxStream<'static, io::Result<PeerStream>>;

@@ -26,8 +26,9 @@ pub use byte_shares::{BytePermit, ByteShares};
 pub use call_stream::{CallMessage, CallStream, Confirmation, StreamedCall, serve_calls};
 pub use certificate::{CertificateAuthority, DEFAULT_CERTIFICATE_LIFETIME, Peer, check_node_name};
 pub use connection::{
-    accept_connections, accept_join_connections, authorize_peer, build_server, check_address,
-    connect_lazily, identify_peer, is_untrusted_server, limit_shutdown,
+    accept_connections, accept_join_connections, authorize_peer, build_pinging_server,
+    build_server, check_address, connect_lazily, identify_peer, is_untrusted_server,
+    limit_shutdown,
 };
 pub use error::TransportError;
 pub use file_binding::read_file_binding;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use clonesafe_faults::is_injected;
 use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -19,6 +20,12 @@ use crate::{NodeIdentity, Peer, Role};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The kernel closes a connection whose data or keepalive probes stay unacknowledged for this long.
+/// That finds a lost machine as soon as HTTP/2 pings do, and wakes neither process.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(12);
+const TCP_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(4))
+    .with_interval(Duration::from_secs(1));
 
 /// Which clients a listener accepts.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +55,7 @@ impl PeerStream {
         address: Arc<str>,
     ) -> io::Result<Self> {
         let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*address)).await??;
-        stream.set_nodelay(true)?;
+        configure_socket(&stream)?;
         let domain = ServerName::try_from(format_role_domain(peer_role));
         let domain = domain.map_err(io::Error::other)?;
         let handshake = async {
@@ -64,7 +71,7 @@ impl PeerStream {
         stream: TcpStream,
         admission: Admission,
     ) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
+        configure_socket(&stream)?;
         let handshake = async {
             let configs = identity.wait_for_tls_configs().await;
             let config = match admission {
@@ -114,6 +121,13 @@ impl PeerStream {
         }
         Ok(Pin::new(&mut self.stream))
     }
+}
+
+fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    socket.set_tcp_keepalive(&TCP_KEEPALIVE)?;
+    socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))
 }
 
 impl Connected for PeerStream {

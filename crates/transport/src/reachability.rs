@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::transport::Channel;
@@ -47,10 +47,17 @@ impl ReachabilityMonitor {
         let state = Arc::<State>::default();
         let task_state = Arc::clone(&state);
         let task = tokio::spawn(async move {
+            let (send, mut is_periodic) = (&send, false);
             loop {
+                // One answer suffices, so a periodic probe goes to the preferred replica first.
+                let send_probe = |(index, (_, channel))| async move {
+                    if is_periodic && index > 0 {
+                        sleep(TIMEOUT_INTERVAL).await;
+                    }
+                    send(channel).await
+                };
                 let channels = replicas.list_channels().into_iter();
-                let probes: FuturesUnordered<_> =
-                    channels.map(|(_, channel)| send(channel)).collect();
+                let probes: FuturesUnordered<_> = channels.enumerate().map(send_probe).collect();
                 let answer = probes.any(|result| std::future::ready(result.is_ok()));
                 let is_answered = tokio::select! {
                     biased;
@@ -65,10 +72,13 @@ impl ReachabilityMonitor {
                         false => tracing::info!("a {role} node is reachable again"),
                     }
                 }
-                sleep(MIN_PROBE_INTERVAL).await;
-                if !is_unreachable {
-                    let _ = timeout(idle_interval, task_state.probe_request.notified()).await;
-                }
+                let next_probe_time = Instant::now() + MIN_PROBE_INTERVAL;
+                let request = task_state.probe_request.notified();
+                is_periodic = !is_unreachable
+                    && timeout_at(next_probe_time + idle_interval, request)
+                        .await
+                        .is_err();
+                sleep_until(next_probe_time).await;
             }
         });
         Self {
