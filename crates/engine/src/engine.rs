@@ -69,6 +69,9 @@ impl Engine {
             );
         }
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        // A host that shares its machine with many others has few runtime threads.
+        let runtime = tokio::runtime::Handle::current();
+        let thread_count = core_count.min(2 * runtime.metrics().num_workers());
         Ok(Self(Arc::new(EngineState {
             host: Arc::new(host),
             spare_budget: SpareBudget::new(config.spare_slot_count, core_count),
@@ -76,15 +79,15 @@ impl Engine {
             pid_allocator: PidAllocator::create_for_host()?,
             creation_threads: SlotThreads::start(
                 "slot-create",
-                core_count.min(MAX_CREATION_THREAD_COUNT),
+                thread_count.min(MAX_CREATION_THREAD_COUNT),
             )?,
             renewal_threads: SlotThreads::start(
                 "slot-renew",
-                core_count.min(MAX_RENEWAL_THREAD_COUNT),
+                thread_count.min(MAX_RENEWAL_THREAD_COUNT),
             )?,
             removal_thread: SlotThreads::start("slot-remove", 1)?,
             limit_poller: LimitPoller::start()?,
-            runtime: tokio::runtime::Handle::current(),
+            runtime,
             next_directory_index: AtomicU64::new(0),
         })))
     }

@@ -31,6 +31,7 @@ use clonesafe_transport::{
 };
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -168,7 +169,7 @@ pub async fn run_host(config: HostConfig, shutdown: CancellationToken) -> Result
 
 /// Holds a lease whenever `is_drained` is not set. Returns after the drain that `shutdown` starts.
 async fn serve_until_drained(
-    keeper: &LeaseKeeper,
+    keeper: &Arc<LeaseKeeper>,
     drain: &Drain,
     mut is_drained: watch::Receiver<bool>,
     shutdown: &CancellationToken,
@@ -191,10 +192,14 @@ async fn serve_until_drained(
             outbound::finish_relays(terminate_idle_workers).await;
             keeper.wait_for_registration().await;
         };
+        // On the main thread, each of a renewal's timers and responses would wake a second thread.
+        let (mut renewals, renewing_keeper) = (JoinSet::new(), Arc::clone(keeper));
+        renewals.spawn(async move { renewing_keeper.keep_lease().await });
         tokio::select! {
-            () = keeper.keep_lease() => {}
+            Some(Err(error)) = renewals.join_next() => std::panic::resume_unwind(error.into_panic()),
             () = finish_calls => {}
         }
+        renewals.shutdown().await;
         keeper.release_lease().await;
         keeper.images.drop_all_versions();
     }
