@@ -22,6 +22,7 @@ use clonesafe_engine::{Engine, EngineConfig, EngineError};
 pub use clonesafe_engine::{SandboxFeatures, enter_host_namespaces, try_sandbox};
 use clonesafe_image::Distributor;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
+use clonesafe_protocol::rpc::MembershipSummary;
 use clonesafe_protocol::rpc::host_server::HostServer;
 use clonesafe_protocol::time::get_unix_time_ms;
 use clonesafe_sql_endpoint::SqlClient;
@@ -65,6 +66,7 @@ pub struct HostConfig {
     pub store_service: ReplicaSet,
     /// While it is set, the host holds no lease and takes no request.
     pub is_drained: watch::Receiver<bool>,
+    pub membership_summaries: watch::Sender<MembershipSummary>,
     pub state_directory: PathBuf,
     pub use_cgroups: bool,
     /// Empty sandboxes that are kept ready. The default depends on the cores.
@@ -140,6 +142,7 @@ pub async fn run_host(config: HostConfig, shutdown: CancellationToken) -> Result
         advertised_address: config.advertised_address,
         zone: identity.get_zone().to_owned(),
         current_epoch,
+        membership_summaries: config.membership_summaries,
         is_draining: drain.is_started.subscribe(),
         pool,
         images,

@@ -131,6 +131,7 @@ impl Hosts {
                 expires_at_ms,
             )),
             catalog_update: self.catalog.get_update(catalog_digest),
+            membership: None,
         }
     }
 }

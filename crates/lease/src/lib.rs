@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, Keys};
 use clonesafe_protocol::keys::RootKeys;
+use clonesafe_protocol::rpc::MembershipSummary;
 use clonesafe_protocol::rpc::lease_server::LeaseServer;
 use clonesafe_telemetry::publish_probe;
 use clonesafe_transport::{NodeIdentity, accept_connections, build_server, limit_shutdown};
@@ -40,6 +41,9 @@ const CONNECTION_COUNT: usize = takeovers::BATCH_LIMITS.max_in_flight
     + secrets::MAX_CONCURRENT_READS
     + 3;
 
+/// Returns the summary for a host ID, if this node has a recent one.
+pub type SummarySource = Box<dyn Fn(&str) -> Option<MembershipSummary> + Send + Sync>;
+
 pub struct LeaseConfig {
     pub identity: NodeIdentity,
     pub listener: TcpListener,
@@ -47,6 +51,7 @@ pub struct LeaseConfig {
     pub root_keys: RootKeys,
     /// Normally [`DEFAULT_LEASE_TTL`].
     pub lease_ttl: Duration,
+    pub summarize_membership: SummarySource,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +74,7 @@ pub async fn run_service(
         let layout = database.wait_for_layout().await?;
         let service = service::LeaseService {
             cell_index: layout.map_or(0, |layout| layout.cell_index),
+            summarize_membership: config.summarize_membership,
             secrets: secrets::Secrets::new(database.clone(), keys.clone()),
             grants: grants::Grants::start_batcher(database.clone(), keys.clone(), catalog.clone())
                 .await?,

@@ -22,6 +22,7 @@ const MAX_CLOCK_LEAD_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
 
 pub(crate) struct LeaseService {
     pub(crate) cell_index: usize,
+    pub(crate) summarize_membership: crate::SummarySource,
     pub(crate) hosts: Hosts,
     pub(crate) grants: Grants,
     pub(crate) secrets: Secrets,
@@ -61,8 +62,10 @@ impl Lease for LeaseService {
         request: Request<RenewHostRequest>,
     ) -> Result<Response<HostLease>, Status> {
         let host_id = authorize_peer(&request, Role::Host)?;
-        let lease = self.hosts.renew_host(host_id, request.into_inner());
-        lease.await.map(Response::new)
+        let lease = self.hosts.renew_host(host_id.clone(), request.into_inner());
+        let mut lease = lease.await?;
+        lease.membership = (self.summarize_membership)(&host_id);
+        Ok(Response::new(lease))
     }
 
     async fn release_host(

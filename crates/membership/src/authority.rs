@@ -77,9 +77,16 @@ impl Authority {
     }
 
     pub(crate) fn is_renewal_due(&self, certificate: &NodeCertificate) -> bool {
-        certificate.authority_version < self.version
-            || certificate.renew_at_unix_ms <= get_unix_time_ms()
+        is_renewal_due(certificate, self.version, get_unix_time_ms())
     }
+}
+
+pub(crate) fn is_renewal_due(
+    certificate: &NodeCertificate,
+    authority_version: u32,
+    now_unix_ms: u64,
+) -> bool {
+    certificate.authority_version < authority_version || certificate.renew_at_unix_ms <= now_unix_ms
 }
 
 fn derive_version(ring: &KeyRing, version: u32) -> Result<CertificateAuthority, MembershipError> {

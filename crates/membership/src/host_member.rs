@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use clonesafe_protocol::rpc::membership_client::MembershipClient;
 use clonesafe_protocol::rpc::{
-    JoinClusterRequest, MembershipUpdate, NodeCertificate, SavedHostIdentity, Service,
-    SyncMembershipRequest,
+    JoinClusterRequest, MembershipSummary, MembershipUpdate, NodeCertificate, SavedHostIdentity,
+    Service, SyncMembershipRequest,
 };
 use clonesafe_protocol::time::{convert_from_unix_ms, get_unix_time_ms};
 use clonesafe_transport::{
@@ -17,6 +17,7 @@ use clonesafe_transport::{
 use tokio::sync::watch;
 use tonic::{Code, Status};
 
+use crate::authority::is_renewal_due;
 use crate::identity_file::{check_binding, open_file, record_join_addresses, save_file};
 use crate::view::list_addresses;
 use crate::{ClusterView, JoinToken, MembershipError};
@@ -27,6 +28,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The first calls are more frequent, because the services may be starting too.
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_CALL_INTERVAL: Duration = Duration::from_secs(2);
+/// Longer than the time between two lease renewals. A host that gets no summary polls.
+const SUMMARY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Limits the delay of each restart of a host whose `join_addresses` are out of date.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -44,6 +47,8 @@ pub struct HostMemberConfig {
 pub struct HostMember {
     pub view: ClusterView,
     pub is_drained: watch::Sender<bool>,
+    /// Receives the summary in each lease renewal.
+    pub summaries: watch::Sender<MembershipSummary>,
     config: HostMemberConfig,
     saved: SavedHostIdentity,
     is_saved: bool,
@@ -78,6 +83,7 @@ impl HostMember {
         let mut member = Self {
             view: ClusterView::new(NodeIdentity::new(Role::Host, &saved.host_id, key)?),
             is_drained: watch::Sender::new(false),
+            summaries: watch::Sender::default(),
             config,
             saved,
             is_saved,
@@ -152,8 +158,27 @@ impl HostMember {
             if let Some(cause) = errors.filter_error(failure) {
                 tracing::warn!(cause, "cannot refresh the host's membership");
             }
-            interval.wait_for_retry().await;
+            let (mut summaries, mut delay) = (self.summaries.subscribe(), interval.take_delay());
+            while tokio::time::timeout(delay, summaries.changed())
+                .await
+                .is_ok()
+                && self.is_synchronized(&summaries.borrow_and_update())
+            {
+                delay = SUMMARY_TIMEOUT;
+            }
         }
+    }
+
+    /// Returns whether a call would neither report nor receive anything.
+    fn is_synchronized(&self, summary: &MembershipSummary) -> bool {
+        let (Some(certificate), Some(state)) = (&self.saved.certificate, &self.saved.state) else {
+            return false;
+        };
+        self.is_saved
+            && !self.is_certificate_new
+            && state.digest == summary.state_digest
+            && *self.is_drained.borrow() == summary.is_drained
+            && !is_renewal_due(certificate, summary.authority_version, summary.now_unix_ms)
     }
 
     async fn request_update(&self, gateways: &ReplicaSet) -> Result<MembershipUpdate, Status> {

@@ -10,28 +10,21 @@ use clonesafe_transport::{
     NodeIdentity, Role, accept_join_connections, build_server, check_node_name, identify_peer,
 };
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
 use crate::registry::{Snapshot, refuse_former_host};
+use crate::snapshot_cache::{LoadedSnapshot, SnapshotCache};
 use crate::{MembershipError, Registry};
 
-/// A gateway with an older snapshot sends hosts to another gateway.
-const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(3);
 /// Of joins, and separately of renewals, so that callers without a token cannot delay a renewal.
 const MAX_PENDING_CALLS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 1024;
 
-pub(crate) struct LoadedSnapshot {
-    pub(crate) loaded_at: Instant,
-    pub(crate) snapshot: Snapshot,
-}
-
 pub(crate) struct JoinService {
     registry: Registry,
     identity: NodeIdentity,
-    snapshot: watch::Receiver<Option<Arc<LoadedSnapshot>>>,
+    snapshot: SnapshotCache,
     certificate_lifetime: Duration,
     join_permits: Semaphore,
     renewal_permits: Semaphore,
@@ -41,7 +34,7 @@ impl JoinService {
     pub(crate) fn new(
         registry: Registry,
         identity: NodeIdentity,
-        snapshot: watch::Receiver<Option<Arc<LoadedSnapshot>>>,
+        snapshot: SnapshotCache,
         certificate_lifetime: Duration,
     ) -> Self {
         Self {
@@ -62,9 +55,7 @@ impl JoinService {
     }
 
     fn get_snapshot(&self) -> Result<Arc<LoadedSnapshot>, Status> {
-        let loaded = self.snapshot.borrow().clone();
-        loaded
-            .filter(|loaded| loaded.loaded_at.elapsed() < MAX_SNAPSHOT_AGE)
+        (self.snapshot.get_recent_snapshot())
             .ok_or_else(|| Status::unavailable("the gateway cannot reach the database"))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Gateway, lease and ledger nodes hold the key ring, so each signs its own certificate and reads
 //! the cluster's state from the database ([`ServiceMember`]). A host gets both from the gateways'
-//! Membership service ([`HostMember`]).
+//! Membership service ([`HostMember`]), which it calls unless its lease renewals show that nothing has changed.
 
 mod authority;
 mod error;
@@ -12,6 +12,7 @@ mod join_service;
 mod join_token;
 mod registry;
 mod service_member;
+mod snapshot_cache;
 mod view;
 
 pub use authority::Authority;
@@ -21,4 +22,5 @@ pub use identity_file::{accept_moved_identity, forget_saved_addresses, has_joine
 pub use join_token::JoinToken;
 pub use registry::Registry;
 pub use service_member::{ServiceMember, ServiceMemberConfig};
+pub use snapshot_cache::SnapshotCache;
 pub use view::ClusterView;

@@ -9,10 +9,10 @@ use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::{NodeCertificate, Service};
 use clonesafe_transport::{Backoff, NodeIdentity, PrivateKey, Role, check_address};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::join_service::{JoinService, LoadedSnapshot};
+use crate::join_service::JoinService;
+use crate::snapshot_cache::{LoadedSnapshot, SnapshotCache};
 use crate::view::list_addresses;
 use crate::{ClusterView, MembershipError, Registry};
 
@@ -38,7 +38,7 @@ pub struct ServiceMemberConfig {
 pub struct ServiceMember {
     pub view: ClusterView,
     config: ServiceMemberConfig,
-    snapshot: watch::Sender<Option<Arc<LoadedSnapshot>>>,
+    pub snapshot: SnapshotCache,
 }
 
 /// What the last poll has applied and announced.
@@ -61,7 +61,7 @@ impl ServiceMember {
         Ok(Self {
             view: ClusterView::new(identity?),
             config,
-            snapshot: watch::Sender::new(None),
+            snapshot: SnapshotCache::default(),
         })
     }
 
@@ -81,7 +81,7 @@ impl ServiceMember {
                 let service = JoinService::new(
                     Registry::new(database, keys.clone()),
                     self.view.identity.clone(),
-                    self.snapshot.subscribe(),
+                    self.snapshot.clone(),
                     self.config.certificate_lifetime,
                 );
                 service.serve_hosts(listener).await?;
@@ -149,7 +149,7 @@ impl ServiceMember {
         if !loaded.snapshot.has_inherited_addresses
             || first_loaded_at.elapsed() >= INHERITANCE_TIMEOUT
         {
-            self.snapshot.send_replace(Some(loaded));
+            self.snapshot.store_snapshot(loaded);
         }
 
         if (progress.announced_at).is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL) {

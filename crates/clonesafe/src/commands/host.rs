@@ -142,6 +142,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ledger_service: view.connect_service(Service::Ledger, &arguments.ledger)?,
         store_service: view.connect_service(Service::Store, &arguments.store)?,
         is_drained: member.is_drained.subscribe(),
+        membership_summaries: member.summaries.clone(),
         state_directory,
         use_cgroups: !arguments.workers.no_cgroups,
         spare_slot_count: arguments.workers.spare_slots,

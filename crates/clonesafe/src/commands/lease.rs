@@ -21,7 +21,9 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let listener = bind_listener(arguments.listen)?;
     let node = (arguments.service).prepare_node(Role::Lease, &[(Service::Lease, &listener)])?;
+    let snapshot = node.member.snapshot.clone();
     let config = LeaseConfig {
+        summarize_membership: Box::new(move |host_id| snapshot.build_summary(host_id)),
         identity: node.member.view.identity.clone(),
         root_keys: node.root_keys,
         database_url: node.database_url,

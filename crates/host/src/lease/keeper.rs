@@ -8,8 +8,8 @@ use clonesafe_protocol::credential::MAX_CREDENTIAL_LIFETIME_MS;
 use clonesafe_protocol::limits::MAX_RPC_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::lease_client::LeaseClient;
 use clonesafe_protocol::rpc::{
-    CatalogUpdate, HostLease, ReadyVersions, RegisterHostRequest, ReleaseHostRequest,
-    RenewHostRequest,
+    CatalogUpdate, HostLease, MembershipSummary, ReadyVersions, RegisterHostRequest,
+    ReleaseHostRequest, RenewHostRequest,
 };
 use clonesafe_transport::ReplicaSet;
 use tokio::sync::watch;
@@ -33,6 +33,7 @@ pub struct LeaseKeeper {
     pub service: ReplicaSet,
     pub advertised_address: String,
     pub zone: String,
+    pub membership_summaries: watch::Sender<MembershipSummary>,
     pub current_epoch: watch::Sender<Option<Arc<Epoch>>>,
     /// While it is set, the host reports no ready version, and so gets no traffic.
     pub is_draining: watch::Receiver<bool>,
@@ -184,6 +185,9 @@ impl LeaseKeeper {
             send(LeaseClient::new(channel).max_decoding_message_size(MAX_RPC_MESSAGE_BYTES))
         });
         let lease = call.await?.into_inner();
+        if let Some(summary) = lease.membership {
+            self.membership_summaries.send_replace(summary);
+        }
         if let Some(update) = lease.catalog_update {
             *known_catalog = update;
         }

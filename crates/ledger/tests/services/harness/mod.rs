@@ -96,6 +96,7 @@ impl Services {
     pub async fn add_lease(&mut self, database_url: &str, lease_ttl: Duration) {
         let (listener, address) = bind_listener().await;
         let config = LeaseConfig {
+            summarize_membership: Box::new(|_| None),
             identity: self.authority.issue_identity(Role::Lease, "lease").unwrap(),
             listener,
             database_url: database_url.into(),
