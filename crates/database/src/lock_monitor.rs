@@ -44,6 +44,15 @@ const CATALOG_LOCK_SQL: &str = "
 /// parses the name of a table.
 const REFRESH_SQL: &str = "SELECT pg_stat_clear_snapshot() FROM pg_am LIMIT 1";
 
+/// Selects the locks that need a verdict.
+const LOCK_CONDITION: &str = "CASE locktype
+    WHEN 'advisory' THEN objsubid = 2
+        AND classid = ANY (ARRAY(SELECT hashtext(unnest($1::text[]))::oid))
+    WHEN 'relation' THEN mode IN (
+        'ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+    WHEN 'virtualxid' THEN NOT granted
+END";
+
 /// Returns the role of each backend that it terminates, and NULL for each other backend that waits
 /// for this transaction. OIDs below 16384 are system catalogs. The verdict is NULL for a table
 /// that is not committed yet.
@@ -55,13 +64,7 @@ const CHECK_SQL: &str = "
     WITH locks AS MATERIALIZED (
         SELECT pid, relation, locktype FROM pg_lock_status()
         WHERE coalesce(database, 0) IN (0, (SELECT datid FROM pg_stat_get_activity(pg_backend_pid())))
-            AND CASE locktype
-                WHEN 'advisory' THEN objsubid = 2
-                    AND classid = ANY (ARRAY(SELECT hashtext(unnest($1::text[]))::oid))
-                WHEN 'relation' THEN mode IN (
-                    'ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
-                WHEN 'virtualxid' THEN NOT granted
-            END
+            AND {LOCK_CONDITION}
     ), verdicts AS MATERIALIZED (
         SELECT locks.pid, usesysid, bool_or(CASE
             WHEN locks.pid IS NULL OR usesysid IS NULL OR locktype = 'virtualxid' THEN false
@@ -237,9 +240,15 @@ async fn check_locks_until_awaited(
     roles: &PendingRoles,
 ) -> Result<(), DatabaseError> {
     let class_names = list_advisory_lock_classes();
+    let check_sql = CHECK_SQL.replace("{LOCK_CONDITION}", LOCK_CONDITION);
+    let search_sql = format!("SELECT FROM pg_lock_status() WHERE {LOCK_CONDITION} LIMIT 1");
     loop {
+        // Usually there is no such lock, and this query costs a fraction of the check.
+        while (connection.query_rows(&search_sql, &[&class_names]).await?).is_empty() {
+            sleep(CHECK_INTERVAL).await;
+        }
         connection.execute_script(REFRESH_SQL).await?;
-        let rows = match connection.query_rows(CHECK_SQL, &[&class_names]).await {
+        let rows = match connection.query_rows(&check_sql, &[&class_names]).await {
             // The warning is about a backend that has exited by itself.
             Err(DatabaseError::Warning(_)) => continue,
             result => result?,
