@@ -24,7 +24,24 @@ The second build also has the spare connections to standbys and other changes, a
 
 **What remains.** No single source dominates. In a profile before these changes, the scheduler's functions had about a fifth of the samples. These were not tried:
 
-- The lock monitor runs two queries every 50 ms in each ledger node, also without a function that has SQL.
+- The lock monitor runs a query every 50 ms in each ledger node, also without a function that has SQL. It runs the full check only if that finds a relevant lock.
 - Each gateway polls routes, hosts, credentials and the clock separately, with nine replicated barriers a second. A [standby's confirmation](read-confirmation.md) could replace those.
 - Each agent takes twenty steps a second, each with a query.
-- Hosts keep their HTTP/2 pings, slot maintenance and membership polls, which matter with many hosts.
+- A host that has used SQL pings each ledger node ten times a second. Without that, its first transaction after a pause could go to a stalled node.
+
+## Idle hosts
+
+| Change | What still detects a failure as soon as before |
+|---|---|
+| A client sends HTTP/2 pings only with an open call, and servers other than ledger nodes once a minute | TCP keepalive finds a lost machine in 12 s. A ledger node holds locks for a stalled host, so it keeps its pings. |
+| A lease renewal carries a summary of the membership, and a host polls only if it differs | A host without a renewal for 1.5 s polls. |
+| A periodic probe of the ledger nodes starts with the preferred one | The others follow after 50 ms. |
+| Renewals run on a runtime thread, and slot threads follow the number of runtime threads | |
+
+With `up --ha --hosts 100` on four cores of an overloaded machine, a host went from 26 to 11 wakeups a second, from 2.5 to 1.2 ms of CPU time a second, and from 13 to 9 threads.
+On 32 cores it had 25 threads. These are single runs in the test profile, and the changes were not measured one by one.
+
+Longer pauses between batches of renewals were not taken: at 100 commits a second their cost no longer grows with the fleet, and a pause shortens the outage that a lease outlasts.
+
+With four hosts, wakeups fell from 4,890 to 4,125 a second, and the lock monitors' backends from 48 to 29 ms/s. The total of 576 against 572 ms/s shows no gain, in two runs under different outside load.
+The members' agents and their backends take two fifths of it.
