@@ -25,6 +25,7 @@ MODEL_MIB = 64
 # What one function gets from two ledger nodes with their default of 32.
 BACKEND_COUNT = 48
 SETTLE_SECONDS = 3
+UNNAMED = "tokenize-unnamed"
 ENDPOINT_SETTINGS = f'[sql]\nmigrations = "{REPOSITORY / EXAMPLE}/migrations"'
 
 
@@ -136,7 +137,7 @@ def measure_pgbouncer(settings: Settings) -> Metrics:
 
 
 def compare_peak_rates(settings: Settings) -> Metrics:
-    """Warm requests/s and CPU time of that insert, alternately through the endpoint and PgBouncer"""
+    """Rate and CPU time of that insert, alternately through the endpoint and PgBouncer"""
     with start_cluster(settings, "--ha") as cluster, start_pgbouncer(cluster) as port:
         manifests = {"endpoint": ENDPOINT_SETTINGS, "pgbouncer": format_pgbouncer_settings(port)}
         for name, manifest in manifests.items():
