@@ -24,7 +24,13 @@ fn run_with_faults(defects: &str, rounds: &[&str]) -> (bool, String) {
 /// Returns whether the run passed, and its output followed by the log of a gateway.
 fn run_with_options(options: &[&str], defects: &str, rounds: &[&str]) -> (bool, String) {
     let output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_clonesafe-history"));
+    // With autogroups, the recorder would share the CPU weight of one thread with all other tests.
+    let mut command = Command::new("setsid");
+    command.args([
+        "setpriv",
+        "--pdeathsig=KILL",
+        env!("CARGO_BIN_EXE_clonesafe-history"),
+    ]);
     reuse_function_builds(&mut command);
     let output = command
         .arg("run")

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -136,8 +135,10 @@ impl Machine {
 
         std::os::unix::fs::symlink(program, format!("{directory}/clonesafe"))?;
         let log_file = File::create(log_directory.join(format!("{name}.log")))?;
-        let mut command = Command::new("nsenter");
+        // As under a service manager, each machine has its own session, and so its own CPU weight.
+        let mut command = Command::new("setsid");
         command
+            .arg("nsenter")
             .arg(format!("--net=/run/netns/{name}"))
             // An ordinary user, since the namespace has no account for PostgreSQL to switch to.
             .args([
@@ -151,8 +152,6 @@ impl Machine {
             .env("PATH", format!("{directory}:{}", std::env::var("PATH")?))
             .env("CLONESAFE_FAULTS", defects)
             .current_dir(RUN_DIRECTORY)
-            // The kernel sends SIGHUP to an orphaned process group that has a stopped member.
-            .process_group(0)
             .stdin(Stdio::null())
             .stdout(log_file.try_clone()?)
             .stderr(log_file);
