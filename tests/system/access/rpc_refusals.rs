@@ -33,9 +33,12 @@ fn list_methods() -> Vec<(String, String)> {
     methods
 }
 
-/// Returns the role of the server, and the only role that may call the method.
-fn get_roles(service_name: &str, method_name: &str) -> (Role, Role) {
-    match (service_name, method_name) {
+/// Returns the role of each server, with the only role that may call the method there.
+fn list_roles(service_name: &str, method_name: &str) -> Vec<(Role, Role)> {
+    vec![match (service_name, method_name) {
+        ("Reservations", _) => {
+            return vec![(Role::Gateway, Role::Ledger), (Role::Ledger, Role::Gateway)];
+        }
         ("Activity" | "Gateway" | "Telemetry", _) => (Role::Gateway, Role::Gateway),
         ("Membership" | "Store", _) => (Role::Gateway, Role::Host),
         ("Host", _) => (Role::Host, Role::Gateway),
@@ -44,7 +47,7 @@ fn get_roles(service_name: &str, method_name: &str) -> (Role, Role) {
         ("Ledger", "Commit") | ("Sql", _) => (Role::Ledger, Role::Host),
         ("Ledger", _) => (Role::Ledger, Role::Gateway),
         _ => panic!("add {service_name}.{method_name} to this table"),
-    }
+    }]
 }
 
 /// Sends an empty message, which is valid for every type. All four kinds of call have one wire format.
@@ -97,8 +100,11 @@ async fn every_rpc_refuses_bad_certificates() {
     };
     let methods = list_methods();
     assert!(methods.len() > 20);
-    for (service_name, method_name) in methods {
-        let (server_role, caller_role) = get_roles(&service_name, &method_name);
+    let cases = methods.iter().flat_map(|(service_name, method_name)| {
+        let roles = list_roles(service_name, method_name).into_iter();
+        roles.map(move |roles| (service_name, method_name, roles))
+    });
+    for (service_name, method_name, (server_role, caller_role)) in cases {
         if method_name == "JoinCluster" {
             // Its credential is the join token.
             let [anonymous, _] = create_outsiders(Role::Host);
