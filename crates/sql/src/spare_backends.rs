@@ -17,9 +17,16 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A backend that a function has used more recently is not closed for a spare one.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(60);
 
-/// Spare backends leave a quarter of the server's connections to clients that need one.
+/// Spare backends leave a quarter of the server's connections to clients that need one, and half of
+/// a `CONNECTION LIMIT` of the database or the function's role.
 const CAPACITY_SQL: &str = "
-    SELECT FROM pg_stat_database HAVING sum(numbackends) < 0.75 * current_setting('max_connections')::integer";
+    SELECT FROM pg_stat_database HAVING sum(numbackends) < 0.75 * current_setting('max_connections')::integer
+    AND NOT EXISTS (
+        SELECT FROM pg_database WHERE datname = current_database()
+            AND datconnlimit BETWEEN 0 AND 2 * pg_stat_get_db_numbackends(oid) + 1)
+    AND NOT EXISTS (
+        SELECT FROM clonesafe.sql_functions JOIN pg_roles ON rolname = role_name WHERE function_name = $1
+            AND rolconnlimit BETWEEN 0 AND 2 * (SELECT count(*) FROM pg_stat_activity WHERE usename = rolname) + 1)";
 
 impl BackendPool {
     /// Gives each function its share of the backends, in the background and one at a time. It does
@@ -58,9 +65,11 @@ impl BackendPool {
             return Ok(false);
         };
         if replaced_backend.is_none() {
-            let rows = self
-                .database
-                .query_rows(CAPACITY_SQL, parameters![], PREPARATION_TIMEOUT);
+            let rows = self.database.query_rows(
+                CAPACITY_SQL,
+                parameters![function_name.to_owned()],
+                PREPARATION_TIMEOUT,
+            );
             rows.await?.pop().ok_or(SqlError::QueueFull)?;
         }
         let deadline = Instant::now() + PREPARATION_TIMEOUT;

@@ -141,3 +141,21 @@ async fn backends_are_open_before_the_first_request_after_a_deploy_or_restart() 
         "a warm-up has committed"
     );
 }
+
+#[tokio::test]
+async fn spare_backends_leave_half_of_a_roles_connection_limit() {
+    let mut cluster = start_cluster(Cluster::create_builder()).await;
+    cluster
+        .deploy_directory(programs::PROGRAM_DIRECTORY, &[])
+        .await;
+    let statement = "ALTER ROLE fn_sql_python CONNECTION LIMIT 6";
+    let database = cluster.connect_database().await;
+    database.batch_execute(statement).await.unwrap();
+    cluster.restart_nodes().await;
+    // The functions take turns, so the limited one has had more than six by then.
+    wait_for_backends(&cluster, "usename = 'fn_sql_programs'", |count| {
+        count >= MAX_BACKEND_COUNT / 2
+    })
+    .await;
+    wait_for_backends(&cluster, "usename = 'fn_sql_python'", |count| count == 3).await;
+}
