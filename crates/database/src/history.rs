@@ -170,7 +170,7 @@ impl Database {
 
     /// Returns whether a commit counts only while the primary has `synchronous_standby_names`.
     pub fn requires_standbys(&self) -> bool {
-        self.tracker.members.len() > 1
+        self.tracker.members.count_members() > 1
     }
 
     /// Commits a marker, which no earlier copy of the database has.
