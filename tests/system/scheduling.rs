@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rustix::process::{Pid, getpriority_process, getsid};
 use rustix::thread::sched_getaffinity;
 
-use crate::harness::{Cluster, build_payment, wait_until};
+use crate::harness::{Cluster, build_payment};
 use crate::sandbox::list_host_cgroups;
 
 const SCHED_OTHER: u64 = 0;

@@ -138,6 +138,9 @@ pub async fn check_queries(cluster: &Cluster) {
         }
     }
 
+    // Only a function with messages has their gauges.
+    let arguments = ["invoke", "warm", "--payload={}", "--async", "--delay=1h"];
+    cluster.run_client(&arguments).await.assert_success();
     cause_refusal(cluster).await;
     wait_for_series(prometheus, r#"ALERTS{alertname="ClonesafeRefusals"}"#).await;
     let groups = fetch_path(prometheus, "/api/v1/rules").await.parse_json();
