@@ -27,3 +27,5 @@ A single server has no peer. Its shutdown hashes its files, at the cost of readi
 - A review found that one open transaction hid every later lost commit, because only IDs below the checkpoint's oldest active one were compared. The local server now says whether each later one has ended.
 - It also found that a lost truncation left deleted rows past the end of the peer's file. Such a page now needs a removal in either member's WAL.
 - A difference does not show which side is wrong, and a copy of the wrong side would give the loss a majority. A member is therefore rebuilt only if both peers differ from it.
+- An independent test had a deposed primary confirm a zeroed page, which it had changed in WAL that nobody replays. A member now needs both peers' statuses, and if one leads, only it or its caught-up standby confirms.
+  Without a leader, either peer does, because a stopped cluster can elect none before its members are confirmed.

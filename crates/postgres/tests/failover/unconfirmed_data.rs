@@ -7,7 +7,7 @@ use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
-use crate::cluster::{Cluster, POLLER};
+use crate::cluster::{Cluster, POLLER, find_primary};
 use crate::damaged_files::{query_text, stop_members};
 
 const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
@@ -346,4 +346,30 @@ async fn intact_member_is_not_replaced_by_a_copy_of_its_only_peer() {
             (1000, index == primary)
         );
     }
+}
+
+#[tokio::test]
+async fn deposed_primary_confirms_no_data() {
+    let (mut cluster, [deposed, first, second], path) = create_recorded_tables().await;
+    let client = cluster.connect_member(deposed).await;
+    cluster.signal_agent(deposed, Signal::STOP);
+    let leader = cluster
+        .wait_for_statuses("a successor", |statuses| {
+            find_primary(statuses).filter(|index| *index != deposed)
+        })
+        .await;
+    let standby = first + second - leader;
+    stop_members(&mut cluster, &[standby]);
+    for statement in [
+        "BEGIN; DELETE FROM payments WHERE id = 1; ROLLBACK",
+        "CHECKPOINT",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let file = open_table(&cluster, standby, &path);
+    file.write_all_at(&[0; 8192], 0).unwrap();
+    start_upgraded_member(&mut cluster, standby);
+    cluster.wait_for_reason(standby, "differs on member").await;
+    cluster.signal_agent(deposed, Signal::CONT);
+    assert_eq!(inspect_member(&cluster, standby).await, (1000, true));
 }

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::condition::DataCondition;
@@ -24,9 +25,10 @@ impl Agent<'_> {
             "no peer has confirmed the data, which was used without the page guard".to_owned();
         let mut delay = STEP_INTERVAL;
         while marker_path.exists() && !clonesafe_faults::is_injected("skip_peer_confirmation") {
+            let (eligibility_sender, eligibility) = watch::channel([false; MEMBER_COUNT]);
             let mut comparison = pin!(async move {
                 sleep(delay).await;
-                compare_with_peers(context, wal_files).await
+                compare_with_peers(context, wal_files, |index| eligibility.borrow()[index]).await
             });
             delay = RETRY_DELAY.min(delay * 2);
             self.condition = DataCondition::Impaired(format!(
@@ -43,6 +45,8 @@ impl Agent<'_> {
                 // A detached member without a position has no action.
                 self.run_step(&ServerState::Unavailable).await?;
                 self.publish_report();
+                eligibility_sender
+                    .send_replace(std::array::from_fn(|index| self.can_peer_confirm(index)));
                 tokio::select! {
                     result = &mut comparison => break result?,
                     () = sleep(STEP_INTERVAL) => {}
@@ -68,6 +72,20 @@ impl Agent<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Excludes a deposed primary, whose newer pages no replay would restore on this member.
+    fn can_peer_confirm(&self, peer_index: usize) -> bool {
+        let peers = self.peers.iter().flatten();
+        let is_current = |peer: &Status| {
+            matches!(
+                peer.role,
+                Role::Primary { .. } | Role::Standby { is_caught_up: true }
+            ) && peers.clone().all(|other| other.term <= peer.term)
+        };
+        peers.clone().count() == MEMBER_COUNT - 1
+            && (!peers.clone().any(Status::is_leader)
+                || self.peers[peer_index].as_ref().is_some_and(is_current))
     }
 
     /// Returns whether no peer still needs this server for its own confirmation.

@@ -154,10 +154,11 @@ async fn limit_request<T>(
 }
 
 /// Compares the files of the local server, which must not stream, with those of each peer that answers.
-/// One confirmation suffices, because only one of two disks is faulty.
+/// One confirmation suffices, because only one of two disks is faulty. `can_confirm` takes a peer's index.
 pub(super) async fn compare_with_peers(
     context: &Context,
     wal_files: &WalFiles,
+    can_confirm: impl Fn(usize) -> bool,
 ) -> Result<Comparison> {
     let label_path = context.get_path(DATA_DIRECTORY).join(LABEL_FILE);
     // The server removes the label once `pg_control` has its checkpoint.
@@ -167,6 +168,7 @@ pub(super) async fn compare_with_peers(
     let checkpoint = LocalCheckpoint::read_control_file(context).await?;
     let (mut result, mut earlier_checkpoint) = (Comparison::NoUsablePeer, None);
     for peer_index in context.list_peer_indexes() {
+        let is_eligible = can_confirm(peer_index);
         let comparison = async {
             let peer = Peer::request_checkpoint(context, peer_index).await?;
             let Some(fork_lsn) = peer.find_fork_lsn(context, checkpoint.timeline).await? else {
@@ -195,8 +197,8 @@ pub(super) async fn compare_with_peers(
             Ok::<_, PostgresError>(false)
         };
         match comparison.await {
-            Ok(true) => return Ok(Comparison::Confirmed),
-            Ok(false) => {}
+            Ok(true) if is_eligible && can_confirm(peer_index) => return Ok(Comparison::Confirmed),
+            Ok(_) => {}
             Err(error) => {
                 tracing::info!(peer_index, %error, "cannot compare the data with a peer's")
             }
