@@ -18,11 +18,12 @@ The old machine must stop acknowledging commits even if its agent is paused. The
 | Restart the survivors | They lose their trust, so commits stop until the new machine runs. |
 | A generation in `synchronous_standby_names` | The setting would leave the command line, and `ALTER SYSTEM` could override it. |
 | Reject the old address in `pg_hba.conf` | A machine's source address need not be the one on which it listens. |
-| `clientcert` for replication | Breaks operators' `pg_basebackup`. |
-| **`ssl_ca_file` alone** | Chosen. PostgreSQL then verifies any certificate that is presented, and each WAL receiver presents one. |
+| `ssl_ca_file` alone | The first choice, and wrong. PostgreSQL verifies only a certificate that is presented, and release 0.2.0 presents none. |
+| Refuse to replace a machine that last ran 0.2.0 | An unreachable machine's release is unknown, and it can return with an older one. |
+| **`ssl_ca_file`, and `clientcert` for replication** | Chosen, from the first replacement on. Operators' `pg_basebackup` then needs a member's certificate. |
 
 After the reload, the agent ends each earlier process that is or can become the old machine's WAL sender. It reports the new list only with a later probe, because the
-new machine is trusted once it reaches the reported LSN. Release 0.2.0 presents no certificate, so its servers cannot be fenced.
+new machine is trusted once it reaches the reported LSN.
 
 A replaced standby can still show a WAL receiver, which would confirm a stale read. The settings check that follows each statement therefore returns the member
 list, and a node ignores answers from connections that predate it.

@@ -173,7 +173,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             )
             .await?;
             print_line!(
-                "Member {member_index}'s old machine is fenced. Copy {} to {address}, and start the member there.",
+                "Member {member_index}'s old machine is fenced. Copy {} to {address}, and start the member there.\n\
+                 From now on, pg_basebackup needs a current member's certificate: \
+                 set PGSSLCERT=DIR/run/member.crt and PGSSLKEY=DIR/run/member.key in backup jobs.",
                 config.display()
             );
         }

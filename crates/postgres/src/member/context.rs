@@ -187,6 +187,8 @@ impl Context {
             ("PGDATABASE", "postgres".to_owned()),
             ("PGSSLMODE", "verify-ca".to_owned()),
             ("PGSSLROOTCERT", self.format_path(MEMBERS_FILE)),
+            ("PGSSLCERT", self.format_path(CERTIFICATE_FILE)),
+            ("PGSSLKEY", self.format_path(KEY_FILE)),
             ("PGCONNECT_TIMEOUT", "5".to_owned()),
             ("PGOPTIONS", SESSION_OPTIONS.to_owned()),
         ]

@@ -16,7 +16,7 @@ use super::fence;
 use super::limits::list_raised_limits;
 use super::timeline::trim_history_files;
 use super::wal_retention::RETENTION_FILE;
-use crate::election::Incarnation;
+use crate::election::{Generations, Incarnation};
 use crate::error::{IoContext, Result};
 use crate::restore::settings::remove_settings;
 use crate::settings::build_settings;
@@ -36,8 +36,7 @@ const RESERVED_SETTINGS: [&str; 5] = [
     "recovery_target",
     "wal_keep_size",
 ];
-const HBA_RULES: &str =
-    "host all all all scram-sha-256\nhostssl replication all all scram-sha-256\n";
+const HBA_RULES: &str = "host all all all scram-sha-256\nhostssl replication all all scram-sha-256";
 
 const REPLICATION_SETTINGS: [(&str, &str); 12] = [
     // A start silently aborts a prepared transaction whose file in `pg_twophase` is missing.
@@ -82,7 +81,7 @@ impl Postmaster {
     ) -> Result<Self> {
         fence::allow_upstream(context, None)?;
         trim_history_files(context)?;
-        context.write_file(HBA_FILE, HBA_RULES)?;
+        write_hba_rules(context)?;
         // Copied data has the source's `primary_conninfo`, which names the source's fence.
         write_settings(context, "")?;
         context.write_file("data/standby.signal", "")?;
@@ -195,6 +194,20 @@ pub fn read_postmaster_pid(directory: &Path) -> Option<u32> {
     text.split_once('\n')?.0.parse().ok()
 }
 
+/// After the first replacement, replication needs a current member's certificate. Otherwise a replaced
+/// machine whose WAL receiver presents none, as in release 0.2.0, could acknowledge commits.
+pub(super) fn requires_certificate(context: &Context) -> bool {
+    context.get_generations() != Generations::default() && !is_injected("skip_replacement_fence")
+}
+
+pub(super) fn write_hba_rules(context: &Context) -> Result<()> {
+    let option = match requires_certificate(context) {
+        true => " clientcert=verify-ca",
+        false => "",
+    };
+    context.write_file(HBA_FILE, &format!("{HBA_RULES}{option}\n"))
+}
+
 fn write_settings(context: &Context, upstream_setting: &str) -> Result<()> {
     // A backup has this file too, but not the included one.
     let text = format!(
@@ -227,5 +240,8 @@ fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, Strin
         ("ssl_key_file", context.format_path(KEY_FILE)),
         ("synchronous_standby_names", standby_names),
     ]);
+    if requires_certificate(context) {
+        settings.extend([("hba_file", context.format_path(HBA_FILE))]);
+    }
     settings.into_iter()
 }

@@ -347,7 +347,9 @@ impl Drop for Cluster {
                 std::thread::sleep(Duration::from_millis(20));
             }
             if std::thread::panicking() {
-                println!("--- member {index}\n{}", self.read_log(index));
+                // A new machine has no log before its first start.
+                let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
+                println!("--- member {index}\n{log}");
             } else {
                 assert!(
                     Instant::now() < deadline,

@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, Statuses, find_primary};
 use crate::writer::Writer;
 
 /// Kills `primary` while `behind` lacks its latest rows, and returns the new primary once it commits.
-async fn kill_primary(
+pub async fn kill_primary(
     cluster: &mut Cluster,
     writer: &Writer,
     primary: usize,

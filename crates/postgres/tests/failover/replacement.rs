@@ -1,9 +1,12 @@
 //! A member's machine is replaced by one with another address.
 
+use clonesafe_postgres::find_postgres_directory;
 use rustix::process::Signal;
+use tokio::process::Command;
 
 use crate::cluster::{Cluster, OLD_MACHINE, POLLER, find_primary};
 use crate::damaged_files::query_text;
+use crate::mixed_versions::kill_primary;
 use crate::writer::{Writer, start_writing};
 
 /// Replaces a standby whose agent is paused, so that its server keeps reconnecting. Also returns whether that
@@ -12,22 +15,29 @@ async fn replace_paused_standby(fault_names: &'static str) -> (Cluster, Writer, 
     let (mut cluster, writer, indexes @ [primary, replaced, _]) = start_writing(fault_names).await;
     cluster.signal_agent(replaced, Signal::STOP);
     cluster.replace_machine(replaced).await.unwrap();
+    let is_streaming =
+        wait_for_connection(&cluster, primary, replaced, "certificate verify failed").await;
+    (cluster, writer, is_streaming, indexes)
+}
+
+/// Returns true once the member `replaced` streams from `primary`, or false once `primary` logs `refusal`.
+async fn wait_for_connection(
+    cluster: &Cluster,
+    primary: usize,
+    replaced: usize,
+    refusal: &str,
+) -> bool {
     let client = cluster.connect_member(primary).await;
     let query = format!(
         "SELECT count(*)::text FROM pg_stat_replication WHERE application_name = 'member_{replaced}'"
     );
     let find_outcome = async || {
         let is_streaming = query_text(&client, &query).await == "1";
-        (is_streaming
-            || cluster
-                .read_log(primary)
-                .contains("certificate verify failed"))
-        .then_some(is_streaming)
+        (is_streaming || cluster.read_log(primary).contains(refusal)).then_some(is_streaming)
     };
-    let is_streaming = POLLER
+    POLLER
         .wait_for_value("the old machine's connection", find_outcome)
-        .await;
-    (cluster, writer, is_streaming, indexes)
+        .await
 }
 
 #[tokio::test]
@@ -67,6 +77,63 @@ async fn replaced_standby_is_fenced_without_a_failover_and_exits_when_it_returns
 #[tokio::test]
 async fn replaced_standby_streams_without_the_fence() {
     assert!(replace_paused_standby("skip_replacement_fence").await.2);
+}
+
+/// Upgraded members give a peer of release 0.2.0 a certificate, so this restores its own kind of setting.
+#[tokio::test]
+async fn replaced_standby_of_the_released_version_is_fenced_without_a_certificate() {
+    let mut cluster = Cluster::start_released().await;
+    let writer = Writer::start(&cluster).await;
+    let [former, primary, replaced] = cluster.wait_until_healthy().await;
+    cluster.is_released = [false; 3];
+    cluster.kill_member(primary);
+    cluster.start_member(primary);
+    writer.assert_recovery(&cluster).await;
+    kill_primary(&mut cluster, &writer, former, replaced).await;
+    cluster.start_member(former);
+    writer.assert_recovery(&cluster).await;
+
+    cluster.signal_agent(replaced, Signal::STOP);
+    let old_client = cluster.connect_member(replaced).await;
+    cluster.replace_machine(replaced).await.unwrap();
+    let address = cluster.addresses[primary].postgres;
+    let url = cluster.config.format_member_url(primary);
+    let config: tokio_postgres::Config = url.parse().unwrap();
+    let statement = format!(
+        "ALTER SYSTEM SET primary_conninfo = \
+         'host={} port={} user={} password={} sslmode=require application_name=member_{replaced}'",
+        address.ip(),
+        address.port(),
+        config.get_user().unwrap(),
+        String::from_utf8_lossy(config.get_password().unwrap()),
+    );
+    for statement in [&statement, "SELECT pg_reload_conf()"] {
+        old_client.batch_execute(statement).await.unwrap();
+    }
+    let refusal = "requires a valid client certificate";
+    assert!(
+        !wait_for_connection(&cluster, primary, replaced, refusal).await,
+        "the old machine can acknowledge commits"
+    );
+    cluster.start_member(replaced);
+    writer.assert_recovery(&cluster).await;
+
+    // The backup command of the manual.
+    let directory = cluster.get_directory(former);
+    let program_directory = find_postgres_directory(&directory.join("data")).unwrap();
+    let status = Command::new(program_directory.join("pg_basebackup"))
+        .args([
+            "--checkpoint=fast",
+            "--no-sync",
+            "--dbname",
+            &url,
+            "--pgdata",
+        ])
+        .arg(directory.with_extension("backup"))
+        .env("PGSSLCERT", directory.join("run/member.crt"))
+        .env("PGSSLKEY", directory.join("run/member.key"))
+        .status();
+    assert!(status.await.unwrap().success());
 }
 
 #[tokio::test]

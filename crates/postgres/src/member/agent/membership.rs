@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use clonesafe_faults::is_injected;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -12,7 +11,7 @@ use crate::election::{Generations, MEMBER_COUNT};
 use crate::error::{PostgresError, Result};
 use crate::member::config::{MemberConfig, format_member_name, list_generations};
 use crate::member::context::{Context, MEMBERS_FILE};
-use crate::member::postmaster::MEMBER_SETTINGS_FILE;
+use crate::member::postmaster::{MEMBER_SETTINGS_FILE, requires_certificate, write_hba_rules};
 use crate::member::probe::list_possible_senders;
 use crate::member::replacement::{read_adopted_members, record_adopted_members};
 
@@ -20,9 +19,11 @@ use crate::member::replacement::{read_adopted_members, record_adopted_members};
 const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A session has the settings of the postmaster, or newer ones that the postmaster has signalled.
+/// A server with another `hba_file` fails this check until it restarts with the agent's.
 const RELOAD_SQL: &str =
     "SELECT current_setting('clonesafe.member_addresses', true) IS NOT DISTINCT FROM $1
-    AND current_setting('ssl_ca_file') = $2";
+    AND current_setting('ssl_ca_file') = $2
+    AND ($2 = '' OR pg_read_file(current_setting('hba_file')) = pg_read_file('pg_hba.conf'))";
 const OTHER_SENDERS_SQL: &str =
     "SELECT pid FROM pg_stat_replication WHERE application_name <> ALL($1)";
 
@@ -80,6 +81,10 @@ impl Agent<'_> {
                 .map(format_member_name),
         );
         tracing::info!(?names, "fencing a replaced machine");
+        // A reload reads the settings before the rules, so one that finds the new settings finds both.
+        if self.postmaster.is_some() {
+            write_hba_rules(context)?;
+        }
         self.write_member_settings()?;
         if let Some(postmaster) = &mut self.postmaster {
             let fence = async {
@@ -119,7 +124,7 @@ impl Agent<'_> {
             text += &format!(
                 "clonesafe.member_addresses = '{}'\nssl_ca_file = '{}'\n",
                 format_addresses(context),
-                format_authority_path(),
+                format_authority_path(context),
             );
         }
         if text == self.member_settings {
@@ -131,10 +136,10 @@ impl Agent<'_> {
     }
 }
 
-fn format_authority_path() -> String {
-    match is_injected("skip_replacement_fence") {
-        true => String::new(),
-        false => format!("../{MEMBERS_FILE}"),
+fn format_authority_path(context: &Context) -> String {
+    match requires_certificate(context) {
+        true => format!("../{MEMBERS_FILE}"),
+        false => String::new(),
     }
 }
 
@@ -154,7 +159,7 @@ fn format_addresses(context: &Context) -> String {
 /// before then and that can send WAL to a member in `names`.
 async fn end_wal_senders(context: &Context, postmaster_pid: u32, names: &[String]) -> Result<()> {
     let client = context.connect_member(context.member_index).await?;
-    let (addresses, path) = (format_addresses(context), format_authority_path());
+    let (addresses, path) = (format_addresses(context), format_authority_path(context));
     while !(client.query_one(RELOAD_SQL, &[&addresses, &path]).await?).get::<_, bool>(0) {
         sleep(FENCE_POLL_INTERVAL).await;
     }
