@@ -22,6 +22,10 @@ the four minified ones of `bson` 1 were refused, and terser's `@lukeed/uuid/secu
 One edit in a package proves little: `uuid` 10 had its pool edited and its node field missed, so fingerprints apply inside the library's package too.
 A bundle that is an ES module renames `randomFillSync`, which the check of arrays caught. `dd-trace` fills a pool when it loads, so the check of arrays refused it until it had a pattern.
 
+**Worker threads.** The check first ran only on the main thread, and `uuid-random` in a thread gave one UUID in 8 of 8 workers. Refusing at the call would refuse listed libraries and temporary arrays,
+and a thread in `Atomics.wait` answers no message. A thread therefore reports each array at once, and withdraws the report after its own reseeders and collection, on request or before it blocks.
+An open report fails the deploy. A call after the main thread's last check blocks until the restore and is repeated.
+
 Faker is reseeded whatever its seed, as Java's generators are: `faker.seed(Date.now())` cannot be told from a constant in one initialization.
 
 **Tests.** `tests/system/runtimes/node_generators.rs`, `crates/package/tests/packaging/node.rs`.

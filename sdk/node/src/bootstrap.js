@@ -17,6 +17,7 @@ const { encodeResponse } = require("./json.js");
 const { forbidIdempotency } = require("./powertools.js");
 const { refuseUnknownPools } = require("./random_pools.js");
 const { reseedIfRestored, runReseeders } = require("./reseeding.js");
+const { tryCloseReports } = require("./thread_pools.js");
 const { collectGarbage, deferOptimization, resumeOptimization } = require("./v8_state.js");
 
 const RUNTIME_PATH = "/2018-06-01/runtime";
@@ -89,7 +90,7 @@ async function restoreWorker(connection) {
     runReseeders();
     // A new `WeakRef` keeps its target until the event loop runs, where a timer can register a hook.
     await waitForImmediate();
-  } while (hooks.hasBeforeCheckpointHooks());
+  } while (hooks.hasBeforeCheckpointHooks() || !tryCloseReports());
   collectGarbage();
   refuseUnknownPools();
   deferOptimization();

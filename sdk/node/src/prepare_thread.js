@@ -8,13 +8,14 @@ const workerThreads = require("node:worker_threads");
 const { interceptCryptoCaches } = require("./crypto_caches.js");
 const { updateProcessId } = require("./identity.js");
 const { replaceMathRandom } = require("./math_random.js");
-const { trackRandomPools } = require("./random_pools.js");
+const { checkThreadPools, trackRandomPools } = require("./random_pools.js");
 const {
   interceptCalls,
   isInitializing,
   registerReseeder,
   reseedIfRestored,
 } = require("./reseeding.js");
+const { getChannel, reportExit } = require("./thread_pools.js");
 require("./index.js");
 
 /** Makes each new thread load this module, whatever its options are. */
@@ -22,7 +23,11 @@ function preloadInNewThreads() {
   const Worker = new Proxy(workerThreads.Worker, {
     construct(original, [source, options], newTarget) {
       const execArgv = ["--require", __filename, ...(options?.execArgv ?? process.execArgv)];
-      return Reflect.construct(original, [source, { ...options, execArgv }], newTarget);
+      // A channel receives only what is sent after its creation.
+      if (isInitializing()) getChannel();
+      const worker = Reflect.construct(original, [source, { ...options, execArgv }], newTarget);
+      if (isInitializing()) reportExit(worker);
+      return worker;
     },
   });
   Object.assign(workerThreads, { Worker });
@@ -31,8 +36,9 @@ function preloadInNewThreads() {
 /** A thread of the image wakes in its event loop or in `Atomics.wait`. */
 function reseedOnWakeup() {
   const hook = createHook({ before: reseedIfRestored }).enable();
-  registerReseeder(() => hook.disable());
+  registerReseeder(() => isInitializing() || hook.disable());
   interceptCalls(Atomics, "wait", (original, receiver, args) => {
+    checkThreadPools();
     const result = Reflect.apply(original, receiver, args);
     reseedIfRestored();
     return result;
@@ -49,7 +55,7 @@ Object.assign(os, { networkInterfaces: listLoopbackInterface });
 registerReseeder(updateProcessId);
 replaceMathRandom();
 interceptCryptoCaches();
-if (workerThreads.isMainThread) trackRandomPools();
+trackRandomPools();
 preloadInNewThreads();
 if (!workerThreads.isMainThread && isInitializing()) reseedOnWakeup();
 // `deploy` inserts calls of this into ID libraries.

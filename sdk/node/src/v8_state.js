@@ -16,10 +16,16 @@ const [DEFERRING_OPTIONS, DEFAULT_OPTIONS] =
         "--minimum-invocations-before-optimization=2",
       ];
 
-setFlagsFromString("--expose-gc");
-/** @type {() => void} */
-const runCollector = runInNewContext("gc");
-setFlagsFromString("--no-expose-gc");
+/** @returns {() => void} */
+function getCollector() {
+  setFlagsFromString("--expose-gc");
+  const collector = runInNewContext("globalThis.gc");
+  setFlagsFromString("--no-expose-gc");
+  // Another thread can reset the flag in between.
+  return collector ?? getCollector();
+}
+
+const runCollector = getCollector();
 
 /** V8 would let the heap quadruple until its next full collection, past the worker's memory limit. */
 function limitHeapGrowth() {
@@ -49,4 +55,4 @@ function resumeOptimization() {
   setFlagsFromString(DEFAULT_OPTIONS);
 }
 
-module.exports = { collectGarbage, deferOptimization, resumeOptimization };
+module.exports = { collectGarbage, deferOptimization, resumeOptimization, runCollector };

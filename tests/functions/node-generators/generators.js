@@ -12,7 +12,6 @@ import {
 import { createRequire } from "node:module";
 import { promisify } from "node:util";
 import vm from "node:vm";
-import { isMainThread } from "node:worker_threads";
 import { exemptFromReseeding, generateId, generateNonce } from "clonesafe";
 
 // Node 18 lacks this global, which the newest libraries expect.
@@ -93,6 +92,6 @@ for (const reseeder of reseeders) {
   if ((reseeder.name || "inserted") === process.env.DISABLED_RESEEDER) reseeders.delete(reseeder);
 }
 // Without those, the pools fail the deploy. The runtime reports them only once.
-if (process.env.DISABLED_RESEEDER === "inserted" && isMainThread) {
+if (process.env.DISABLED_RESEEDER === "inserted") {
   throws(require("clonesafe/src/random_pools.js").refuseUnknownPools);
 }

@@ -97,3 +97,37 @@ async fn long_random_array_of_unknown_use_is_refused() {
             .assert_failure("pass the array to exemptFromReseeding");
     }
 }
+
+#[tokio::test]
+async fn long_random_array_is_refused_only_if_a_thread_keeps_it() {
+    let cluster = Cluster::start_default().await;
+    let wait = "Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)";
+    for (target, thread_suffix, main_suffix, is_refused) in [
+        ("globalThis.pool =", "", "", true),
+        ("globalThis.pool =", wait, "", true),
+        ("globalThis.pool =", "for (;;);", "", true),
+        ("globalThis.pool =", "", "await thread.terminate();", false),
+        ("", "", "", false),
+        ("", wait, "", false),
+    ] {
+        let thread_source = format!(
+            "(() => {{ {target} require('crypto').randomFillSync(Buffer.alloc(4096)); }})();
+            require('worker_threads').parentPort.on('message', () => {{}}).postMessage('ready');
+            {thread_suffix}"
+        );
+        let source = format!(
+            "import {{ once }} from 'events'; import {{ Worker }} from 'worker_threads';
+            const thread = new Worker(new URL('thread.cjs', import.meta.url));
+            await once(thread, 'message'); {main_suffix}
+            export const handler = async () => null;"
+        );
+        let files = [("index.mjs", &*source), ("thread.cjs", &*thread_source)];
+        let settings = "runtime = 'node'\nhandler = 'index.handler'";
+        let output = try_deploy_files(&cluster, settings, &files).await;
+        if is_refused {
+            output.assert_failure("initialization keeps 4096 random bytes");
+        } else {
+            output.assert_success();
+        }
+    }
+}
