@@ -83,6 +83,12 @@ pub enum MigrationError {
     )]
     UsedSequence(String, String),
     #[error(
+        "migration {0} was not applied, because a string or routine body has `public.NAME` on line {1}, \
+         and the dump's objects move to the schema {2}. Write `{2}.NAME` there. If the text is data, \
+         write it as `('public' || '.NAME')`"
+    )]
+    StaleReference(String, usize, String),
+    #[error(
         "the credential was revoked or has expired, so the migrations were stopped; those that had \
          finished stay applied"
     )]
@@ -151,7 +157,14 @@ async fn apply_scripts<Verdict: Future<Output = bool>>(
     for mut script in list_new_scripts(migrations, &history)? {
         let is_dump = is_dump(&script.text);
         if is_dump {
-            script.text = adapt_dump(&script.text, &backend.login.role_name);
+            let schema_name = &backend.login.role_name;
+            script.text = adapt_dump(&script.text, schema_name).map_err(|line_number| {
+                MigrationError::StaleReference(
+                    script.name.to_owned(),
+                    line_number,
+                    schema_name.clone(),
+                )
+            })?;
         }
         let retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
         while !history.contains(&script.format_record()) {

@@ -17,6 +17,18 @@ const IGNORED_SETTINGS: [&str; 4] = [
     "transaction_timeout",
 ];
 
+/// Their first argument is the name of an object.
+const NAME_FUNCTIONS: [&str; 8] = [
+    "currval",
+    "nextval",
+    "pg_get_serial_sequence",
+    "setval",
+    "to_regclass",
+    "to_regproc",
+    "to_regprocedure",
+    "to_regtype",
+];
+
 pub(crate) fn is_dump(text: &str) -> bool {
     text.lines()
         .take_while(|line| line.is_empty() || line.starts_with("--"))
@@ -25,18 +37,66 @@ pub(crate) fn is_dump(text: &str) -> bool {
 
 /// Moves the objects that the dump `text` creates in `public` to `schema_name`, and removes the
 /// statements that concern only `psql` or the original server.
-pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> String {
+///
+/// The error is the number of a line where a string still refers to a moved object in `public`.
+pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> Result<String, usize> {
     let text = remove_restrict_commands(text);
-    let statements = split_statements(text.as_bytes()).map(|range| &text[range]);
-    let statements =
-        Vec::from_iter(statements.filter(|statement| !is_ignored(statement, schema_name)));
-    let object_names = HashSet::from_iter(statements.iter().copied().filter_map(find_created_name));
+    let mut ranges = Vec::from_iter(split_statements(text.as_bytes()));
+    ranges.retain(|range| !is_ignored(&text[range.clone()], schema_name));
+    let statements = ranges.iter().map(|range| &text[range.clone()]);
+    let object_names = HashSet::from_iter(statements.filter_map(find_created_name));
     let mut output = String::new();
-    for statement in statements {
-        output += &replace_schema(statement, &object_names, schema_name, false);
-        output += "\n;";
+    for range in ranges {
+        let statement = replace_schema(&text[range.clone()], &object_names, schema_name, false);
+        if let Some(offset) = find_stale_reference(&statement, &object_names) {
+            let prefixes = [&text[..range.start], &statement[..offset]];
+            return Err(1 + prefixes.concat().matches('\n').count());
+        }
+        output.extend([&statement, "\n;"]);
     }
-    output
+    Ok(output)
+}
+
+/// Returns the offset of a `public.NAME` in a string, which can be either data or dynamic SQL.
+fn find_stale_reference(statement: &str, object_names: &HashSet<String>) -> Option<usize> {
+    let mut tokens = Lexer::new(statement.as_bytes());
+    if tokens.next()?.is_keyword("comment") {
+        return None;
+    }
+    tokens.find_map(|token| {
+        let Token::Literal(content) = token else {
+            return None;
+        };
+        let content = std::str::from_utf8(content).ok()?;
+        let lowercase_content = content.to_ascii_lowercase();
+        let (offset, _) = lowercase_content
+            .match_indices("public")
+            .find(|(offset, schema)| {
+                // An escape such as `\n` is no part of the word.
+                let is_word_suffix = !content[..*offset].ends_with("\\n")
+                    && !content[..*offset].ends_with("\\t")
+                    && content[..*offset]
+                        .ends_with(|last: char| last.is_alphanumeric() || last == '_');
+                let rest = content[offset + schema.len()..].trim_start_matches('"');
+                !is_word_suffix
+                    && (rest.trim_start().strip_prefix('.'))
+                        .is_some_and(|rest| may_name_object(rest, object_names))
+            })?;
+        Some(content.as_ptr().addr() - statement.as_ptr().addr() + offset)
+    })
+}
+
+/// Returns whether `text` starts with one of `object_names`, or with a name that is computed.
+fn may_name_object(text: &str, object_names: &HashSet<String>) -> bool {
+    // This bounds the time for each match, and exceeds a quoted name.
+    const MAX_NAME_BYTES: usize = 256;
+    let name = Lexer::new(&text.as_bytes()[..text.len().min(MAX_NAME_BYTES)]).next();
+    let name = name.map(convert_token).unwrap_or_default();
+    object_names.contains(&name)
+        // A dollar quote can end directly after the name.
+        || name.split_once('$').is_some_and(|(name, _)| object_names.contains(name))
+        || name == "%"
+        || text.trim_start_matches(['"', '\'']).trim_start().starts_with("||")
 }
 
 /// Each range starts at the end of the previous token.
@@ -56,7 +116,7 @@ fn remove_restrict_commands(text: &str) -> String {
     {
         // The key is random, so no literal contains it.
         Some(key) => text
-            .replacen(&format!("\n\\restrict {key}"), "", 1)
+            .replacen(&format!("\n\\restrict {key}"), "\n", 1)
             .replace(&format!("\n\\unrestrict {key}"), ""),
         None => text.to_owned(),
     }
@@ -168,5 +228,5 @@ fn is_object_reference(before: &[Token], after: &[Token]) -> bool {
     let is_any = |token: &Token, names: &[&str]| names.iter().any(|name| token.is_name(name));
     matches!(after, [Token::Symbol(b':'), Token::Symbol(b':'), name, ..]
         if is_any(name, &["regclass", "regconfig", "regproc", "regprocedure", "regtype"]))
-        || matches!(before, [.., name, Token::Symbol(b'(')] if is_any(name, &["currval", "nextval", "setval"]))
+        || matches!(before, [.., name, Token::Symbol(b'(')] if is_any(name, &NAME_FUNCTIONS))
 }

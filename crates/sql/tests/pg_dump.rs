@@ -14,13 +14,16 @@ use clonesafe_sql::apply_migrations;
 const SCHEMA: &str = r#"
     SET search_path = public;
     CREATE TYPE state AS ENUM ('open', 'public');
-    CREATE TABLE customers (id serial PRIMARY KEY, note text DEFAULT 'public.customers', public boolean);
+    CREATE TABLE customers (id serial PRIMARY KEY, note text DEFAULT 'public' || '.customers', public boolean);
     CREATE TABLE "Orders" (id integer GENERATED ALWAYS AS IDENTITY, customer_id integer REFERENCES customers,
         state state DEFAULT 'public');
+    COMMENT ON TABLE customers IS 'public.customers';
     CREATE INDEX ON "Orders" (state);
     CREATE VIEW summary AS SELECT note, state FROM customers JOIN "Orders" ON customer_id = customers.id;
     CREATE FUNCTION open_order() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN
-        INSERT INTO public."Orders" (customer_id) SELECT currval('public.customers_id_seq') FROM customers;
+        INSERT INTO public."Orders" (customer_id) SELECT currval('public.customers_id_seq') FROM customers
+            WHERE to_regclass('public.customers') IS NOT NULL AND to_regtype('public.state') IS NOT NULL
+                AND pg_get_serial_sequence('public.customers', 'id') IS NOT NULL;
         RETURN NEW;
     END $$;
     CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW EXECUTE FUNCTION open_order()"#;
@@ -87,4 +90,29 @@ async fn dump_of_the_public_schema_is_created_in_that_of_the_function() {
         .unwrap()
         .to_string();
     assert!(error.contains("pg_dump --schema-only"), "{error}");
+
+    for statement in [
+        "EXECUTE 'DELETE FROM public.customers'",
+        "EXECUTE $q$DELETE FROM PUBLIC . customers$q$",
+        r#"PERFORM has_table_privilege('"public"."Orders"', 'insert')"#,
+        "EXECUTE format('DELETE FROM public.%I', 'customers')",
+        "PERFORM to_regclass('public.' || 'customers')",
+    ] {
+        let routine = format!(
+            "CREATE OR REPLACE PROCEDURE public.run_statement() LANGUAGE plpgsql AS $$ BEGIN\n{statement};\nEND $$"
+        );
+        run_client("psql", &source, &["-Xc", &routine]);
+        let dump = run_client("pg_dump", &source, &["--schema=public", "--schema-only"]);
+        let line_number = 1 + dump
+            .lines()
+            .position(|line| line.contains(statement))
+            .unwrap();
+        let result = apply_dump("dynamic", &["--schema-only"]).await;
+        let error = result.err().unwrap().to_string();
+        assert!(
+            error.contains(&format!("on line {line_number},")),
+            "{error}"
+        );
+        assert!(error.contains("`fn_dynamic.NAME`"), "{error}");
+    }
 }
