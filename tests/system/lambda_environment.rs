@@ -78,6 +78,17 @@ async fn each_log_record_and_stack_frame_is_one_line() {
             "logging.root.setLevel('INFO'); logging.root.handlers[0].setFormatter(logging.Formatter('> %(msg)s'))",
             "> paid",
         ),
+        (
+            "guarded",
+            "if not (logging.getLogger('app').hasHandlers() or list(logging.root.handlers)): \
+             logging.basicConfig(level='INFO', format='masked %(msg)s')",
+            "masked paid",
+        ),
+        (
+            "named",
+            "logging.root.setLevel('INFO'); logging = logging.getLogger('app')",
+            "[INFO] 2",
+        ),
     ] {
         let source = format!(
             "{EXECUTING_SOURCE}\nassert 'logging' not in sys.modules\nimport logging\n{configuration}"

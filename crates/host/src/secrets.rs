@@ -42,6 +42,17 @@ struct Snapshot {
     matcher: AhoCorasick,
 }
 
+impl Snapshot {
+    /// Returns the offset of the longest suffix of `text` that starts a redacted line.
+    fn find_partial_line(&self, text: &[u8]) -> Option<usize> {
+        (0..text.len()).find(|start| {
+            let tail = &text[*start..];
+            let mut lines = (self.sorted_lines).range::<[u8], _>((Included(tail), Unbounded));
+            lines.next().is_some_and(|line| line.starts_with(tail))
+        })
+    }
+}
+
 impl FunctionSecrets {
     /// Loads the secrets in `names`, and refreshes them for as long as the result exists.
     pub async fn load_and_refresh(
@@ -119,19 +130,16 @@ impl FunctionSecrets {
             true
         });
         if is_truncated {
-            let is_prefix = |start: &usize| {
-                let tail = &redacted[*start..];
-                let mut lines =
-                    (snapshot.sorted_lines).range::<[u8], _>((Included(tail), Unbounded));
-                lines.next().is_some_and(|line| line.starts_with(tail))
-            };
-            redacted.truncate(
-                (0..redacted.len())
-                    .find(is_prefix)
-                    .unwrap_or(redacted.len()),
-            );
+            let start = snapshot.find_partial_line(&redacted);
+            redacted.truncate(start.unwrap_or(redacted.len()));
         }
         Some(redacted)
+    }
+
+    /// Returns whether `text` ends with the start of a secret's line.
+    pub fn has_partial_secret(&self, text: &[u8]) -> bool {
+        (self.snapshot.read().as_ref())
+            .is_some_and(|snapshot| snapshot.find_partial_line(text).is_some())
     }
 
     async fn refresh_values(
@@ -147,7 +155,7 @@ impl FunctionSecrets {
         Ok(())
     }
 
-    fn store_values(&self, values: Vec<SecretValue>, requested_at: Instant) {
+    pub(crate) fn store_values(&self, values: Vec<SecretValue>, requested_at: Instant) {
         let mut snapshot = self.snapshot.write();
         if let Some(current) = snapshot.as_mut().filter(|current| current.values == values) {
             current.requested_at = requested_at;
@@ -157,6 +165,7 @@ impl FunctionSecrets {
         let current_lines = HashSet::<Bytes>::from_iter(current_values.flat_map(|value| {
             let lines = value
                 .split(|byte| b"\n\r".contains(byte))
+                .chain(value.split(|byte| *byte == b'\n'))
                 .map(<[u8]>::trim_ascii);
             let lines = lines.filter(|line| line.len() >= MIN_REDACTED_BYTES);
             lines.map(|line| value.slice_ref(line))

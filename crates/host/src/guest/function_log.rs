@@ -23,7 +23,7 @@ const RECORD_OVERHEAD_BYTES: usize = 128;
 /// The log budget that the workers of one version share.
 pub struct FunctionLog {
     function_name: String,
-    secrets: Arc<FunctionSecrets>,
+    pub(super) secrets: Arc<FunctionSecrets>,
     /// The limit, and the number of lines dropped since the last logged one.
     budget: Mutex<(RateLimit, u64)>,
 }

@@ -107,14 +107,22 @@ impl GuestOutput {
     }
 
     fn append_bytes(&mut self, bytes: &[u8]) {
-        // AWS's runtimes separate the lines of a traceback by carriage returns.
-        for (index, segment) in bytes.split(|byte| b"\n\r".contains(byte)).enumerate() {
-            if index > 0 {
+        for segment in bytes.split_inclusive(|byte| b"\n\r".contains(byte)) {
+            let text = segment.strip_suffix(b"\n").unwrap_or(segment);
+            let free_bytes = MAX_LINE_BYTES + 1 - self.line.len();
+            self.line.extend(&text[..text.len().min(free_bytes)]);
+            if segment.ends_with(b"\n") || self.has_separating_carriage_return() {
                 self.finish_line();
             }
-            let free_bytes = MAX_LINE_BYTES + 1 - self.line.len();
-            self.line.extend(&segment[..segment.len().min(free_bytes)]);
         }
+    }
+
+    /// AWS's runtimes separate the lines of a traceback by carriage returns. Once one may be inside a
+    /// secret, which is unknown after a truncation, only a line feed ends the line.
+    fn has_separating_carriage_return(&self) -> bool {
+        self.line.len() <= MAX_LINE_BYTES
+            && (self.line.strip_suffix(b"\r")).is_some_and(|text| !text.contains(&b'\r'))
+            && !self.log.secrets.has_partial_secret(&self.line)
     }
 
     fn finish_line(&mut self) {
@@ -150,7 +158,9 @@ impl Drop for GuestOutput {
 
 #[cfg(test)]
 mod tests {
+    use clonesafe_protocol::rpc::SecretValue;
     use tokio::io::AsyncWriteExt;
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -191,6 +201,36 @@ mod tests {
         let text = format!("{padding}4111 1111 1111 1111\n");
         sender.write_all(text.as_bytes()).await.unwrap();
         assert_eq!(output.take_tail(), padding + " [truncated]");
+    }
+
+    #[tokio::test]
+    async fn secret_with_a_carriage_return_leaves_no_fragment() {
+        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let secrets = ["longer-part\rtail", "ab\rcd\ref"].map(|value| SecretValue {
+            name: "KEY".to_owned(),
+            version: 1,
+            value: value.into(),
+        });
+        log.secrets.store_values(secrets.into(), Instant::now());
+        let padding = "x".repeat(MAX_LINE_BYTES);
+        for (text, expected) in [
+            (
+                "one\rlonger-part\rtail\r\nab\rcd\ref",
+                "one\n\"[redacted]\"\n\"[redacted]\"",
+            ),
+            (
+                &format!("{padding}longer-part\rtail"),
+                &format!("{padding} [truncated]"),
+            ),
+        ] {
+            for chunk_length in [1, text.len()] {
+                let mut output = GuestOutput::new(pipe::pipe().unwrap().1, Arc::clone(&log), 1);
+                for chunk in text.as_bytes().chunks(chunk_length) {
+                    output.append_bytes(chunk);
+                }
+                assert_eq!(output.take_tail(), expected);
+            }
+        }
     }
 
     #[tokio::test]

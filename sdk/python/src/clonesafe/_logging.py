@@ -1,11 +1,10 @@
-"""The log handler that Lambda's runtime gives the root logger."""
+"""Lambda's log format and level, for records that no handler of the function gets."""
 
 from __future__ import annotations
 
 import functools
 import logging
 import os
-import sys
 import time
 from collections.abc import Callable
 from typing import Any
@@ -14,38 +13,42 @@ _FORMAT = "[%(levelname)s]\t%(asctime)s.%(msecs)03dZ\t%(aws_request_id)s\t%(mess
 _LEVEL_NAMES = ("DEBUG", "INFO", "WARN", "WARNING", "ERROR", "FATAL", "CRITICAL")
 
 
-def install_root_handler(get_execution_id: Callable[[], str]) -> None:
-    """Unlike Lambda's handler, this one neither disables `basicConfig` nor duplicates a line."""
+class _RootHandlers(list[logging.Handler]):
+    """Code for Lambda reads `handlers[0]` without adding a handler first."""
+
+    def __getitem__(self, index: Any) -> Any:
+        if index == 0 and not self:
+            logging.basicConfig()
+        return super().__getitem__(index)
+
+
+def configure_default_handlers(get_execution_id: Callable[[], str]) -> None:
+    """Add no root handler: setup code that finds one omits its own, which may mask data."""
     formatter = logging.Formatter(_FORMAT, "%Y-%m-%dT%H:%M:%S")
     formatter.converter = time.gmtime
-    handler = logging.StreamHandler(sys.stderr)
-    handler.setFormatter(formatter)
     configure_root = logging.basicConfig
 
-    def filter_record(record: logging.LogRecord) -> bool:
+    def add_execution_id(record: logging.LogRecord) -> bool:
         record.__dict__.setdefault("aws_request_id", get_execution_id())
-        return handler.formatter is not formatter or not _has_other_output(record, handler)
+        return True
 
+    def configure_handler(handler: logging.Handler) -> None:
+        handler.setLevel(logging.NOTSET)
+        handler.setFormatter(formatter)
+        handler.addFilter(add_execution_id)
+
+    # Functions such as `logging.info` call this without options.
     @functools.wraps(configure_root)
-    def replace_handler(**options: Any) -> None:
-        if handler.formatter is formatter:
-            logging.root.removeHandler(handler)
+    def configure_with_default_format(**options: Any) -> None:
+        is_default = not options and not logging.root.handlers
         configure_root(**options)
+        if is_default:
+            configure_handler(logging.root.handlers[0])
 
-    handler.addFilter(filter_record)
-    logging.root.addHandler(handler)
-    logging.basicConfig = replace_handler
+    if logging.lastResort:
+        configure_handler(logging.lastResort)
+    logging.root.handlers = _RootHandlers(logging.root.handlers)
+    logging.basicConfig = configure_with_default_format
     level_name = os.environ.get("AWS_LAMBDA_LOG_LEVEL", "").upper().replace("TRACE", "DEBUG")
     if level_name in _LEVEL_NAMES:
         logging.root.setLevel(level_name)
-
-
-def _has_other_output(record: logging.LogRecord, root_handler: logging.Handler) -> bool:
-    """Return whether a handler that the function has installed gets `record`."""
-    logger: logging.Logger | None = logging.getLogger(record.name)
-    while logger:
-        for handler in logger.handlers:
-            if handler is not root_handler and not isinstance(handler, logging.NullHandler):
-                return True
-        logger = logger.parent
-    return False

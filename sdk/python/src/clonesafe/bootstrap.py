@@ -111,9 +111,9 @@ def run_function(handler_name: str) -> NoReturn:
 
 
 def _configure_logging() -> None:
-    from ._logging import install_root_handler
+    from ._logging import configure_default_handlers
 
-    install_root_handler(lambda: _client.execution_id)
+    configure_default_handlers(lambda: _client.execution_id)
 
 
 def _serve_invocations(handler: Handler) -> NoReturn:
