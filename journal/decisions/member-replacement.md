@@ -9,6 +9,9 @@ A lost machine needed a successor with the same address. If the old one returned
 Each member has a generation. Agents tell each other of any higher one, so an interrupted replacement completes by itself. The new machine does nothing until both peers
 report its list, which they do after fencing the old one. To the election it is then a member with an empty disk, so the elector did not change.
 
+The command first checked only that both peers had data. It thus discarded a live primary with the only copy of 682 commits, and two concurrent commands
+removed two machines. It now holds an advisory lock on both peers, and requires their trust while the old machine answers.
+
 ## The fence
 
 The old machine must stop acknowledging commits even if its agent is paused. The options were compared by reasoning, not measured.

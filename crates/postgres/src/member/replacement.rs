@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio_postgres::{Client, NoTls};
 
 use super::config::{MemberAddress, MemberConfig, ReplicationConfig};
 use super::context::Context;
@@ -18,6 +19,9 @@ use crate::files::write_private_file;
 const RECORD_FILE: &str = "members.json";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_SQL: &str =
+    "SELECT pg_try_advisory_lock(hashtextextended('clonesafe replace-member', 0))";
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -55,6 +59,30 @@ pub(super) fn record_adopted_members(
     write_private_file(&context.get_path(RECORD_FILE), text, &context.account)
 }
 
+/// Returns a session that holds the replacement lock on the server of the member `index`.
+async fn lock_member(
+    config: &ReplicationConfig,
+    index: usize,
+) -> std::result::Result<Client, String> {
+    let request = async {
+        let (client, connection) =
+            tokio_postgres::connect(&config.format_member_url(index), NoTls).await?;
+        tokio::spawn(connection);
+        let is_locked: bool = client.query_one(LOCK_SQL, &[]).await?.get(0);
+        Ok::<_, tokio_postgres::Error>(is_locked.then_some(client))
+    };
+    match tokio::time::timeout(LOCK_TIMEOUT, request).await {
+        Ok(Ok(client)) => client.ok_or_else(|| "another replacement is in progress".to_owned()),
+        _ => Err(format!("the server of member {index} accepts no session")),
+    }
+}
+
+fn refuse_replacement(cause: &str) -> Result<()> {
+    Err(PostgresError::ReplacementFailed(format!(
+        "{cause}; nothing was changed"
+    )))
+}
+
 /// Gives the member `member_index` a new machine in the file at `config_path`, and returns once both other
 /// members have fenced its old one. `ports` defaults to the old machine's. A repeated call resumes.
 pub async fn replace_member(
@@ -72,7 +100,23 @@ pub async fn replace_member(
             .get_generations()
             .is_admitted_by(peers.map(|report| report.generations))
     };
-    let reports = exchange_until(&mut config, STATUS_TIMEOUT, is_adopted).await?;
+    // Any two commands have a peer in common, so the later one reads the result of the earlier one.
+    let [first_lock, second_lock] = peer_indexes.map(|index| lock_member(&config, index));
+    let locks = tokio::join!(first_lock, second_lock);
+    let file_generations = config.get_generations();
+    let reports = exchange_until(&mut config, STATUS_TIMEOUT, |config, reports| {
+        is_adopted(config, reports) && reports[member_index].is_some()
+    })
+    .await?;
+    let is_running = reports[member_index].is_some();
+    for (index, member) in config.members.iter().enumerate() {
+        if member.generation != file_generations.0[index] && (index != member_index || is_running) {
+            return refuse_replacement(&format!(
+                "{} predates the replacement of member {index}, so use that machine's file",
+                config_path.display()
+            ));
+        }
+    }
     let member = &config.members[member_index];
     let old_ports = [
         member.address.postgres.port(),
@@ -88,13 +132,24 @@ pub async fn replace_member(
                 Some(report) if report.generations != config.get_generations() => {
                     "has not adopted the last replacement"
                 }
+                Some(report) if is_running && !report.status.is_trusted => {
+                    "is not trusted, so the running machine can have the only copy of a commit"
+                }
                 Some(_) => continue,
             };
-            return Err(PostgresError::ReplacementFailed(format!(
-                "member {index} {problem}, and both other members must work; nothing was changed"
-            )));
+            return refuse_replacement(&format!(
+                "member {index} {problem}, and both other members must work"
+            ));
+        }
+        if let (Err(cause), _) | (_, Err(cause)) = &locks {
+            return refuse_replacement(cause);
         }
         config.assign_machine(member_index, address)?;
+    } else if member.generation == 0 {
+        return refuse_replacement(&format!(
+            "member {member_index} already has the address {}",
+            address.postgres
+        ));
     }
     config.save_file(config_path)?;
     let generation = config.members[member_index].generation;

@@ -1,10 +1,10 @@
 //! A member's machine is replaced by one with another address.
 
-use clonesafe_postgres::find_postgres_directory;
+use clonesafe_postgres::{Role, find_postgres_directory, replace_member};
 use rustix::process::Signal;
 use tokio::process::Command;
 
-use crate::cluster::{Cluster, OLD_MACHINE, POLLER, find_primary};
+use crate::cluster::{Cluster, OLD_MACHINE, POLLER, Statuses, find_primary};
 use crate::damaged_files::query_text;
 use crate::mixed_versions::kill_primary;
 use crate::writer::{Writer, start_writing};
@@ -134,6 +134,46 @@ async fn replaced_standby_of_the_released_version_is_fenced_without_a_certificat
         .env("PGSSLKEY", directory.join("run/member.key"))
         .status();
     assert!(status.await.unwrap().success());
+}
+
+#[tokio::test]
+async fn unchanged_address_concurrent_command_and_stale_file_are_refused() {
+    let cluster = Cluster::start("").await;
+    let [primary, first, second] = cluster.wait_until_healthy().await;
+    let replace_from_copy = async |index: usize, last_octet: u8| {
+        let path = cluster.get_directory(index).with_extension("json");
+        cluster.config.save_file(&path).unwrap();
+        let result = replace_member(&path, index, [127, 0, 0, last_octet].into(), None).await;
+        result.map_err(|error| error.to_string())
+    };
+    let error = replace_from_copy(primary, 1).await.unwrap_err();
+    assert!(error.contains("already has the address"), "{error}");
+    let results = tokio::join!(replace_from_copy(first, 2), replace_from_copy(second, 3));
+    assert!(results.0.is_ok() != results.1.is_ok(), "{results:?}");
+    let error = replace_from_copy(primary, 4).await.unwrap_err();
+    assert!(error.contains("predates the replacement"), "{error}");
+}
+
+#[tokio::test]
+async fn running_machine_is_not_replaced_while_a_peer_is_untrusted() {
+    let (mut cluster, _writer, [primary, restarted, _]) = start_writing("").await;
+    // The restarted standby cannot stream, so it cannot become trusted.
+    let rules_path = cluster.get_directory(primary).join("data/pg_hba.conf");
+    std::fs::write(rules_path, "host all all all scram-sha-256\n").unwrap();
+    cluster.signal_postmaster(primary, Signal::HUP);
+    cluster.kill_member(restarted);
+    let client = cluster.connect_member(primary).await;
+    client
+        .batch_execute("CREATE TABLE payments ()")
+        .await
+        .unwrap();
+    cluster.start_member(restarted);
+    let find_standby = |statuses: &Statuses| {
+        matches!(statuses[restarted].as_ref()?.role, Role::Standby { .. }).then_some(())
+    };
+    cluster.wait_for_statuses("a standby", find_standby).await;
+    let error = cluster.replace_machine(primary).await.unwrap_err();
+    assert!(error.to_string().contains("is not trusted"), "{error}");
 }
 
 #[tokio::test]
