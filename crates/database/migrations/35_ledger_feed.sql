@@ -7,7 +7,7 @@ CREATE TABLE clonesafe.feeds (function_name text PRIMARY KEY) WITH (vacuum_trunc
 --
 -- The newest expired row stays with empty arrays, so positions continue and its cursor stays valid.
 CREATE TABLE clonesafe.feed_batches (
-    batch_id bigint GENERATED ALWAYS AS IDENTITY,
+    batch_id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     -- The position of the last entry, from 1. NULL until assign_feed_positions has seen the row.
     last_position bigint,
     -- Drawn with the position. It identifies this row and all earlier ones, whose positions a restore can repeat.
