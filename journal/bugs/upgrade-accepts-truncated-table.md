@@ -3,8 +3,6 @@
 **Found by** an independent test. A stopped member of release 0.2.0 lost the end of a table file. Restarted on 0.2.0, it was rebuilt. Upgraded, it became trusted with 81 of 1,000 rows,
 and as the primary it passed that table to a second member.
 
-A [comparison with a peer](../decisions/confirming-unguarded-data.md) has since replaced the fix below.
-
 ## Cause
 
 The first [page maps](../decisions/page-guard.md) accept the files as they are, and their creation removed 0.2.0's record of sizes and page versions without reading it.

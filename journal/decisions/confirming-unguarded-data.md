@@ -29,3 +29,13 @@ A single server has no peer. Its shutdown hashes its files, at the cost of readi
 - A difference does not show which side is wrong, and a copy of the wrong side would give the loss a majority. A member is therefore rebuilt only if both peers differ from it.
 - An independent test had a deposed primary confirm a zeroed page, which it had changed in WAL that nobody replays. A member now needs both peers' statuses, and if one leads, only it or its caught-up standby confirms.
   Without a leader, either peer does, because a stopped cluster can elect none before its members are confirmed.
+
+## Reverted
+
+The comparison with a peer is not in the product. The hashes of a single server are. Commit 6a89133 has the last version.
+
+An independent test stopped a healthy cluster of 0.2.0 after 100 MB of writes, and upgraded it. It elected no primary. The former primary's shutdown checkpoint had probably removed the WAL since
+its peers' checkpoints, so neither could confirm it, and they cannot elect without its vote. Rebuilding it from a peer instead hung too: the copy waited for a segment that was gone.
+A certain outage in a plain upgrade is worse than a loss that needs a faulty disk under 0.2.0.
+
+Not tried: letting two confirmed peers stream the former primary's WAL through its shutdown checkpoint, and comparing afterwards.

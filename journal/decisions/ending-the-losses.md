@@ -5,7 +5,7 @@ Each earlier fix searched for damage, and left a narrower case. These were repla
 
 | Known issue | Outcome | Decision |
 |---|---|---|
-| A primary overwrites a lost page, also one that is lost with its map, unlogged or in a copied tablespace | Fixed, also for a [loss before the upgrade](confirming-unguarded-data.md) | [Page guard](page-guard.md) |
+| A primary overwrites a lost page, also one that is lost with its map, unlogged or in a copied tablespace | Fixed. Open for a [loss before the upgrade](../bugs/upgrade-accepts-truncated-table.md) that 0.2.0's record does not show | [Page guard](page-guard.md) |
 | A lost block of a temporary file; a lost prepared transaction | Fixed; refused | [Temporary files](temporary-files.md) |
 | A truncated file in a copy of a single server | Refused. Boundary: a server that had crashed, or that 0.2.0 stopped | [Restore command](restore-command.md) |
 | A restore from an archive ends early; an unchecked base backup; a stopped copy with a gap | Refused | [Restore command](restore-command.md) |

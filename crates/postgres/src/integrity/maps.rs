@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 
 use clonesafe_page_guard::{GuardError, MAP_DIRECTORY, MAP_SUBDIRECTORIES, Segment, Store};
@@ -31,10 +31,8 @@ const KERNEL_BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
 const STAGED_MAP_DIRECTORY: &str = "page-maps.incomplete";
 /// The page versions of release 0.2.0, which would be stale after a return to it.
 const LEGACY_RECORD_FILE: &str = "global/pgsql_tmp_clonesafe_file_sizes";
-/// Release 0.2.0's redo LSN from before a write error that the server did not receive. Only replay from it repairs that.
-const FAILED_SYNC_FILE: &str = "global/pgsql_tmp_clonesafe_failed_sync";
-/// In the data directory, from the creation of its maps until a peer has confirmed its pages.
-pub(crate) const UNCONFIRMED_MARKER: &str = "global/pgsql_tmp_clonesafe_unconfirmed";
+/// Has the redo LSN from before a write error that the server did not receive. Only replay from it repairs that.
+pub(crate) const FAILED_SYNC_FILE: &str = "global/pgsql_tmp_clonesafe_failed_sync";
 
 /// Each file that is read is also synced, and concurrent syncs share one flush of the disk.
 const THREAD_COUNT: usize = 16;
@@ -99,7 +97,7 @@ impl StagedMaps {
 }
 
 /// Returns whether the data must have maps, and agree with them. No loss of a file makes this false.
-fn has_valid_maps(store: &Store) -> Result<bool> {
+pub(crate) fn has_valid_maps(store: &Store) -> Result<bool> {
     let directory = &store.data_directory;
     // An operator's base backup has its source's stamp, but not its maps.
     let is_foreign_backup = fs::read_to_string(directory.join(LABEL_FILE)).is_ok_and(|text| {
@@ -111,32 +109,12 @@ fn has_valid_maps(store: &Store) -> Result<bool> {
     Ok(stamp != 0 && !is_foreign_backup && !directory.join(LOSS_ACCEPTANCE_FILE).exists())
 }
 
-/// Returns whether the maps in `store` would show any page that the data has ever lost.
-pub(crate) fn has_confirmed_maps(store: &Store) -> Result<bool> {
-    Ok(has_valid_maps(store)? && !store.data_directory.join(UNCONFIRMED_MARKER).exists())
-}
-
-/// Prepares data without maps for the comparison with a peer's. Describes the damage that 0.2.0 has recorded.
-fn mark_unconfirmed(store: &Store, account: &Account, redo_lsn: u64) -> Result<Option<String>> {
-    let directory = &store.data_directory;
-    if directory.join(LOSS_ACCEPTANCE_FILE).exists() {
-        return remove_path(&directory.join(UNCONFIRMED_MARKER)).map(|()| None);
-    }
-    let failure_path = directory.join(FAILED_SYNC_FILE);
-    if failure_path.exists() && fs::read_to_string(failure_path).ok() != Some(redo_lsn.to_string())
-    {
-        return Ok(Some(
-            "a checkpoint has completed after a failed sync".to_owned(),
-        ));
-    }
-    // PostgreSQL clears a visibility map's bit without a new LSN, so no comparison finds a lost write.
-    for segment in store.list_all_segments().with_path("list", directory)? {
-        if segment.path.ends_with("_vm") && segment.data_path.exists() {
-            remove_path(&segment.data_path)?;
-            sync_parent(&segment.data_path)?;
-        }
-    }
-    write_private_file(&directory.join(UNCONFIRMED_MARKER), "", account).map(|()| None)
+/// Returns the path of the record of release 0.2.0, if the data must agree with it before it gets maps.
+pub(crate) fn locate_legacy_record(store: &Store) -> Result<Option<PathBuf>> {
+    let path = store.data_directory.join(LEGACY_RECORD_FILE);
+    let is_loss_accepted = store.data_directory.join(LOSS_ACCEPTANCE_FILE).exists();
+    let has_evidence = path.exists() || store.data_directory.join(FAILED_SYNC_FILE).exists();
+    Ok((has_evidence && !is_loss_accepted && !has_valid_maps(store)?).then_some(path))
 }
 
 /// Makes the next start accept the files in `data_directory` as they are.
@@ -156,9 +134,10 @@ fn reset_maps(store: &Store, account: &Account) -> Result<()> {
     store
         .write_stamp(0)
         .with_path("write pg_control in", directory)?;
-    remove_path(&directory.join(FAILED_SYNC_FILE))?;
     remove_path(&directory.join(LEGACY_RECORD_FILE))?;
     sync_parent(&directory.join(LEGACY_RECORD_FILE))?;
+    remove_path(&directory.join(LOSS_ACCEPTANCE_FILE))?;
+    sync_parent(&directory.join(LOSS_ACCEPTANCE_FILE))?;
     remove_path(&store.map_directory)?;
     create_map_directories(store, account)?;
     sync_parent(&store.map_directory)
@@ -185,9 +164,6 @@ pub(super) fn recover_maps(
     };
     if !is_new && let Err(error) = store.load_manifest() {
         inspection.damage = Some(describe_damage(error, &store.get_manifest_path())?);
-    }
-    if is_new && inspection.damage.is_none() {
-        inspection.damage = mark_unconfirmed(store, account, redo_lsn)?;
     }
     if inspection.damage.is_some() {
         return Ok(inspection);
@@ -230,9 +206,6 @@ pub(super) fn recover_maps(
         }
         if is_new {
             validate_maps(store)?;
-            let acceptance_path = store.data_directory.join(LOSS_ACCEPTANCE_FILE);
-            remove_path(&acceptance_path)?;
-            sync_parent(&acceptance_path)?;
         }
     }
     Ok(inspection)

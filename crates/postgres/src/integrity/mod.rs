@@ -8,7 +8,7 @@ mod metadata;
 pub(crate) use checker::{Checker, Scope, UnreadablePage};
 pub(crate) use library::GuardLibrary;
 pub(crate) use maps::{
-    LOSS_ACCEPTANCE_FILE, MEMBER_COPY_LABEL, StagedMaps, UNCONFIRMED_MARKER, find_lost_page,
-    has_confirmed_maps, invalidate_maps, visit_segments,
+    FAILED_SYNC_FILE, LOSS_ACCEPTANCE_FILE, MEMBER_COPY_LABEL, StagedMaps, find_lost_page,
+    has_valid_maps, invalidate_maps, locate_legacy_record, visit_segments,
 };
 pub(crate) use metadata::has_checksum_at;

@@ -14,7 +14,7 @@ use super::wal_files::WalFiles;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{create_private_directory, remove_path, rename_directory, replace_directory};
 use crate::initdb::{SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command};
-use crate::integrity::{MEMBER_COPY_LABEL, StagedMaps, invalidate_maps};
+use crate::integrity::{MEMBER_COPY_LABEL, StagedMaps};
 use crate::restore::settings::LABEL_FILE;
 use crate::settings::ServerSize;
 
@@ -48,9 +48,7 @@ pub(super) async fn initialize_data(context: &Context) -> Result<()> {
         &password_path,
         wal_segment_mib,
     );
-    fill_staging_directory(context, "initdb", command).await?;
-    // No peer could confirm this data.
-    invalidate_maps(&context.get_path(STAGING_DIRECTORY), &context.account)
+    fill_staging_directory(context, "initdb", command).await
 }
 
 /// The stopped server whose data is to be rewound.

@@ -2,7 +2,6 @@
 
 mod agent;
 mod config;
-mod confirmation;
 mod context;
 pub(crate) mod control_data;
 mod data;
@@ -13,6 +12,8 @@ mod fork_segment;
 mod heartbeat;
 mod identity;
 mod legacy_peers;
+mod legacy_record;
+mod legacy_visibility;
 mod limits;
 mod page_lsns;
 mod postmaster;

@@ -35,7 +35,7 @@ use crate::files::{
 };
 use crate::initdb::DATA_DIRECTORY;
 use crate::installation::{find_postgres_directory, run_program};
-use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_confirmed_maps};
+use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_valid_maps};
 use crate::member::control_data::{ControlData, parse_control_data};
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
@@ -179,7 +179,7 @@ impl RestoredData {
         let store = Store::new(self.get_path(DATA_DIRECTORY), control_data.has_checksums);
         let directory = &self.directory.path;
         // A base backup has a manifest. Without hashes, pending data has passed this check, and bound data is no copy.
-        if !has_confirmed_maps(&store)?
+        if !has_valid_maps(&store)?
             && !is_base_backup(directory)
             && (has_file_hashes(&store.data_directory)
                 || !(directory.join(PENDING_FILE).exists()

@@ -74,7 +74,7 @@ pub fn accept_moved_data(directory: &Path) -> Result<()> {
         Ok(()) | Err(PostgresError::CopiedData(_)) => {}
         result => return result,
     }
-    // A member's start compares its data with its page maps, or with a peer's data.
+    // A member's start compares its data with its page maps, or with the record of release 0.2.0.
     if !data.get_path(DATA_MARKER).exists() {
         verify_file_hashes(&data_directory)?;
     }

@@ -48,9 +48,6 @@ impl Agent<'_> {
             .postmaster
             .insert(Postmaster::start(context, store, is_hot_standby, incarnation).await?);
         let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
-        if !self.wait_for_confirmation(wal_files).await? {
-            return Ok(Action::Restart);
-        }
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
             action = self.control_server(wal_files, probe, is_hot_standby, health_sender, retention_mib) => action,

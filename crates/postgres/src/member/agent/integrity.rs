@@ -14,6 +14,7 @@ use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::control_data::ControlData;
 use crate::member::data::read_backup_start;
 use crate::member::identity::is_seed;
+use crate::member::legacy_record::find_loss_before_upgrade;
 use crate::member::page_lsns::record_page_lsns;
 use crate::member::process_group::ProcessGroup;
 use crate::member::timeline::trim_history_files;
@@ -53,6 +54,11 @@ impl Integrity {
         let checker = Checker::new(store, self.checker.clone())?;
         self.checked_position = None;
         let checker = self.checker.insert(checker);
+        if let Some(damage) =
+            find_loss_before_upgrade(context, &checker.store, &wal_files, redo_lsn).await?
+        {
+            return Ok(Some(damage));
+        }
         let inspection =
             (checker.check_stopped_server(context.account.clone(), redo_lsn, has_crashed)).await?;
         if has_crashed {
