@@ -28,7 +28,7 @@ Two clusters ran side by side on 12 cores, while 20 busy loops at nice -20 ran o
 
 A gateway's threads are now never bound (`cpu_affinity_binds_no_thread_of_a_gateway`). The other roles stay bound, because the gateway's deadline covers their stalls.
 That is expensive on a kernel that packs wakeups. In alternating runs, the burst's p99 was 274, 345 and 242 ms, against 127 and 224 ms with bound threads; a third such run exceeded the benchmark's time limit.
-The deadline is a promise, so the change stays. Binding a parked thread to several CPUs has not been tried.
+The deadline is a promise, so the change stays. That cost ended with [fair CPU weights](../decisions/burst-bottlenecks.md#cpu-weights), and no node's threads are bound now.
 
 ## What remains
 

@@ -46,9 +46,53 @@ network namespace and cgroup takes for writing, once for each of its files. So a
 After that, fewer concurrent batches had a p99 of 63 to 91 ms, but doubled the commit's median. Other CPUs for each host had 60 to 107, and bound renewal threads 152 to 168.
 Steal differed more between those runs than the options did, so none was kept.
 
+## CPU weights
+
+With 2 GiB and [unbound gateway threads](../bugs/bound-gateway-threads.md), p99 was still 445, 418 and 919 ms, against 74, 141 and 575 ms for f6590a6.
+In a scheduler trace of 0.7 s, the hosts' runtime threads ran for about 2 s, and waited for 9 s after preemptions. The kernel had autogroups, which give each session the weight of one thread.
+All nodes of `up` shared one session, while each PostgreSQL backend calls `setsid`. One cluster on a shared machine, with a cgroup for each node and two or more bursts each:
+
+| Weight of a node | Burst p99, ms |
+|---|---|
+| One thread for all nodes | 209, 322, 330 |
+| **One thread each, as with `setsid`** | 63, 90, 151, 146 |
+| 8 threads each | 114, 103, 129, 146 |
+| 78 threads each, which starves the database | 347, 593 |
+
+The history checker's nodes and recorder likewise shared a session with every other test. Once the nodes of `up` had their own, four of its runs failed on an overloaded machine. In one, the recorder sent 27 s late.
+In another, a gateway answered after 8.1 s with no stall of the recorder. Each of its machines now has a session, which removes that starvation and does not fix a [starved gateway](../bugs/55-late-answers.md).
+
+## Slot creation
+
+The warm closed loop was a fifth slower than in 0.2.0, and only while workers were added. The hosts' creation threads then took 12 cores, four fifths of it in a spinlock below `proc_sys_compare`.
+Every network namespace has its own entry for `/proc/sys/net/ipv4`, all in one hash chain. Three writes took 0.79 ms of CPU time without contention, and 0.20 ms through a new procfs.
+The first closed loop of a new cluster went from 8,200 to 14,200 a second, in one run each. A host without root cannot mount a procfs, and keeps that cost.
+
+## Threads and batches
+
+Earlier results on threads and affinity were distorted by the weights. One build with switches, a model of 1 GiB and three runs. The last four rows had a cluster of their own.
+
+| Lease, ledger, gateway and host threads | Other settings | Warm commits/s | Median burst p99 of six, ms |
+|---|---|---|---|
+| 8, 8, 8, 8 | Bound while parked | 15,387, 14,818, 15,357 | 91 |
+| 8, 8, 8, 8 | | 14,864, 17,555, 15,996 | 80 |
+| 1, 1, 2, 8 | | 17,470, 16,705, 16,795 | 80 |
+| 1, 2, 3, 8 | One ledger node for all callers, as in the rows below | 18,318, 19,465, 17,050 | 68 |
+| 1, 2, 3, 3 | | 19,801, 19,578, 17,647 | 61 |
+| 1, 2, 3, 3 | Bound while parked | 21,127, 19,623, 19,838 | 60 |
+| 1, 2, 3, 3 | Extra commit batches in steps of 16 kB instead of 2; two lookup batches | 21,840, 22,007, 21,465 | 61 |
+| 1, 2, 3, 3 | The same, and two commit batches instead of four | 21,218, 20,330, 20,877 | 55 |
+
+Binding gains little, and can stall a node, so it is removed. `up` now gives 2, 2, 4 and 3 threads in this layout, and the step is 16 kB, which adds about 2 ms to a loaded commit.
+A node on its own machine keeps eight threads, and callers still spread over the ledger nodes, because one would bound a fleet.
+A guest's response can also ask for the next invocation, which saves one of three calls. That was not timed alone.
+
+The result had a p99 of 110, 59 and 78 ms, against 77, 128 and 66 ms for f6590a6 and 927, 893 and 921 ms for 0.2.0. Both of those still run all nodes in one session.
+The weights concern only `up`, so separate machines gain nothing from that change.
+
 ## What remains
 
-- The finished build, with 2 GiB, had a p99 of 445, 418 and 919 ms on a slow machine, against 74, 141 and 575 ms for f6590a6. [Unbound gateway threads](../bugs/bound-gateway-threads.md) explain part of that.
+- A cold request of the Python example took about 27 ms on a shared machine: 11 in Python, 8.5 in the reset and 5 in the primary. The reset scans page tables for 2.1 ms, queries mappings for 1.7 and copies for 1.9.
 - A cold request costs 3.2 to 3.5 ms at saturation, so 32 cores allow 9,000 to 10,000 a second. The host and its worker take half of that.
 - A warm request costs about 2 ms with the load generator, of which the three members take 0.5, the host 0.6, the gateway 0.2 and the ledger node 0.1. The profiles are flat:
   wakeups are the largest entry, with about 14% of each node. Twice the rate needs fewer messages for each request. Streams in place of unary calls saved at most 7%.
