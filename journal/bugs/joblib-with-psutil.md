@@ -1,6 +1,6 @@
 # joblib's processes exit if psutil is installed
 
-**Found by** the model tester for clones. **Open.**
+**Found by** the model tester for clones. **Fixed** by the [ordinary root filesystem](../decisions/ordinary-root-filesystem.md).
 
 **Symptom.** `joblib.Parallel(n_jobs=2)` raises `TerminatedWorkerError` in a worker.
 
