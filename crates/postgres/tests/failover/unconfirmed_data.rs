@@ -373,3 +373,32 @@ async fn deposed_primary_confirms_no_data() {
     cluster.signal_agent(deposed, Signal::CONT);
     assert_eq!(inspect_member(&cluster, standby).await, (1000, true));
 }
+
+#[tokio::test]
+async fn stopped_cluster_is_upgraded_without_the_wal_since_the_standbys_checkpoints() {
+    let (mut cluster, indexes, _) = create_recorded_tables().await;
+    let client = cluster.connect_member(indexes[0]).await;
+    let query = "SELECT redo_wal_file FROM pg_control_checkpoint()";
+    let name = query_text(&client, query).await;
+    for _ in 0..4 {
+        let statements = "SELECT pg_switch_wal(); INSERT INTO payments VALUES (0)";
+        client.batch_execute(statements).await.unwrap();
+    }
+    stop_members(&mut cluster, &indexes[1..]);
+    stop_members(&mut cluster, &indexes[..1]);
+    // The shutdown checkpoint removes this segment after more WAL than `wal_keep_size`.
+    fs::remove_file(
+        cluster
+            .get_directory(indexes[0])
+            .join("data/pg_wal")
+            .join(name),
+    )
+    .unwrap();
+    upgrade_all_members(&mut cluster);
+    for index in indexes {
+        assert_eq!(
+            inspect_member(&cluster, index).await,
+            (1004, index == indexes[0])
+        );
+    }
+}

@@ -18,7 +18,7 @@ use super::process_group::ProcessGroup;
 use super::retained_wal::find_retained_wal;
 use super::timeline::{format_lsn, parse_history, parse_lsn, read_history};
 use super::wal_files::WalFiles;
-use crate::election::History;
+use crate::election::{History, MEMBER_COUNT};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::write_private_file;
 use crate::restore::settings::LABEL_FILE;
@@ -31,7 +31,7 @@ const CHECKPOINT_SQL: &str = "SELECT timeline_id, (redo_lsn - '0/0')::bigint,
 /// The result of a comparison with the peers.
 pub(super) enum Comparison {
     Confirmed,
-    /// Both peers have a change that this member lacks. Describes one.
+    /// Both peers have a change that this member lacks, or neither can ever confirm its data.
     LostPage(String),
     /// Describes a difference from the only usable peer, which may be the member that has lost a write.
     Disputed(String),
@@ -167,6 +167,7 @@ pub(super) async fn compare_with_peers(
     }
     let checkpoint = LocalCheckpoint::read_control_file(context).await?;
     let (mut result, mut earlier_checkpoint) = (Comparison::NoUsablePeer, None);
+    let mut earlier_peer_count = 0;
     for peer_index in context.list_peer_indexes() {
         let is_eligible = can_confirm(peer_index);
         let comparison = async {
@@ -177,6 +178,7 @@ pub(super) async fn compare_with_peers(
             if peer.timeline < checkpoint.timeline
                 || peer.redo_lsn < checkpoint.redo_lsn.min(fork_lsn)
             {
+                earlier_peer_count += 1;
                 let start = (peer.redo_lsn, peer.checkpoint_lsn, peer.timeline);
                 earlier_checkpoint = earlier_checkpoint.max((start.1 < fork_lsn).then_some(start));
                 return Ok(false);
@@ -219,6 +221,15 @@ pub(super) async fn compare_with_peers(
             );
             write_private_file(&label_path, label, &context.account)?;
             Ok(Comparison::RestartRequired)
+        }
+        // The local WAL is then replayed on a copy of a peer.
+        Some(((redo_lsn, ..), wal))
+            if wal.start_lsn > redo_lsn && earlier_peer_count == MEMBER_COUNT - 1 =>
+        {
+            Ok(Comparison::LostPage(
+                "no peer has confirmed the data, and the WAL since their checkpoints is gone"
+                    .to_owned(),
+            ))
         }
         _ => Ok(result),
     }
