@@ -31,14 +31,14 @@ const TABLES: &[(&str, &str, &[&str])] = &[
 ];
 
 /// Cargo cannot make a shared library a dependency, so this runs the compiler itself.
-fn compile_java_library(sdk_directory: &Path) -> Result<(), Box<dyn Error>> {
-    let source_directory = sdk_directory.join("java/native");
+fn compile_library(name: &str, source_directory: &Path) -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={}", source_directory.display());
     let status = Command::new(env::var("RUSTC")?)
         .args([
             "--edition=2024",
             "--crate-type=cdylib",
-            "--crate-name=clonesafe",
+            "--crate-name",
+            name,
         ])
         .args(["-Cpanic=abort", "-Copt-level=s", "-Clto", "-Cstrip=symbols"])
         .args([
@@ -50,13 +50,14 @@ fn compile_java_library(sdk_directory: &Path) -> Result<(), Box<dyn Error>> {
         .status()?;
     match status.success() {
         true => Ok(()),
-        false => Err(format!("compiling sdk/java/native failed ({status})").into()),
+        false => Err(format!("compiling lib{name}.so failed ({status})").into()),
     }
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
     let sdk_directory = Path::new(&env::var("CARGO_MANIFEST_DIR")?).join("../../sdk");
-    compile_java_library(&sdk_directory)?;
+    compile_library("clonesafe", &sdk_directory.join("java/native"))?;
+    compile_library("nss_clonesafe", Path::new("guest"))?;
     let mut code = String::new();
     for (table_name, directory, paths) in TABLES {
         let directory = sdk_directory.join(directory);

@@ -10,3 +10,5 @@ leaks. A worker has no `/proc/PID`, so that raises `NoSuchProcess`, which loky d
 **Why it is open.** It needs `/proc/PID`. [The journal of psutil's failure](libraries-that-abort-in-the-sandbox.md) has the attempt that was undone.
 
 **Test.** `known_issue_process_of_a_pool_cannot_read_its_memory_usage` in `tests/system/introspecting_libraries.rs`.
+
+Later, [a library in the guest](../decisions/ordinary-root-filesystem.md) supplied that file, and the test became `psutil_finds_a_worker_and_the_processes_of_its_pool`.

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::Cluster;
 
-async fn invoke_with_requirements(source: &str, requirements: &str) -> Value {
+pub async fn invoke_with_requirements(source: &str, requirements: &str) -> Value {
     let builder = Cluster::create_builder().set_host_count(1);
     let cluster = builder.start_cluster().await;
     let settings = "handler_timeout = '25s'\nhook_timeout = '25s'\nclone_check.enabled = false";
@@ -51,33 +51,18 @@ def handler(event, context):
 }
 
 #[tokio::test]
-#[should_panic(expected = "psutil does not find the worker")]
-async fn known_issue_psutil_does_not_find_a_worker() {
-    const SOURCE: &str = "import psutil
+async fn psutil_finds_a_worker_and_the_processes_of_its_pool() {
+    const SOURCE: &str = "import dask.system, joblib, os, psutil
+psutil.Process().memory_info()
 def handler(event, context):
-    try:
-        return psutil.Process().memory_info().rss > 0
-    except psutil.NoSuchProcess:
-        return False";
-    let is_found = invoke_with_requirements(SOURCE, "psutil==7.2.2").await;
-    assert_eq!(is_found, true, "psutil does not find the worker");
-}
-
-/// If psutil is installed, each of joblib's processes reads this file after its first job.
-#[tokio::test]
-#[should_panic(expected = "a pool's process cannot read its memory usage")]
-async fn known_issue_process_of_a_pool_cannot_read_its_memory_usage() {
-    const SOURCE: &str = "import concurrent.futures, os
-def has_memory_statistics(): return os.path.exists(f'/proc/{os.getpid()}/statm')
-def handler(event, context):
-    with concurrent.futures.ProcessPoolExecutor(1) as executor:
-        return [executor.submit(has_memory_statistics).result()]";
-    let results = invoke_with_requirements(SOURCE, "").await;
-    assert!(results[0].is_boolean(), "the handler failed: {results}");
-    assert_eq!(
-        results[0], true,
-        "a pool's process cannot read its memory usage"
-    );
+    process = psutil.Process()
+    data = b'x' * (32 << 20)
+    # Each of joblib's processes reads its memory usage after its first job.
+    results = joblib.Parallel(n_jobs=2)(joblib.delayed(abs)(-index) for index in range(8))
+    return [process.ppid() == os.getppid(), process.memory_info().rss > len(data), sum(results)]";
+    let requirements = "psutil==7.2.2\njoblib==1.5.2\ndask==2025.9.1";
+    let results = invoke_with_requirements(SOURCE, requirements).await;
+    assert_eq!(results, json!([true, true, 28]));
 }
 
 /// TensorFlow aborts without the file.

@@ -65,6 +65,7 @@ mod restored_state;
 mod restored_store;
 mod resume_cost;
 mod retention;
+mod root_filesystem;
 mod runtimes;
 mod rust_libraries;
 mod rust_sdk;

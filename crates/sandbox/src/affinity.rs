@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::generation_page::CPU_MASK_SIZE;
 use crate::procfs::{list_children, list_threads};
 use crate::program::{Program, Routine};
 
@@ -82,6 +83,15 @@ pub fn unbind_guest(launcher_pid: u32, cpus: &[usize]) {
 }
 
 impl Routine {
+    /// Appends `steps`, and then undoes their change of the thread's mask. The mask is stored in memory
+    /// that a guest can write, so the thread must have no capabilities.
+    pub fn append_steps_keeping_cpus(&mut self, program: &mut Program, steps: Self) {
+        let arguments = [0, CPU_MASK_SIZE as u64, program.add_variable(CPU_MASK_SIZE)];
+        self.add_optional_call(libc::SYS_sched_getaffinity, &arguments);
+        self.append_steps(steps);
+        self.add_optional_call(libc::SYS_sched_setaffinity, &arguments);
+    }
+
     /// Keeps the task and its descendants from preempting the node thread that wakes them.
     pub(crate) fn disable_wakeup_preemption(&mut self, program: &mut Program) {
         if is_cpu_affinity_enabled() {

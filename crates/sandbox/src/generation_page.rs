@@ -25,7 +25,7 @@ const WORKER_ID_CAPACITY: usize = 64;
 const IDENTITY_SIZE: usize = WORKER_ID_OFFSET + WORKER_ID_CAPACITY;
 /// A CPU mask with at most one CPU.
 const SPARE_CPU_OFFSET: usize = IDENTITY_SIZE;
-const CPU_MASK_SIZE: usize = CpuSet::MAX_CPU / 8;
+pub(crate) const CPU_MASK_SIZE: usize = CpuSet::MAX_CPU / 8;
 const PID_OFFSET: usize = SPARE_CPU_OFFSET + CPU_MASK_SIZE;
 /// The value for `ns_last_pid`, as decimal text.
 const LAST_PID_OFFSET: usize = PID_OFFSET + 4;

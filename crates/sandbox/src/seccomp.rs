@@ -183,11 +183,13 @@ fn compile_hint_filter() -> Result<BpfProgram, BackendError> {
     compile_prefix(rules, 0)
 }
 
-/// glibc's `getifaddrs` needs netlink, and libzmq aborts unless it fails with this error.
-fn compile_netlink_filter() -> Result<BpfProgram, BackendError> {
+/// glibc's `getifaddrs` needs netlink, and libzmq aborts unless it fails with this error. Programs that
+/// copy files expect it of a filesystem without extended attributes. One on `/tmp` could outlive its worker.
+fn compile_unsupported_filter() -> Result<BpfProgram, BackendError> {
     let condition = create_condition(0, SeccompCmpOp::Eq, AF_NETLINK as u64)?;
-    let rules = [(SYS_socket, vec![SeccompRule::new(vec![condition])?])];
-    compile_prefix(rules.into(), EOPNOTSUPP)
+    let mut rules = BTreeMap::from([(SYS_socket, vec![SeccompRule::new(vec![condition])?])]);
+    rules.extend((SYS_setxattr..=SYS_fremovexattr).map(|call| (call, Vec::new())));
+    compile_prefix(rules, EOPNOTSUPP)
 }
 
 /// Returns instructions that answer each call in `rules` with `errno` without making it, and otherwise
@@ -235,7 +237,7 @@ pub(crate) fn compile_filter(
     let filter = SeccompFilter::new(rules, denial, SeccompAction::Allow, TargetArch::x86_64)?;
     Ok([
         compile_hint_filter()?,
-        compile_netlink_filter()?,
+        compile_unsupported_filter()?,
         BpfProgram::try_from(filter)?,
     ]
     .concat())

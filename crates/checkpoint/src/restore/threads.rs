@@ -12,7 +12,7 @@ use clonesafe_faults::is_injected;
 use clonesafe_sandbox::{ChildRoutine, CloneArguments, InitRoutine, Program, Routine};
 
 use super::working_set::ReadFaults;
-use crate::format::{ProcessImage, Thread};
+use crate::format::{Backing, ProcessImage, Thread};
 use crate::vector_state::VectorLayout;
 
 const THREAD_FLAGS: i32 = libc::CLONE_VM
@@ -153,8 +153,13 @@ impl StartFlags {
         routine.set_hostname_from_generation_page();
         drop_capabilities_and_register(first_thread, program, routine);
         let handlers = &process.fork_handlers;
+        let mut calls = Routine::default();
         for call in &handlers.child_calls {
-            routine.call_guest_function(call.address, call.argument, handlers.stack_pointer);
+            calls.call_guest_function(call.address, call.argument, handlers.stack_pointer);
+        }
+        match has_llvm_openmp(process) {
+            true => routine.append_steps_keeping_cpus(program, calls),
+            false => routine.append_steps(calls),
         }
         // A handler that initializes a condition variable again expects its waiters to be gone. They
         // would take the wakeups of their successors and corrupt the counts, so they stay stopped.
@@ -169,6 +174,14 @@ impl StartFlags {
             routine.set_flag(self.start);
         }
     }
+}
+
+/// Its child handler would bind every worker to the CPUs of initialization.
+fn has_llvm_openmp(process: &ProcessImage) -> bool {
+    process.mappings.iter().any(|mapping| {
+        matches!(&mapping.backing, Backing::RootFile { path, .. }
+            if path.contains("/libomp") || path.contains("/libiomp5"))
+    })
 }
 
 /// The kernel takes a jump target from an rseq area, so a thread with capabilities has none.

@@ -11,8 +11,8 @@ const DEFAULT_ENVIRONMENT: [(&str, &str); 4] = [
     ("PATH", "/usr/local/bin:/usr/bin:/bin"),
     ("HOME", "/tmp"),
     ("LANG", "C.UTF-8"),
-    // LLVM's and Intel's OpenMP would bind the threads of all workers to initialization's CPUs.
-    ("KMP_AFFINITY", "disabled"),
+    // LLVM's and Intel's OpenMP then bind no thread to a CPU. With `disabled`, they abort after a fork.
+    ("KMP_AFFINITY", "none"),
 ];
 
 /// Each defaults to the CPU count of a worker's quota. Initialization sees only that many CPUs, but a

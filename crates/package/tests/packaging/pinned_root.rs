@@ -11,7 +11,7 @@ fn a_pinned_root_replaces_the_files_of_this_machine() {
     let shell_root = fixture.build_root("command = ['sh']\ninclude = []");
     fixture.run_shell(&format!(
         "cp -a {} root; cd root; rm -r etc; touch tmp/hidden; mkfifo fifo; chmod 4755 usr/local/bin/sh
-         mkdir bin; ln usr/local/bin/sh bin/hard; ln -s /usr/local/bin/sh bin/absolute; ln -s ../../.. top
+         ln usr/local/bin/sh bin/hard; ln -s /usr/local/bin/sh bin/absolute; ln -s ../../.. top
          tar -cf ../../root.tar .; gzip -k ../../root.tar; head -c 100000 ../../root.tar > ../../truncated.tar
          tar -Pcf ../../escaping.tar ../bootstrap",
         shell_root.directory.path().display()
@@ -27,8 +27,11 @@ fn a_pinned_root_replaces_the_files_of_this_machine() {
         assert_eq!(root.run_command(), "pinned");
         assert_eq!(root.list_task_files(), ["bootstrap"]);
         let path = root.directory.path();
+        assert_eq!(path.join("etc").read_dir().unwrap().count(), 1);
+        let hosts = std::fs::read_to_string(path.join("etc/hosts")).unwrap();
+        assert_eq!(hosts, "127.0.0.1 localhost\n::1 localhost\n");
         assert!(
-            ["etc", "fifo", "tmp/hidden"]
+            ["fifo", "tmp/hidden"]
                 .iter()
                 .all(|name| !path.join(name).exists())
         );

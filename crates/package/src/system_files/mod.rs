@@ -1,13 +1,18 @@
 //! The system files that libraries expect.
 
+mod guest_library;
+
 use std::path::{Path, PathBuf};
 
+use clonesafe_image::{SourceEntry, SourceFile};
 use clonesafe_protocol::outbound::parse_destinations;
 
+use self::guest_library::add_guest_library;
 use crate::bundle::Bundle;
 use crate::{Manifest, PackageError};
 
 const HOSTS_PATH: &str = "/etc/hosts";
+const SHELL_PATH: &str = "/bin/sh";
 
 pub(crate) const CERTIFICATE_PATH: &str = "/etc/ssl/certs/ca-certificates.crt";
 
@@ -32,7 +37,7 @@ const GENERATED_FILES: [(&str, &str); 3] = [
     ("/etc/group", "root:x:0:\nfunction:x:1000:\n"),
     (
         "/etc/nsswitch.conf",
-        "passwd: files\ngroup: files\nhosts: files dns\n",
+        "passwd: files\ngroup: files\nhosts: files clonesafe dns\n",
     ),
 ];
 
@@ -40,6 +45,10 @@ pub(crate) fn add_system_files(bundle: &mut Bundle) -> Result<(), PackageError> 
     for (path, text) in GENERATED_FILES {
         bundle.add_text_file(path, text)?;
     }
+    bundle.add_file(SHELL_PATH, SHELL_PATH.as_ref())?;
+    let mut script = SourceFile::from_memory(include_str!("ldconfig.sh"));
+    script.attributes.mode = 0o755;
+    bundle.add_entry("/sbin/ldconfig", SourceEntry::File(script))?;
     if Path::new(LOCALE_DIRECTORY).is_dir() {
         bundle.add_recursively(LOCALE_DIRECTORY, LOCALE_DIRECTORY.as_ref(), |_| false)?;
     }
@@ -70,11 +79,17 @@ pub(crate) fn add_time_zones(
     })
 }
 
-/// Makes each outbound destination's name resolve to its listener in the sandbox. A pinned root
-/// filesystem stays as it is unless the function has such a name.
+/// Makes `localhost`, the worker's hostname and each outbound destination's name resolve. A pinned root
+/// filesystem gets no library for the hostname, and keeps its entries unless a destination has a name.
 pub(crate) fn add_hosts_file(bundle: &mut Bundle, manifest: &Manifest) -> Result<(), PackageError> {
+    if manifest.root_filesystem.is_none() {
+        add_guest_library(
+            bundle,
+            &manifest.create_build_config(manifest.get_command(), &[]),
+        )?;
+    }
     let destinations = parse_destinations(&manifest.create_function_config());
-    let lines: String = (destinations.into_iter().flatten())
+    let mut lines: String = (destinations.into_iter().flatten())
         .filter(|destination| destination.name.find_literal_address().is_none())
         .map(|destination| {
             format!(
@@ -85,7 +100,14 @@ pub(crate) fn add_hosts_file(bundle: &mut Bundle, manifest: &Manifest) -> Result
         })
         .collect();
     if lines.is_empty() && manifest.root_filesystem.is_some() {
-        return Ok(());
+        // The file is empty in the output of `docker export`.
+        if let Some(SourceEntry::File(file)) = bundle.tree.get_entry(HOSTS_PATH.as_ref()) {
+            lines = String::from_utf8_lossy(&file.read_content()?).into();
+        }
+        let entries = lines.lines().filter_map(|line| line.split('#').next());
+        if (entries.flat_map(str::split_whitespace)).any(|name| name == "localhost") {
+            return Ok(());
+        }
     }
     bundle.add_text_file(
         HOSTS_PATH,
