@@ -6,7 +6,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Cluster, run_command, use_template_build_directory};
+use crate::harness::{Cluster, run_command};
 use crate::http_routes::send_until_answered;
 
 const TRACEPARENT: &str = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
@@ -41,7 +41,8 @@ async fn deploy_source(cluster: &Cluster, [language, path, source]: [&str; 3]) {
         .assert_success();
     fs::write(directory.join(path), source).unwrap();
     let mut command = cluster.create_client_command(&["deploy", directory_name]);
-    use_template_build_directory(&mut command);
+    // In a shared build directory, Cargo would take this package for the unchanged template.
+    command.env("CARGO_BUILD_BUILD_DIR", directory.join("target"));
     run_command(command).await.assert_success();
 }
 
