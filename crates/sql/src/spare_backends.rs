@@ -28,6 +28,11 @@ const CAPACITY_SQL: &str = "
         SELECT FROM clonesafe.sql_functions JOIN pg_roles ON rolname = role_name WHERE function_name = $1
             AND rolconnlimit BETWEEN 0 AND 2 * (SELECT count(*) FROM pg_stat_activity WHERE usename = rolname) + 1)";
 
+/// A suspension during a login terminates the role's backends before the new one exists.
+const TERMINATION_SQL: &str = "
+    SELECT pg_terminate_backend(pid) FROM clonesafe.sql_functions JOIN pg_stat_activity ON usename = role_name
+    WHERE function_name = $1 AND suspended_until > now()";
+
 impl BackendPool {
     /// Gives each function its share of the backends, in the background and one at a time. It does
     /// nothing while an earlier call is running.
@@ -77,6 +82,10 @@ impl BackendPool {
             .clone()
             .open_backend(permit, replaced_backend, deadline);
         transaction.await?.warm_up_backend(function_name).await?;
+        let parameters = parameters![function_name.to_owned()];
+        (self.database)
+            .query_rows(TERMINATION_SQL, parameters, PREPARATION_TIMEOUT)
+            .await?;
         Ok(true)
     }
 
