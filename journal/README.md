@@ -10,8 +10,9 @@ and `runs/` describe the system as it was then.
 | Area | Decisions |
 |---|---|
 | Resumes | [Retained address space](decisions/retained-address-space.md), [Reserved ranges](decisions/reserved-ranges.md), [Lookup beside the resume](decisions/lookup-beside-resume.md) |
-| Requests and commits | [Key epochs](decisions/key-epochs.md), [Read confirmation](decisions/read-confirmation.md), [Backlog or overload](decisions/backlog-or-overload.md), [Callers](decisions/callers.md), [Long handlers](decisions/long-handlers.md) |
+| Requests and commits | [Key epochs](decisions/key-epochs.md), [Response erasure](decisions/response-erasure.md), [Ledger archive](decisions/ledger-archive.md), [Read confirmation](decisions/read-confirmation.md), [Backlog or overload](decisions/backlog-or-overload.md), [Callers](decisions/callers.md), [Long handlers](decisions/long-handlers.md) |
 | Database | [Removing Patroni](decisions/removing-patroni.md), [Votes from WAL files](decisions/votes-from-wal-files.md), [Fast failover](decisions/fast-failover.md), [Rejoining](decisions/rejoining.md), [Idle nodes](decisions/idle-nodes.md), [Burst bottlenecks](decisions/burst-bottlenecks.md), [Routine files](decisions/routine-files.md) |
+| Operations | [Finding and stopping a bad version](decisions/canary-rollback.md) |
 | Scale | [Cells](decisions/cells.md), [Zones](decisions/zones.md), [Member replacement](decisions/member-replacement.md), [Confirming unguarded data](decisions/confirming-unguarded-data.md) |
 | Interfaces | [Messages](decisions/messages.md), [Ledger feed](decisions/ledger-feed.md), [HTTP routes](decisions/http-routes.md), [SQL commit path](decisions/sql-commit-path.md), [Test workers](decisions/test-workers.md) |
 | Compatibility | [Lambda's environment](decisions/lambda-environment.md), [Root filesystem](decisions/ordinary-root-filesystem.md), [Python dependencies](decisions/python-dependencies.md), [Dumps](decisions/dump-as-migration.md), [S3 client](decisions/s3-client.md) |

@@ -45,6 +45,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "#[serde(default)]",
         )
         .field_attribute(".clonesafe.BuildConfig.reseeds_itself", "#[serde(default)]")
+        .field_attribute(
+            ".clonesafe.FunctionTraffic.observation_id",
+            r#"#[serde(skip_serializing_if = "Option::is_none")]"#,
+        )
         .field_attribute(".clonesafe.BuildConfig.sdk_runtime", "#[serde(default)]")
         .compile_fds(protox::compile(files, ["proto"])?)?;
     Ok(())

@@ -26,6 +26,13 @@ A bundle that is an ES module renames `randomFillSync`, which the check of array
 and a thread in `Atomics.wait` answers no message. A thread therefore reports each array at once, and withdraws the report after its own reseeders and collection, on request or before it blocks.
 An open report fails the deploy. A call after the main thread's last check blocks until the restore and is repeated.
 
+**Hidden libraries.** That check missed a pool which unrecognized code had copied, sliced, changed or turned into a string, as `nanoid` 6 does. A string has no weak reference, so retention cannot be observed.
+The call itself is now refused, unless the array is exempt, or one of the two innermost callers has registered a pool. That removed the digests, the weak references and the threads' collections.
+A temporary long array now needs `exemptFromReseeding` too.
+
+What remains is a boundary. An obfuscated `bson` draws 5 bytes once and keeps them, exactly as a function with a shared key of 5 bytes does. An obfuscated `uid` stores 256 values of `Math.random`, as a model's weights do,
+and Faker 6 only reads the clock. The programs differ only in a branch that has not run, and all repeat after `fork`. Refusing every draw would refuse each key and each warm-up.
+
 Faker is reseeded whatever its seed, as Java's generators are: `faker.seed(Date.now())` cannot be told from a constant in one initialization.
 
 **Tests.** `tests/system/runtimes/node_generators.rs`, `crates/package/tests/packaging/node.rs`.

@@ -153,14 +153,14 @@ groups:
           runbook: docs/runbooks.md#clonesafefunctionerrors
 
       - alert: ClonesafeDeadLetters
-        expr: max by (function) (clonesafe_messages_dead) > 0
+        expr: max by (function, kind) (clonesafe_messages_dead) > 0
         labels: {severity: warning}
         annotations:
           summary: "Function {{ $labels.function }} has dead letters"
           runbook: docs/runbooks.md#clonesafedeadletters
 
       - alert: ClonesafeMessageBacklog
-        expr: max by (function) (clonesafe_message_backlog_age_seconds) > 300
+        expr: max by (function, kind) (clonesafe_message_backlog_age_seconds) > 300
         labels: {severity: warning}
         annotations:
           summary: "Function {{ $labels.function }} has messages that have been due for over 5 minutes"

@@ -272,26 +272,26 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'clonesafe_messages_dead{function="void"}', values: '0x29 1x60'}
+      - {series: 'clonesafe_messages_dead{function="void", kind="webhook"}', values: '0x29 1x60'}
     alert_rule_test:
       - {eval_time: 29m, alertname: ClonesafeDeadLetters}
       - eval_time: 50m
         alertname: ClonesafeDeadLetters
         exp_alerts:
-          - exp_labels: {severity: "warning", function: "void"}
+          - exp_labels: {severity: "warning", function: "void", kind: "webhook"}
             exp_annotations:
               summary: "Function void has dead letters"
               runbook: docs/runbooks.md#clonesafedeadletters
 
   - interval: 1m
     input_series:
-      - {series: 'clonesafe_message_backlog_age_seconds{function="void"}', values: '0x29 400x60'}
+      - {series: 'clonesafe_message_backlog_age_seconds{function="void", kind="webhook"}', values: '0x29 400x60'}
     alert_rule_test:
       - {eval_time: 29m, alertname: ClonesafeMessageBacklog}
       - eval_time: 50m
         alertname: ClonesafeMessageBacklog
         exp_alerts:
-          - exp_labels: {severity: "warning", function: "void"}
+          - exp_labels: {severity: "warning", function: "void", kind: "webhook"}
             exp_annotations:
               summary: "Function void has messages that have been due for over 5 minutes"
               runbook: docs/runbooks.md#clonesafemessagebacklog

@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use clonesafe_protocol::diagnostics::LogLine;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
@@ -93,6 +94,82 @@ async fn logs_come_from_all_hosts_redacted_and_can_be_followed() {
         .invoke_until_acknowledged("app", "later", build_payload("return"))
         .await;
     assert!(read_text().await.starts_with("handling later"));
+}
+
+#[tokio::test]
+async fn logs_are_filtered_by_version_and_request_id() {
+    let cluster = Cluster::create_builder()
+        .set_host_count(2)
+        .start_cluster()
+        .await;
+    // A function error needs no commit, so the worker's next request follows at once.
+    let source = "def handler(event, context):
+    for _ in range(3):
+        print('index', event['index'])
+    if event['index'] % 2:
+        raise ValueError()";
+    let directory = cluster.write_python_function("app", source, SETTINGS);
+    let format_id = |index| format!("-a&b+{CARD_NUMBER}{index}");
+    for indexes in [0..20, 20..40] {
+        cluster.deploy_directory(&directory, &[]).await;
+        let requests = indexes.map(async |index| {
+            wait_until("the handler has run", async || {
+                let (id, payload) = (format_id(index), json!({"index": index}));
+                cluster
+                    .get_client()
+                    .invoke_function("app", &id, payload)
+                    .await
+                    .status
+                    == 200
+            })
+            .await;
+        });
+        futures::future::join_all(requests).await;
+    }
+    let read_lines = async |filters: &[&str]| {
+        let arguments = [&["logs", "app", "--json", "-n10000"], filters].concat();
+        let text = cluster.run_client(&arguments).await.assert_success().stdout;
+        assert!(!text.contains(CARD_NUMBER), "{text}");
+        let lines = text
+            .lines()
+            .map(|line| serde_json::from_str::<LogLine>(line).unwrap());
+        Vec::from_iter(lines.filter_map(|line| {
+            Some((
+                line.version?,
+                line.text.strip_prefix("index ")?.parse::<u32>().ok()?,
+            ))
+        }))
+    };
+    wait_until("all lines are stored", async || {
+        read_lines(&[]).await.len() == 120
+    })
+    .await;
+    for index in 0..40 {
+        let lines = read_lines(&["--request-id", &format_id(index)]).await;
+        assert_eq!(lines, [(1 + index / 20, index); 3]);
+    }
+    let lines = read_lines(&["--version=1"]).await;
+    assert!(
+        lines.len() == 60 && lines.iter().all(|(_, index)| *index < 20),
+        "{lines:?}"
+    );
+    assert_eq!(
+        read_lines(&["--version=2", "--request-id", &format_id(0)]).await,
+        []
+    );
+    let output = cluster
+        .run_client(&["logs", "app", "--version=1", "-n1"])
+        .await;
+    assert!(
+        output.stdout.contains(" v1 -a&b+[redacted] | "),
+        "{}",
+        output.stdout
+    );
+    assert!(!cluster.read_all_logs().contains(CARD_NUMBER));
+    let output = cluster
+        .run_client(&["logs", "app", "--request-id=a b"])
+        .await;
+    output.assert_failure("visible ASCII");
 }
 
 #[tokio::test]

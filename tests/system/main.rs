@@ -79,6 +79,7 @@ mod slot_failures;
 mod socket_memory;
 mod sql;
 mod sql_upgrade;
+mod storage;
 mod store_safety;
 mod tokenize;
 mod tokenize_python;

@@ -97,6 +97,8 @@ async fn no_changing_command_succeeds_on_an_empty_response() {
         "unpause app",
         "delete app",
         "secrets delete app KEY",
+        "webhooks rotate app shop",
+        "webhooks delete app shop",
         "retention --set 14d",
         "keys rotate image",
         "keys rotate root",

@@ -20,16 +20,17 @@ const MAX_CONCURRENT_CALLS: usize = 64;
 
 pub struct LogReader {
     cells: Vec<Arc<Cell>>,
-    function_name: String,
+    /// Has the function and the filters.
+    query: ReadLogsRequest,
     /// The time of the last record from each host, by that host's clock.
     cursors: HashMap<String, u64>,
 }
 
 impl LogReader {
-    pub fn new(cells: Vec<Arc<Cell>>, function_name: String) -> Self {
+    pub fn new(cells: Vec<Arc<Cell>>, query: ReadLogsRequest) -> Self {
         Self {
             cells,
-            function_name,
+            query,
             cursors: HashMap::new(),
         }
     }
@@ -62,26 +63,32 @@ impl LogReader {
         let hosts = (self.cells.iter()).flat_map(|cell| cell.routing.list_live_hosts());
         let calls = hosts.filter(|host| host.is_responsive()).map(|host| {
             let request = ReadLogsRequest {
-                function_name: self.function_name.clone(),
                 after_unix_us: self.cursors.get(host.get_id()).copied().unwrap_or(0),
                 // The cursor needs one record.
                 max_count: max_count.max(1),
+                ..self.query.clone()
             };
             read_records(host, request)
         });
         let mut results =
             stream::iter(Vec::from_iter(calls)).buffer_unordered(MAX_CONCURRENT_CALLS);
         let mut lines = Vec::new();
-        while let Some((host, records)) = results.next().await {
+        while let Some((host, mut records)) = results.next().await {
             let Some(last) = records.last() else {
                 continue;
             };
             self.cursors
                 .insert(host.get_id().to_owned(), last.unix_time_us);
+            if self.query.version_number.is_some() || self.query.request_id.is_some() {
+                // A host of release 0.2.0 ignores the filters.
+                records.retain(|record| record.version_number.is_some());
+            }
             lines.extend(records.into_iter().map(|record| LogLine {
                 unix_time_us: record.unix_time_us,
                 host: host.get_id().to_owned(),
                 worker_id: record.generation.map(format_worker_id),
+                version: record.version_number,
+                request_id: record.request_id,
                 is_from_host: record.is_from_host,
                 text: record.text,
             }));

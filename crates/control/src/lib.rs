@@ -1,6 +1,7 @@
 //! A gateway's control plane: the management API, deployments, the image store, the audit and the
 //! cluster's status.
 
+mod archive;
 mod audit;
 mod cells;
 mod deploy;
@@ -36,6 +37,8 @@ use crate::image_store::{ImageStore, LiveHosts};
 use crate::monitoring::{GatewayProbe, Monitoring, record_activity};
 
 const MAX_DEPLOYMENT_COUNT: usize = 64;
+/// Each call holds one archive file in memory.
+const MAX_ARCHIVE_CALL_COUNT: usize = 2;
 const MAX_LOG_READER_COUNT: usize = 16;
 
 /// Returns when the HTTP API's certificate expires, if that is imminent.
@@ -57,6 +60,7 @@ pub struct ControlPlane {
     store: ImageStore,
     region: String,
     deployment_permits: Arc<Semaphore>,
+    archive_permits: Semaphore,
     /// Audits run one at a time, since each needs memory in proportion to the ledger.
     audit_lock: Arc<Mutex<()>>,
     monitoring: Monitoring,
@@ -78,6 +82,7 @@ impl ControlPlane {
             store: ImageStore::open_location(config.store_location)?,
             region: config.region,
             deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
+            archive_permits: Semaphore::new(MAX_ARCHIVE_CALL_COUNT),
             audit_lock: Arc::default(),
             monitoring: Monitoring::new(),
             log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
@@ -99,6 +104,7 @@ impl ControlPlane {
     pub async fn follow_database(&self, cell_index: usize, database: &Database) -> Infallible {
         let routing = &self.cells[cell_index].routing;
         tokio::select! {
+            never = self.monitoring.canaries.send_reports(database), if cell_index == 0 => never,
             never = self.store.monitor_identity(), if cell_index == 0 => never,
             never = cells::follow_catalog(self.get_catalog_cell(), &self.cells[cell_index]), if cell_index > 0 => never,
             never = image_manifests::check_formats(routing, &self.store) => never,
@@ -130,7 +136,7 @@ impl ControlPlane {
     pub async fn run_periodic_tasks(&self) {
         tokio::select! {
             () = self.store.run_collector() => {}
-            never = record_activity(&self.monitoring, &self.invoke_path.metrics) => match never {},
+            never = record_activity(&self.monitoring, &self.invoke_path) => match never {},
         }
     }
 }

@@ -73,6 +73,21 @@ function renderTraffic({ seconds, phases, window_s }) {
   getElement("phase-window").textContent = `last ${window_s} s; resume spans the four above it`;
 }
 
+function renderVersionTraffic({ versions = [], window_s }) {
+  // The sort is stable, so the versions that do not fail keep the order of their names.
+  const rows = versions.toSorted((first, second) => second.is_failing - first.is_failing).map((item) => [
+    createElement("span", item.is_failing ? "critical" : "", item.function, item.is_failing ? " (failing)" : ""),
+    item.version,
+    formatCount(item.request_count),
+    item.latency ? `${formatNumber((100 * item.cold_count) / item.latency.count)}%` : "–",
+    formatDuration(item.latency?.p50_ms),
+    formatDuration(item.latency?.p99_ms),
+    item.errors.map(({ error_type, count }) => `${formatCount(count)} ${error_type}`).join(", ") || "–",
+  ]);
+  fillTable("version-traffic", ["Function", ">Version", ">Requests", ">Cold", ">p50", ">p99", "Errors"], rows, "No requests.");
+  getElement("version-window").textContent = `last ${window_s} s`;
+}
+
 function renderVersions({ versions }) {
   const rows = versions.map((item) => [
     item.function,
@@ -84,10 +99,20 @@ function renderVersions({ versions }) {
   fillTable("versions", ["Function", ">Version", ">Traffic", ">Ready hosts", ""], rows, "No function is deployed.");
 }
 
+function listForecastRows(forecast) {
+  return !forecast ? [] : [
+    ["Free disk", forecast.free_bytes === null ? "–" : formatBytes(forecast.free_bytes)],
+    ["Forecast size of request IDs", formatBytes(forecast.final_key_bytes)],
+    ["Daily growth of other data", formatBytes(forecast.other_bytes_per_day)],
+    ["Forecast filter memory", formatBytes(forecast.final_filter_bytes)],
+  ];
+}
+
 function renderServices({ database, nodes, unix_time_ms }) {
   const databaseRows = !database ? [] : [
     ["Status query", formatDuration(database.query_ms)],
     ["Size", formatBytes(database.size_bytes)],
+    ...listForecastRows(database.forecast),
     ["Connections", `${database.connection_count} of ${database.max_connection_count}`],
     ["Standbys", `${database.standby_count}${database.is_synchronous ? ", synchronous" : ""}`],
     ["Largest standby lag", database.standby_count > 0 ? formatBytes(database.max_standby_lag_bytes) : "–"],
@@ -136,6 +161,7 @@ function renderStatus(status) {
   renderProblems(status);
   renderFigures(status);
   renderTraffic(status.traffic);
+  renderVersionTraffic(status.traffic);
   renderVersions(status);
   renderServices(status);
   renderHosts(status);

@@ -317,6 +317,8 @@ impl Database {
                 WHERE version_id = canary_version_id) AS canary_number,
                 EXISTS (SELECT FROM clonesafe.revoked_versions
                 WHERE version_id = current_version_id) AS is_revoked,
+                (SELECT ticket FROM clonesafe.canary_rules WHERE canary_version_id IS NOT NULL
+                    AND ticket = traffic_ticket AND state = 'observing') AS observation_id,
                 coalesce(numbers, '{}') AS numbers, coalesce(encoded, '{}') AS encoded,
                 EXISTS (SELECT FROM clonesafe.cell) AS has_cells
             FROM clonesafe.functions LEFT JOIN (
@@ -341,6 +343,9 @@ impl Database {
                 is_current_version_revoked: row.get("is_revoked"),
                 canary_version: get_number(&row, "canary_number"),
                 canary_percent: row.get("canary_percent"),
+                observation_id: row
+                    .get::<_, Option<i64>>("observation_id")
+                    .map(i64::cast_unsigned),
                 is_paused: row.get("is_paused"),
             });
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use clonesafe_protocol::status::DatabaseStatus;
+use clonesafe_protocol::status::{DatabaseStatus, StorageForecast};
 use tokio::time::Instant;
 
 use crate::{Database, DatabaseError, parameters};
@@ -32,10 +32,30 @@ impl Database {
         result.err().map(|_| "the database does not answer")
     }
 
+    async fn forecast_storage(&self) -> Result<Option<StorageForecast>, DatabaseError> {
+        let sql = "SELECT * FROM clonesafe.forecast_storage()";
+        let rows = self.query_rows(sql, parameters![], QUERY_TIMEOUT).await?;
+        Ok(rows.first().map(|row| {
+            let get_count = |name| row.get::<_, i64>(name).cast_unsigned();
+            StorageForecast {
+                window_s: get_count("window_s"),
+                free_bytes: row
+                    .get::<_, Option<i64>>("free_bytes")
+                    .map(i64::cast_unsigned),
+                key_bytes: get_count("key_bytes"),
+                key_bytes_per_day: get_count("key_bytes_per_day"),
+                final_key_bytes: get_count("final_key_bytes"),
+                other_bytes_per_day: get_count("other_bytes_per_day"),
+                final_filter_bytes: get_count("final_filter_bytes"),
+            }
+        }))
+    }
+
     pub async fn read_status(&self) -> Result<DatabaseStatus, DatabaseError> {
         let start_time = Instant::now();
         let rows = self.query_rows(STATUS_QUERY, parameters![], QUERY_TIMEOUT);
-        let row = rows.await?.remove(0);
+        let (mut rows, forecast) = tokio::try_join!(rows, self.forecast_storage())?;
+        let row = rows.remove(0);
         let get_count = |index| row.get::<_, Option<i64>>(index).unwrap_or(0).max(0);
         let get_count = |index: usize| get_count(index).cast_unsigned();
         Ok(DatabaseStatus {
@@ -50,6 +70,7 @@ impl Database {
             exhausted_sequences: row.get(7),
             member_zones: row.get("member_zones"),
             primary_zone: row.get("primary_zone"),
+            forecast,
         })
     }
 }

@@ -5,6 +5,7 @@
 //! with an unknown outcome is resent.
 
 mod audit;
+mod canary_rules;
 mod catalog;
 mod catalog_copy;
 mod cells;
@@ -44,6 +45,7 @@ mod timeouts;
 mod tls;
 
 pub use audit::OrphanEntries;
+pub use canary_rules::{CanaryReport, VersionReport};
 pub use catalog::{StoredVersion, TrafficOutcome};
 pub use catalog_copy::CatalogExport;
 pub use cells::{CellError, check_layout, form_cells};

@@ -25,7 +25,8 @@ impl Database {
             let parameters = parameters![function_name.to_owned(), request_id.to_owned()];
             self.query_rows(&sql, parameters, Duration::MAX).await
         };
-        let columns = "generation, host_id, is_cold_start, caller, (
+        let columns = "generation, host_id, is_cold_start, caller,
+            clonesafe.is_response_erased(encrypted_response), (
             SELECT version_number FROM clonesafe.function_versions
             WHERE version_id = requests.version_id) AS number";
         let commit = query(columns, "clonesafe.requests", "")
@@ -58,5 +59,6 @@ fn read_commit(row: &Row) -> CommitReport {
         worker_id: format_worker_id(generation),
         is_cold_start: row.get("is_cold_start"),
         caller: row.get("caller"),
+        is_response_erased: row.get("is_response_erased"),
     }
 }

@@ -42,6 +42,7 @@ pub enum CommitOutcome {
     Replayed(StoredResponse),
     Conflict,
     CallerConflict,
+    Erased,
     InvalidEntry(String),
     /// Another request has committed the value at this pointer of `unique_fields`.
     RepeatedValue(String),
@@ -204,6 +205,7 @@ impl From<CommitResult> for CommitOutcome {
             CommitStatus::Committed => Self::Committed,
             CommitStatus::Duplicate => result.stored_response.map_or(Self::Unknown, Self::Replayed),
             CommitStatus::CallerConflict => Self::CallerConflict,
+            CommitStatus::Erased => Self::Erased,
             CommitStatus::Conflict => Self::Conflict,
             CommitStatus::InvalidEntry => Self::InvalidEntry(result.message),
             CommitStatus::RepeatedValue => Self::RepeatedValue(result.message),

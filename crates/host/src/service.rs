@@ -108,7 +108,8 @@ impl HostService {
             ))),
         };
         let idle_worker_count = self.pool.count_idle_workers(version_id);
-        let is_overloaded = result.is_err();
+        let has_resume_failed = matches!(result, Err(pool::Refusal::ResumeFailed(_)));
+        let is_overloaded = result.is_err() && !has_resume_failed;
         let outcome = result.unwrap_or_else(|refusal| Outcome::Refused(refusal.to_string()));
         crate::metrics::record_dispatch(&outcome);
         Ok(InvokeResponse {
@@ -116,6 +117,7 @@ impl HostService {
                 .and_then(|tail| tail.get().cloned())
                 .unwrap_or_default(),
             is_overloaded,
+            has_resume_failed,
             is_ledger_unreachable: self.pool.commits.is_ledger_unreachable(),
             queue_delay_us: self.get_queue_delay_us(),
             outcome: Some(outcome),

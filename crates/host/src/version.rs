@@ -84,6 +84,7 @@ pub struct Version {
     pub has_early_output: bool,
     pub unique_fields: Vec<String>,
     pub call_targets: Vec<String>,
+    pub discards_responses: bool,
     pub http: Option<HttpConfig>,
     pub secrets: Arc<FunctionSecrets>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
@@ -109,6 +110,7 @@ impl Version {
         lease_service: &ReplicaSet,
         directory: CacheDirectory,
         id: u64,
+        number: u32,
         function_name: &str,
         config: &FunctionConfig,
     ) -> Result<Arc<Self>, VersionError> {
@@ -131,9 +133,10 @@ impl Version {
             routes,
             unique_fields: config.unique_fields.clone(),
             call_targets: config.call_targets.clone(),
+            discards_responses: config.response_retention_s == Some(0),
             http: config.http.clone(),
             limits: create_lifecycle_limits(config),
-            log: Arc::new(FunctionLog::new(function_name, secrets.clone())),
+            log: Arc::new(FunctionLog::new(function_name, number, secrets.clone())),
             secrets,
             is_retired: AtomicBool::new(false),
             execution_time: parking_lot::Mutex::default(),

@@ -15,6 +15,7 @@ use crate::health::Health;
 use crate::request_events::RequestEvents;
 use crate::routing::RoutingTable;
 use crate::state::MAX_BUFFERED_BYTES;
+use crate::version_counts::VersionSample;
 use crate::versions::VersionDirectory;
 
 /// Several polls of the routing table.
@@ -70,6 +71,11 @@ impl Cell {
     }
 
     /// Its reads end with a replication barrier, so no answer comes from a deposed primary.
+    /// Returns the attempts that have ended since the last call.
+    pub fn take_version_samples(&self) -> Vec<VersionSample> {
+        self.invoker.version_samples.take_samples()
+    }
+
     pub fn get_database(&self) -> Result<Database, ApiError> {
         let database = self.database.get().ok_or_else(describe_outage)?;
         Ok(database.with_barrier())

@@ -63,6 +63,11 @@ pub enum ApiError {
          credential replaces that caller's, run `clonesafe credentials set-caller` and retry"
     )]
     CallerConflict,
+    #[error(
+        "the request ID is committed, and its response is erased; `clonesafe request` shows that \
+         commit, and a new key would commit in addition to it"
+    )]
+    ErasedResponse,
     #[error("{0}; retry later")]
     Refused(String),
     #[error("{0}; the outcome is unknown, so retry with the same Idempotency-Key")]
@@ -95,6 +100,7 @@ impl ApiError {
                 (StatusCode::CONFLICT, "ResourceConflictException")
             }
             Self::CallerConflict => (StatusCode::CONFLICT, "CallerConflictException"),
+            Self::ErasedResponse => (StatusCode::GONE, "ErasedResponseException"),
             Self::ExpiredCursor(_) => (StatusCode::GONE, "ExpiredCursorException"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
             Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
@@ -153,7 +159,9 @@ impl IntoResponse for ApiError {
             Self::Unauthenticated {
                 is_signed: false, ..
             } => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
-            Self::CallerConflict => headers.insert(COMMITTED, HeaderValue::from_static("true")),
+            Self::CallerConflict | Self::ErasedResponse => {
+                headers.insert(COMMITTED, HeaderValue::from_static("true"))
+            }
             _ => None,
         };
         response

@@ -16,6 +16,7 @@ mod payload_hasher;
 pub mod request_events;
 pub mod routing;
 mod state;
+pub mod version_counts;
 pub mod versions;
 
 pub use crate::cell::Cell;

@@ -9,6 +9,7 @@ use clonesafe_messages::{
 use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::messages::MAX_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::{MessageConfig, RequestKey};
+use clonesafe_protocol::webhooks::parse_queue_name;
 use tokio::time::Instant;
 
 use crate::attempts::{Invocation, Outcome};
@@ -70,6 +71,7 @@ fn convert_outcome(outcome: Outcome) -> Delivery {
         Outcome::Acknowledged(acknowledgement) => Delivery::Committed(Commit::Same {
             attempt_id: acknowledgement.response.attempt_id,
         }),
+        Outcome::Erased { attempt_id } => Delivery::Committed(Commit::Erased { attempt_id }),
         Outcome::Conflict => Delivery::Committed(Commit::OtherPayload),
         Outcome::CallerConflict | Outcome::ForeignCommit => {
             Delivery::Committed(Commit::OtherCaller)
@@ -109,7 +111,7 @@ impl Gateway for InvokePath {
     }
 
     async fn find_cell_index(&self, key: &RequestKey) -> Result<usize, MessageError> {
-        let name = &key.function_name;
+        let (name, _) = parse_queue_name(&key.function_name);
         let placement = match self.find_placement(name).await? {
             Some(placement) => placement,
             // No message ever moves, and only a single cell suits a function that turns out to have `[sql]`.
@@ -122,7 +124,7 @@ impl Gateway for InvokePath {
             Placement::OneCell(cell_index) => cell_index,
             Placement::AllCells => {
                 (self.cell_directory)
-                    .find_bucket_cell(name, &key.request_id)
+                    .find_bucket_cell(&key.function_name, &key.request_id)
                     .await
             }
         })

@@ -87,7 +87,7 @@ impl RequestMetrics {
 
 /// Lives in the version's route, so only active versions have series.
 pub struct VersionMetrics {
-    function_name: String,
+    pub(crate) function_name: String,
     pub number: u32,
     outcomes: Counters<RequestOutcome>,
 }

@@ -211,8 +211,11 @@ pub(crate) fn decide_result(
             Record::Stored {
                 response,
                 deadline_ms,
+                tombstone,
             },
-        ) if commit.is_stored_as(&response, deadline_ms) => CommitStatus::Committed,
+        ) if commit.is_stored_as(&response, deadline_ms, tombstone.as_deref()) => {
+            CommitStatus::Committed
+        }
         (Outcome::Committed, _) => CommitStatus::Committed,
         (_, Record::Deferred)
         | (Outcome::LeaseExpired | Outcome::IncompleteIndex, _)
@@ -225,6 +228,13 @@ pub(crate) fn decide_result(
                 ..build_result(CommitStatus::RepeatedValue)
             });
         }
+        // An earlier copy of this item may have committed, so no rejection is final.
+        (
+            _,
+            Record::Stored {
+                tombstone: Some(_), ..
+            },
+        ) => CommitStatus::Erased,
         (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Stored { response, .. }) => {
             return Some(CommitResult {
                 stored_response: Some(response),

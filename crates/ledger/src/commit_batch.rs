@@ -152,7 +152,10 @@ impl CommitRow {
         Self {
             fingerprint,
             canonical_fingerprint,
-            encrypted_response: keys.encrypt_response(&key.function_name, &key.request_id, body),
+            encrypted_response: match commit.response_tombstone {
+                Some(tombstone) => tombstone.into(),
+                None => keys.encrypt_response(&key.function_name, &key.request_id, body),
+            },
             commit,
         }
     }

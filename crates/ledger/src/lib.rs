@@ -3,6 +3,7 @@
 
 mod commit;
 mod commit_batch;
+mod erasure;
 mod fairness;
 mod fence;
 mod key_filter;

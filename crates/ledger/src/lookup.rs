@@ -12,6 +12,7 @@ use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use tonic::Status;
 
 use crate::CALL_TIMEOUT;
+use crate::erasure::read_response;
 use crate::key_filter::KeyFilter;
 use crate::validation::is_valid_key;
 
@@ -33,7 +34,7 @@ const MAX_LARGE_RESPONSE_BYTES: i64 = (MAX_RPC_MESSAGE_BYTES / 2).cast_signed() 
 /// A larger response is read in a batch of its own kind, for which no other lookup waits.
 const MAX_SHARED_RESPONSE_BYTES: i32 = 256 * 1024;
 
-/// Rows never change, and a generation and a deadline identify an execution. So this query reads only
+/// Only an erasure changes a row, and a generation and a deadline identify an execution. So this query reads only
 /// rows whose replication the procedure has awaited, also if the primary has changed since.
 const LARGE_RESPONSES_SQL: &str = "
     SELECT number::integer, encrypted_response FROM (
@@ -74,6 +75,8 @@ pub(crate) enum Record {
     Stored {
         response: StoredResponse,
         deadline_ms: i64,
+        /// What the row holds if the response is erased. `response` then has no body.
+        tombstone: Option<Vec<u8>>,
     },
     /// Committed with another payload.
     Conflict,
@@ -267,17 +270,26 @@ async fn look_up_batch(
             return Ok(Record::Deferred);
         };
         // Decryption comes first: with a wrong key ring, the fingerprint would report a conflict.
-        let body = keys.decrypt_response(&request.function_name, &request.request_id, encrypted)?;
+        let body = read_response(
+            &keys,
+            &request.function_name,
+            &request.request_id,
+            encrypted,
+        )?;
+        if body.is_none() && is_injected("forget_erased_request") {
+            return Ok(Record::Absent);
+        }
         let stored_fingerprints = [fingerprints[index], canonical_fingerprints[index]];
         if !keys.matches_fingerprints(request, &stored_fingerprints)? {
             return Ok(Record::Conflict);
         }
         Ok(Record::Stored {
+            tombstone: body.is_none().then(|| encrypted.to_vec()),
             response: StoredResponse {
                 generation: generations[index].cast_unsigned(),
                 version_id: version_ids[index].cast_unsigned(),
                 is_cold_start: cold_starts[index],
-                body: body.into(),
+                body: body.unwrap_or_default().into(),
                 attempt_id: attempt_ids[index].cast_unsigned(),
             },
             deadline_ms: deadlines_ms[index],

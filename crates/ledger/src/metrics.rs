@@ -37,7 +37,7 @@ pub(crate) fn record_batch(results: &[CommitResult], start_time: Instant) {
 pub(crate) fn record_commit(result: &CommitResult) {
     COMMITS.increment_counter(match result.status() {
         CommitStatus::Committed => Status::Committed,
-        CommitStatus::Duplicate => Status::Duplicate,
+        CommitStatus::Duplicate | CommitStatus::Erased => Status::Duplicate,
         CommitStatus::Conflict | CommitStatus::CallerConflict => Status::Conflict,
         CommitStatus::Fenced => Status::Fenced,
         CommitStatus::DeadlineExceeded => Status::DeadlineExceeded,

@@ -5,6 +5,7 @@ use clonesafe_protocol::messages::{
     FUNCTION_CALLER_PREFIX, generate_message_id, is_within_staging_limits,
 };
 use clonesafe_protocol::rpc::{StagedKind, StagedMessage};
+use clonesafe_protocol::webhooks::{format_stored_id, format_webhook_queue_name};
 use serde_json::json;
 
 /// The commit procedure takes an element of `entry_texts` with this index for a row of the outbox.
@@ -21,8 +22,14 @@ pub(crate) fn encode_outbox_rows(
     }
     let encode_row = |message: &StagedMessage| {
         message.check_fields()?;
-        let (function_name, request_id) = (&message.function_name, &message.request_id);
-        let encrypted_payload = keys.encrypt_payload(function_name, request_id, &message.payload);
+        let (function_name, request_id) = match &message.endpoint_name {
+            Some(endpoint_name) => (
+                format_webhook_queue_name(source_name),
+                format_stored_id(&message.request_id, endpoint_name),
+            ),
+            None => (message.function_name.clone(), message.request_id.clone()),
+        };
+        let encrypted_payload = keys.encrypt_payload(&function_name, &request_id, &message.payload);
         let is_call = message.kind() == StagedKind::Call;
         let row = json!({
             "kind": if is_call { "call" } else { "cancellation" },

@@ -11,6 +11,7 @@ use clonesafe_protocol::versions::compute_attempt_timeout;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::CALL_TIMEOUT;
+use crate::erasure::ResponseRetention;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// An epoch is closed when its primary keys reach this size. Each checkpoint costs an image of each of
@@ -36,9 +37,10 @@ pub(crate) struct Retention {
     database: Database,
     clock_statement: String,
     maintenance_statement: String,
-    /// The number of versions from which `max_attempt_timeout` was computed.
+    /// The number of versions from which the next two fields were computed.
     version_count: i64,
     max_attempt_timeout: Duration,
+    responses: ResponseRetention,
 }
 
 impl Retention {
@@ -55,6 +57,7 @@ impl Retention {
             maintenance_statement: format!("CALL {maintenance_procedure}($1, $2)"),
             version_count: 0,
             max_attempt_timeout: Duration::ZERO,
+            responses: ResponseRetention::default(),
         })
     }
 
@@ -83,8 +86,13 @@ impl Retention {
             )
             .await?;
         let next_tick_time = Instant::now() + TICK_INTERVAL;
-        if rows[0].get("is_advanced") && self.rotate_and_expire_epochs().await? {
-            self.seal_epochs(next_tick_time).await?;
+        if rows[0].get("is_advanced") {
+            if self.rotate_and_expire_epochs().await? {
+                self.seal_epochs(next_tick_time).await?;
+            }
+            (self.responses)
+                .erase_due_responses(&self.database, next_tick_time)
+                .await?;
         }
         sleep_until(next_tick_time).await;
         Ok(rows[0].get("tick"))
@@ -102,6 +110,8 @@ impl Retention {
                 .iter()
                 .map(|stored| compute_attempt_timeout(&stored.version));
             self.max_attempt_timeout = timeouts.max().unwrap_or_default();
+            self.responses =
+                ResponseRetention::from_versions(versions.iter().map(|stored| &stored.version));
             self.version_count = version_count;
         }
         Ok(i32::try_from(self.max_attempt_timeout.as_secs() + 1).unwrap_or(i32::MAX))

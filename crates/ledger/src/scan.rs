@@ -11,6 +11,8 @@ use clonesafe_protocol::rpc::{
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tonic::Status;
 
+use crate::erasure::read_response;
+
 const PAGE_ROW_COUNT: i32 = 2000;
 const PAGE_BYTES: i64 = 2 * 1024 * 1024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,7 +42,19 @@ pub(crate) async fn scan_requests(
             read_pages(database, keys, [start, until], [start_time, end_time])
         }))
     };
-    Ok(stream::once(find_pages).try_flatten().boxed())
+    let check_page = move |page: ScanRequestsResponse| async move {
+        let has_erasure = page.requests.iter().any(|item| item.is_response_erased);
+        if has_erasure && !range.accepts_erased_responses {
+            let message =
+                "a response is erased, which this gateway's release cannot audit; upgrade it";
+            return Err(Status::failed_precondition(message));
+        }
+        Ok(page)
+    };
+    Ok(stream::once(find_pages)
+        .try_flatten()
+        .and_then(check_page)
+        .boxed())
 }
 
 fn read_pages(
@@ -87,11 +101,15 @@ fn get_position(row: &Row) -> (i32, SystemTime) {
 
 fn decode_request(keys: &KeyRing, row: &Row) -> Result<CommittedRequest, Status> {
     let (function_name, request_id) = (row.get("function_name"), row.get("request_id"));
-    let body = keys
-        .decrypt_response(function_name, request_id, row.get("encrypted_response"))
-        .map_err(|error| {
-            Status::data_loss(format!("request {request_id} of {function_name}: {error}"))
-        })?;
+    let body = read_response(
+        keys,
+        function_name,
+        request_id,
+        row.get("encrypted_response"),
+    )
+    .map_err(|error| {
+        Status::data_loss(format!("request {request_id} of {function_name}: {error}"))
+    })?;
     let entry_indexes: Vec<i32> = row.get("entry_indexes");
     let entry_generations: Vec<i64> = row.get("entry_generations");
     let build_entry = |(index, generation): (i32, i64)| CommittedEntry {
@@ -99,13 +117,14 @@ fn decode_request(keys: &KeyRing, row: &Row) -> Result<CommittedRequest, Status>
         generation: generation.cast_unsigned(),
     };
     Ok(CommittedRequest {
+        is_response_erased: body.is_none(),
         function_name: function_name.to_owned(),
         request_id: request_id.to_owned(),
         response: Some(StoredResponse {
             generation: row.get::<_, i64>("generation").cast_unsigned(),
             version_id: row.get::<_, i64>("version_id").cast_unsigned(),
             is_cold_start: row.get("is_cold_start"),
-            body: body.into(),
+            body: body.unwrap_or_default().into(),
             ..StoredResponse::default()
         }),
         entry_count: row.get::<_, i32>("entry_count").cast_unsigned(),

@@ -51,15 +51,6 @@ impl Ledger for LedgerService {
         authorize_peer(&request, Role::Gateway)?;
         let request = request.into_inner();
         let keys = check_item_count(request.keys)?;
-        let build_result = |record| LookupResult {
-            is_conflict: matches!(record, Record::Conflict),
-            is_caller_conflict: matches!(record, Record::CallerConflict),
-            is_deferred: matches!(record, Record::Deferred),
-            stored_response: match record {
-                Record::Stored { response, .. } => Some(response),
-                _ => None,
-            },
-        };
         let records = self
             .lookups
             .submit_keys(
@@ -68,7 +59,7 @@ impl Ledger for LedgerService {
                 MissProof::Confirmation,
             )
             .await?;
-        let results = records.into_iter().map(build_result).collect();
+        let results = records.into_iter().map(convert_record).collect();
         Ok(Response::new(LookupResponse { results }))
     }
 
@@ -84,6 +75,26 @@ impl Ledger for LedgerService {
         );
         pages.await.map(Response::new)
     }
+}
+
+fn convert_record(record: Record) -> LookupResult {
+    let mut result = LookupResult::default();
+    match record {
+        Record::Absent => {}
+        Record::Conflict => result.is_conflict = true,
+        Record::CallerConflict => result.is_caller_conflict = true,
+        Record::Deferred => result.is_deferred = true,
+        Record::Stored {
+            response,
+            tombstone: None,
+            ..
+        } => result.stored_response = Some(response),
+        Record::Stored { response, .. } => {
+            result.erased_attempt_id = Some(response.attempt_id);
+            result.is_deferred = true;
+        }
+    }
+    result
 }
 
 fn check_item_count<Item>(items: Vec<Item>) -> Result<Vec<Item>, Status> {

@@ -282,6 +282,9 @@ impl SqlService {
                 return report_failure(SqlError::PrimaryChanged);
             }
             Some(Record::Absent) => None,
+            Some(Record::Stored {
+                tombstone: Some(_), ..
+            }) => Some(build_result(CommitStatus::Erased)),
             Some(Record::Stored { response, .. }) => Some(CommitResult {
                 stored_response: Some(response),
                 ..build_result(CommitStatus::Duplicate)

@@ -12,6 +12,7 @@ use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_RESPONS
 use clonesafe_protocol::messages::FUNCTION_CALLER_PREFIX;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
+use crate::erasure::Tombstone;
 use crate::fence::Takeover;
 use crate::outbox::encode_outbox_rows;
 use crate::unique_values::{UniqueValue, hash_unique_values};
@@ -29,6 +30,7 @@ pub(crate) struct ValidCommit {
     pub(crate) deadline_ms: i64,
     pub(crate) key: RequestKey,
     pub(crate) response: StoredResponse,
+    pub(crate) response_tombstone: Option<Tombstone>,
     pub(crate) entries: Vec<String>,
     pub(crate) outbox_rows: Vec<String>,
     pub(crate) unique_values: Vec<UniqueValue>,
@@ -36,13 +38,21 @@ pub(crate) struct ValidCommit {
 
 impl ValidCommit {
     /// Returns whether a stored row is that of this execution.
-    pub(crate) fn is_stored_as(&self, stored: &StoredResponse, deadline_ms: i64) -> bool {
+    pub(crate) fn is_stored_as(
+        &self,
+        stored: &StoredResponse,
+        deadline_ms: i64,
+        tombstone: Option<&[u8]>,
+    ) -> bool {
         let is_same_attempt = stored.attempt_id == self.key.attempt_id;
         (is_same_attempt || is_injected("ignore_attempt_id"))
             && deadline_ms == self.deadline_ms
             && stored.generation == self.response.generation
             && stored.is_cold_start == self.response.is_cold_start
-            && stored.body == self.response.body
+            && match tombstone {
+                Some(tombstone) => self.response_tombstone.is_some_and(|own| own == tombstone),
+                None => stored.body == self.response.body,
+            }
     }
 }
 
@@ -103,6 +113,7 @@ pub(crate) fn validate_item(
         deadline_ms: i64::try_from(item.deadline_unix_ms).unwrap_or(i64::MAX),
         key,
         response,
+        response_tombstone: item.response_tombstone.map(u64::to_be_bytes),
         entries: item.entries,
         outbox_rows,
         unique_values,

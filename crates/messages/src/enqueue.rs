@@ -6,6 +6,7 @@ use clonesafe_database::{Database, DatabaseError, Mutation, parameters};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::RequestKey;
+use clonesafe_protocol::webhooks::{MessageKind, parse_queue_name};
 use itertools::izip;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -29,6 +30,8 @@ pub enum Admission {
     Stored,
     /// An equal request is stored or committed.
     Duplicate,
+    /// An equal request is committed, and its response is erased.
+    Erased,
     /// The request ID belongs to another payload.
     OtherPayload,
     /// The request ID belongs to another caller.
@@ -94,7 +97,9 @@ impl Messages {
         // The second lookup finds a commit that came between the first one and the insert.
         for _ in 0..2 {
             let first_epoch = store.load_recent_epoch().await?;
-            if let Some(commit) = self.gateway.find_commit(cell_index, key.clone()).await? {
+            if parse_queue_name(&key.function_name).1 == MessageKind::Invocation
+                && let Some(commit) = self.gateway.find_commit(cell_index, key.clone()).await?
+            {
                 return Ok(classify_owner(key, commit));
             }
             if is_injected("delay_enqueue") && delay_s > 0 {
@@ -147,8 +152,13 @@ impl Messages {
 
 fn classify_owner(key: &RequestKey, owner: Commit) -> Admission {
     match owner {
-        Commit::Same { attempt_id } if attempt_id == key.attempt_id => Admission::Stored,
+        Commit::Same { attempt_id } | Commit::Erased { attempt_id }
+            if attempt_id == key.attempt_id =>
+        {
+            Admission::Stored
+        }
         Commit::Same { .. } => Admission::Duplicate,
+        Commit::Erased { .. } => Admission::Erased,
         Commit::OtherPayload => Admission::OtherPayload,
         Commit::OtherCaller => Admission::OtherCaller,
     }

@@ -16,7 +16,7 @@ pub enum MessageError {
     Conflict(String),
     #[error(
         "entries after the cursor are older than the retention period; read them from \
-         clonesafe.ledger_entries, and continue without a cursor"
+         clonesafe.ledger_entries and its archive, and continue without a cursor"
     )]
     ExpiredCursor,
 }

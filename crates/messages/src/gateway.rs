@@ -23,7 +23,13 @@ pub struct Message {
 /// How a committed request relates to the key that was looked up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Commit {
-    Same { attempt_id: u64 },
+    Same {
+        attempt_id: u64,
+    },
+    /// The same request, without its response.
+    Erased {
+        attempt_id: u64,
+    },
     OtherPayload,
     OtherCaller,
 }

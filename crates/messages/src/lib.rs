@@ -2,6 +2,7 @@
 //!
 //! A *message* is a stored invocation. It is in the database of the cell that can commit its request ID,
 //! and that commit deletes it. No lease or clock decides whether it commits twice.
+//! A webhook is stored in the same way, under the key that `clonesafe_protocol::webhooks` defines.
 
 mod administration;
 mod enqueue;
@@ -16,8 +17,10 @@ mod reencryption;
 mod relay;
 mod settlement;
 mod store;
+mod webhooks;
 
 pub use crate::enqueue::{Admission, MAX_PENDING_COUNT};
 pub use crate::error::MessageError;
 pub use crate::gateway::{Commit, Delivery, Gateway, Message, Messages, QueuePolicy};
 pub use crate::relay::Relay;
+pub use crate::webhooks::{EndpointAction, EndpointKey, reencrypt_webhook_secrets};

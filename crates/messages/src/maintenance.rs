@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clonesafe_database::{DatabaseError, Row, parameters};
 use clonesafe_protocol::messages::QueueStatus;
+use clonesafe_protocol::webhooks::{MessageKind, parse_queue_name};
 use tokio::time::{Instant, sleep};
 
 use crate::reencryption::Reencryption;
@@ -38,12 +39,15 @@ const COUNT_SQL: &str = "
     ) AS counted GROUP BY 1";
 
 impl Messages {
-    /// Returns each function that had messages at the last count, ordered by name.
+    /// Returns each queue that had messages at the last count, ordered by name.
     pub fn list_queues(&self) -> Vec<QueueStatus> {
         let mut totals = BTreeMap::<_, QueueStatus>::new();
         for cell_index in 0..self.gateway.count_cells() {
             for status in self.gateway.get_relay(cell_index).statuses.lock().iter() {
-                let total = totals.entry(status.function.clone()).or_default();
+                let total = totals
+                    .entry((status.function.clone(), status.kind))
+                    .or_default();
+                total.kind = status.kind;
                 total.function.clone_from(&status.function);
                 total.is_suspended |= status.is_suspended;
                 total.pending_count += status.pending_count;
@@ -58,9 +62,9 @@ impl Messages {
     pub fn count_pending_messages(&self, function_name: &str) -> u64 {
         let count_in_cell = |cell_index| {
             let statuses = self.gateway.get_relay(cell_index).statuses.lock();
-            let status = statuses
-                .iter()
-                .find(|status| status.function == function_name);
+            let status = statuses.iter().find(|status| {
+                status.function == function_name && status.kind == MessageKind::Invocation
+            });
             status.map_or(0, |status| status.pending_count)
         };
         (0..self.gateway.count_cells()).map(count_in_cell).sum()
@@ -98,7 +102,8 @@ async fn count_messages(store: &Store) -> Result<(Vec<QueueStatus>, Duration), D
         .query_rows(COUNT_SQL, parameters![], COUNT_TIMEOUT)
         .await?;
     let decode_row = |row: &Row| QueueStatus {
-        function: row.get(0),
+        function: parse_queue_name(row.get(0)).0.to_owned(),
+        kind: parse_queue_name(row.get(0)).1,
         pending_count: row.get::<_, i64>(1).cast_unsigned(),
         dead_letter_count: row.get::<_, i64>(2).cast_unsigned(),
         backlog_age_s: row.get::<_, i64>(3).cast_unsigned(),

@@ -2,7 +2,7 @@
 
 use clonesafe_telemetry::{Counters, MetricSet, define_label};
 
-use crate::settlement::{Action, AttemptResult, Settlement};
+use crate::settlement::{Action, AttemptResult, Settlement, WebhookOutcome};
 use crate::{Delivery, Messages};
 
 define_label! {
@@ -11,6 +11,8 @@ define_label! {
         FunctionError = "function_error",
         Refused = "refused",
         Unavailable = "unavailable",
+        WebhookDelivered = "webhook_delivered",
+        WebhookFailed = "webhook_failed",
         DeadLetter = "dead_letter",
     }
 }
@@ -27,6 +29,10 @@ pub(crate) fn record_attempt(result: &AttemptResult, settlement: Option<&Settlem
             }
             (AttemptResult::Finished(Delivery::Refused), _) => AttemptOutcome::Refused,
             (AttemptResult::Finished(Delivery::Unavailable), _) => AttemptOutcome::Unavailable,
+            (AttemptResult::Webhook(WebhookOutcome::Delivered), _) => {
+                AttemptOutcome::WebhookDelivered
+            }
+            (AttemptResult::Webhook(_), _) => AttemptOutcome::WebhookFailed,
             _ => return,
         },
     );
@@ -43,7 +49,7 @@ impl Messages {
                 ("clonesafe_messages_dead", "Dead letters.", queue.dead_letter_count),
                 ("clonesafe_message_backlog_age_seconds", "How long the oldest pending message has been due.", queue.backlog_age_s),
             ] {
-                metrics.add_labeled_gauge(name, help, &[("function", &queue.function)], value as f64);
+                metrics.add_labeled_gauge(name, help, &[("function", &queue.function), ("kind", &queue.kind.to_string())], value as f64);
             }
         }
     }

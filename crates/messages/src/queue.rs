@@ -1,13 +1,15 @@
-//! The task that delivers one function's due messages in one cell. It ends when none is left.
+//! The task that delivers one function's due invocations, or its webhooks, in one cell. It ends when none is left.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use clonesafe_database::parameters;
+use clonesafe_faults::is_injected;
 use clonesafe_protocol::keys::KeyError;
 use clonesafe_protocol::rpc::{MessageConfig, RequestKey};
-use itertools::izip;
+use clonesafe_protocol::webhooks::{MessageKind, parse_queue_name, parse_stored_id};
+use itertools::{Itertools, izip};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -23,6 +25,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const ERROR_DELAY: Duration = Duration::from_millis(200);
 /// The payloads of one queue's running deliveries, which count toward the gateway's buffered bytes.
 const MAX_RUNNING_BYTES: usize = 128 * 1024 * 1024;
+const MAX_ENDPOINT_CONCURRENCY: i32 = 16;
+/// One claim applies one limit to the endpoints, so it must take only a small part of the capacity.
+const MAX_WEBHOOK_CLAIM_COUNT: i32 = 512;
 
 struct DueMessage {
     key: RequestKey,
@@ -34,9 +39,11 @@ struct DueMessage {
 /// The deliveries that have not ended.
 #[derive(Default)]
 struct RunningDeliveries {
-    /// Each returns its message's ID and the length of its payload.
-    tasks: JoinSet<(i64, usize)>,
+    /// Each returns its message's ID, its endpoint and the length of its payload.
+    tasks: JoinSet<(i64, String, usize)>,
     message_ids: Vec<i64>,
+    /// For each of `message_ids`. That of an invocation is empty.
+    endpoint_names: Vec<String>,
     byte_count: usize,
 }
 
@@ -53,9 +60,12 @@ impl RunningDeliveries {
             .chain(std::iter::from_fn(|| self.tasks.try_join_next()))
         {
             // A task fails only while the runtime shuts down.
-            let (message_id, byte_count) = result.unwrap_or_default();
-            if let Some(index) = self.message_ids.iter().position(|id| *id == message_id) {
+            let (message_id, endpoint_name, byte_count) = result.unwrap_or_default();
+            if let Some(index) = izip!(&self.message_ids, &self.endpoint_names)
+                .position(|entry| entry == (&message_id, &endpoint_name))
+            {
                 self.message_ids.swap_remove(index);
+                self.endpoint_names.swap_remove(index);
             }
             self.byte_count -= byte_count;
         }
@@ -70,6 +80,24 @@ impl RunningDeliveries {
         };
         i32::try_from(count).unwrap_or(i32::MAX)
     }
+
+    /// The second half of the queue's capacity is only for endpoints without a running delivery, so that
+    /// slow endpoints leave some to the others.
+    fn get_endpoint_concurrency(&self, config: MessageConfig) -> i32 {
+        let is_half_full = self.tasks.len() >= config.max_concurrency as usize / 2
+            || self.byte_count >= MAX_RUNNING_BYTES / 2;
+        if is_half_full {
+            1
+        } else {
+            MAX_ENDPOINT_CONCURRENCY
+        }
+    }
+
+    /// Returns a JSON object with the message IDs of each endpoint.
+    fn encode_endpoint_ids(&self) -> String {
+        serde_json::json!(izip!(&self.endpoint_names, &self.message_ids).into_group_map())
+            .to_string()
+    }
 }
 
 impl Messages {
@@ -82,6 +110,7 @@ impl Messages {
                     messages: self.clone(),
                     cell_index,
                     function_name: function_name.to_owned(),
+                    has_webhooks: parse_queue_name(function_name).1 == MessageKind::Webhook,
                 };
                 tokio::spawn(
                     Arc::new(queue).deliver_messages(Arc::clone(entry.insert(Arc::default()))),
@@ -95,6 +124,7 @@ struct Queue {
     messages: Messages,
     cell_index: usize,
     function_name: String,
+    has_webhooks: bool,
 }
 
 impl Queue {
@@ -104,7 +134,13 @@ impl Queue {
         let mut running = RunningDeliveries::default();
         let mut had_other_relay = false;
         loop {
-            let policy = gateway.get_policy(self.cell_index, &self.function_name);
+            let policy = match self.has_webhooks {
+                true => QueuePolicy {
+                    config: MessageConfig::WEBHOOKS,
+                    is_paused: false,
+                },
+                false => gateway.get_policy(self.cell_index, &self.function_name),
+            };
             // A gateway that is cut off lets its lease expire.
             let claim = match gateway.is_cell_reachable(self.cell_index) {
                 true => self.claim_messages(policy, &running).await,
@@ -120,10 +156,12 @@ impl Queue {
             for message in claim.into_iter().flatten() {
                 let entry = (
                     message.key.attempt_id.cast_signed(),
+                    parse_stored_id(&message.key.request_id).1.to_owned(),
                     message.encrypted_payload.len(),
                 );
                 running.message_ids.push(entry.0);
-                running.byte_count += entry.1;
+                running.endpoint_names.push(entry.1.clone());
+                running.byte_count += entry.2;
                 let queue = Arc::clone(&self);
                 running.tasks.spawn(async move {
                     queue.deliver_and_settle(message, policy.config).await;
@@ -162,14 +200,22 @@ impl Queue {
         } else {
             0
         };
+        let limits_endpoints = self.has_webhooks && !is_injected("skip_endpoint_limit");
+        let max_count = if self.has_webhooks {
+            MAX_WEBHOOK_CLAIM_COUNT
+        } else {
+            i32::MAX
+        };
         let parameters = parameters![
             SystemTime::now(),
             self.messages.gateway.get_relay(self.cell_index).id,
             self.function_name.clone(),
             running.message_ids.clone(),
             min_age_s.cast_signed(),
-            running.count_free_capacity(policy.config),
+            running.count_free_capacity(policy.config).min(max_count),
             MAX_READ_BYTES,
+            limits_endpoints.then(|| running.get_endpoint_concurrency(policy.config)),
+            limits_endpoints.then(|| running.encode_endpoint_ids()),
         ];
         let database = store.database.without_marker_sync();
         let output = database
@@ -258,6 +304,9 @@ impl Queue {
             Err(KeyError::Corrupt) => return Ok(AttemptResult::Corrupt),
             result => result?.into(),
         };
+        if self.has_webhooks {
+            return self.messages.send_webhook(&key, payload).await;
+        }
         let mut message = Message {
             key,
             qualifier: due.qualifier,

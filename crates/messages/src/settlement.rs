@@ -14,6 +14,8 @@ use crate::{Commit, Delivery};
 const FAILURE_DELAYS: [Duration; 2] = [Duration::from_mins(1), Duration::from_hours(1)];
 /// The same after a refusal or an outage.
 const REFUSAL_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(5)];
+/// The example schedule of Standard Webhooks: ten attempts over about 76 hours.
+const WEBHOOK_DELAYS_S: [u32; 9] = [5, 300, 1800, 7200, 18_000, 36_000, 50_400, 72_000, 86_400];
 const MAX_ERROR_TYPE_BYTES: usize = 100;
 /// Too few for a card number or an account number.
 const MAX_ERROR_TYPE_DIGIT_COUNT: usize = 5;
@@ -37,8 +39,17 @@ impl Progress {
     }
 }
 
+pub(crate) enum WebhookOutcome {
+    Delivered,
+    /// With the error type.
+    Failed(String),
+    /// The endpoint has answered 410, to this attempt or to an earlier one.
+    Disabled,
+}
+
 pub(crate) enum AttemptResult {
     Finished(Delivery),
+    Webhook(WebhookOutcome),
     Expired,
     Corrupt,
 }
@@ -71,8 +82,19 @@ impl Settlement {
         let schedule_retry = |delay: Duration| Action::Retry(delay.min(remaining_age));
         let mut error_type = None;
         let action = match result {
-            AttemptResult::Finished(Delivery::Committed(Commit::Same { attempt_id })) => {
-                (*attempt_id != key.attempt_id).then_some(Action::Delete)?
+            AttemptResult::Finished(Delivery::Committed(
+                Commit::Same { attempt_id } | Commit::Erased { attempt_id },
+            )) => (*attempt_id != key.attempt_id).then_some(Action::Delete)?,
+            AttemptResult::Webhook(WebhookOutcome::Delivered) => Action::Delete,
+            AttemptResult::Webhook(WebhookOutcome::Disabled) => {
+                Action::DeadLetter("target_disabled")
+            }
+            AttemptResult::Webhook(WebhookOutcome::Failed(failure_type)) => {
+                error_type = Some(failure_type.clone());
+                progress.refusal_count = 0;
+                progress.failure_count += 1;
+                compute_webhook_delay(progress.failure_count)
+                    .map_or(Action::DeadLetter("retries_exhausted"), schedule_retry)
             }
             AttemptResult::Expired => Action::DeadLetter("max_age_exceeded"),
             AttemptResult::Corrupt => Action::DeadLetter("corrupt_payload"),
@@ -117,6 +139,13 @@ fn compute_delay([first_delay, max_delay]: [Duration; 2], attempt_count: u32) ->
             .saturating_mul(2_u32.saturating_pow(attempt_count - 1))
             .min(max_delay),
     }
+}
+
+/// Returns `None` after the last attempt. The jitter spreads the retries after an endpoint's outage.
+fn compute_webhook_delay(failure_count: u32) -> Option<Duration> {
+    let delay_s = *WEBHOOK_DELAYS_S.get(failure_count as usize - 1)?;
+    let delay = Duration::from_secs_f64(f64::from(delay_s) * (0.9 + 0.2 * fastrand::f64()));
+    Some(compute_delay([delay; 2], 1))
 }
 
 /// The result is stored without encryption, so text that is no type's name is left out.
@@ -229,6 +258,18 @@ mod tests {
                 (6 * 3600, "max_age_exceeded")
             );
         }
+    }
+
+    #[test]
+    fn webhook_gets_ten_attempts_over_about_76_hours() {
+        let result = AttemptResult::Webhook(WebhookOutcome::Failed("Timeout".to_owned()));
+        let (delays_s, cause) = simulate_attempts(MessageConfig::WEBHOOKS, &result);
+        assert_eq!((delays_s.len(), cause), (9, "retries_exhausted"));
+        assert!(delays_s[0] <= 5 && (68..=83).contains(&(delays_s.iter().sum::<u64>() / 3600)));
+        assert_ne!(
+            delays_s,
+            simulate_attempts(MessageConfig::WEBHOOKS, &result).0
+        );
     }
 
     #[test]

@@ -12,6 +12,7 @@ use crate::MessageError;
 use crate::enqueue::{self, EpochCache, NewRow, StoredRow};
 use crate::outbox::{self, OutboxKey};
 use crate::settlement::{self, Settlement};
+use crate::webhooks::endpoint::{Endpoint, EndpointKey, read_endpoints};
 
 /// Shorter than the tolerance of `clonesafe.get_confirmed_time`, since a resent call keeps its time.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(7);
@@ -40,6 +41,7 @@ pub(crate) struct Store {
     pub settlements: Batches<Settlement, ()>,
     pub cancellations: Batches<RequestKey, ()>,
     pub outbox_deletions: Batches<OutboxKey, ()>,
+    pub endpoint_reads: Batches<EndpointKey, Option<Endpoint>>,
 }
 
 impl Store {
@@ -57,6 +59,9 @@ impl Store {
             settlements: Batches::new(&database, settlement::write_settlements),
             cancellations: Batches::new(&database, outbox::write_cancellations),
             outbox_deletions: Batches::new(&database, outbox::delete_rows),
+            endpoint_reads: Batches::new(&database, |database, keys| {
+                read_endpoints(database, keys, CALL_TIMEOUT)
+            }),
             database,
         })
     }

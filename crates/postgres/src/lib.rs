@@ -8,6 +8,7 @@ mod account;
 mod election;
 mod error;
 mod files;
+mod free_space;
 mod initdb;
 mod installation;
 mod integrity;

@@ -1,6 +1,6 @@
 //! Starts the writeback of table files as they grow. A server extends them with zeros and leaves
 //! those to a checkpoint's `fsync`, behind which every WAL flush then waits. See
-//! journal/decisions/commit-tail.md.
+//! journal/decisions/commit-tail.md. The same thread reports the free space that it polls.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -12,6 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, fadvise, statvfs};
+
+use crate::free_space::FreeSpaceFile;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Listing the files takes over 1 ms, so a poll does that only after the free space has changed by this much.
@@ -32,10 +34,15 @@ impl TableWriteback {
     pub(crate) fn spawn(data_directory: &Path) -> Self {
         let (directory, mut lengths) = (data_directory.join("base"), HashMap::new());
         let (stop_sender, stop_receiver) = mpsc::channel();
+        let mut free_space_file = FreeSpaceFile::create_file(data_directory)
+            .inspect_err(|error| tracing::warn!(%error, "cannot report the disk's free space"));
         thread::spawn(move || {
             let (mut scan_time, mut scanned_free_bytes) = (Instant::now(), 0);
             while stop_receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let free_bytes = statvfs(&directory).map_or(0, |statistics| {
+                    if let Ok(file) = &mut free_space_file {
+                        file.update_file(statistics.f_bavail.saturating_mul(statistics.f_frsize));
+                    }
                     statistics.f_bfree.saturating_mul(statistics.f_frsize)
                 });
                 if free_bytes.abs_diff(scanned_free_bytes) < MIN_CHANGE_BYTES

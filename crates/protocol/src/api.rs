@@ -3,6 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::canary::CanaryRule;
 use crate::rpc::{BuildConfig, FunctionConfig};
 
 /// The request header with the milliseconds since the start of the client's command.
@@ -34,6 +35,9 @@ pub struct DeployRequest {
     pub build: BuildConfig,
     /// 0 publishes without traffic, and a value below 100 starts a canary. Absent means 100.
     pub traffic_percent: Option<f64>,
+    /// Rolls a failing canary back.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub observe: Option<CanaryRule>,
     /// From `POST /v1/functions/{name}/tickets`. Without one, the deployment starts with this request.
     pub ticket: Option<u64>,
 }
@@ -60,6 +64,9 @@ pub enum DeployEvent {
         traffic_percent: f64,
         image_id: String,
         host_count: usize,
+        /// Set if the request had `observe`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        observation_id: Option<u64>,
     },
     Failed {
         message: String,
@@ -84,6 +91,11 @@ pub struct AuditReport {
     pub request_count: u64,
     pub entry_count: u64,
     pub worker_count: u64,
+    #[serde(default)]
+    pub archived_entry_count: u64,
+    /// The requests whose `unique_fields` cannot be checked, because their responses are erased.
+    #[serde(default)]
+    pub erased_response_count: u64,
     pub violation_count: u64,
     /// Descriptions of the first violations. They name requests and fields, never values.
     pub violations: Vec<String>,

@@ -10,6 +10,10 @@ pub struct LogLine {
     pub unix_time_us: u64,
     pub host: String,
     pub worker_id: Option<String>,
+    /// Null from a host of release 0.2.0.
+    pub version: Option<u32>,
+    /// The last request that the worker had received when the line began. It is redacted like `text`.
+    pub request_id: Option<String>,
     /// The host reports a failure of a worker. Otherwise the function wrote the line.
     pub is_from_host: bool,
     pub text: String,
@@ -46,9 +50,12 @@ pub struct CommitReport {
     /// Null if the credential had no caller.
     #[serde(default)]
     pub caller: Option<String>,
+    /// A retry gets 410.
+    #[serde(default)]
+    pub is_response_erased: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 pub struct EntryReport {
     pub unix_time_ms: u64,
     pub index: u32,

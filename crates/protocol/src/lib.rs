@@ -1,7 +1,10 @@
 //! Wire types and identifiers that more than one node role uses.
 
 pub mod access;
+pub mod addresses;
 pub mod api;
+pub mod archive;
+pub mod canary;
 pub mod canonical_json;
 pub mod cells;
 pub mod credential;
@@ -22,6 +25,7 @@ pub mod postgres;
 pub mod status;
 pub mod time;
 pub mod versions;
+pub mod webhooks;
 
 /// A host that serves speculative requests sets this in its response to `InvokeMany`.
 pub const SPECULATION_METADATA_KEY: &str = "clonesafe-speculation";

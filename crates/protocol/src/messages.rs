@@ -1,4 +1,4 @@
-//! The limits, identifiers and JSON documents of messages, which are stored invocations.
+//! The limits, identifiers and JSON documents of messages, which are stored invocations and webhooks.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,10 +11,11 @@ use crate::keys::{KeyError, KeyPurpose, KeyRing, generate_random_bytes};
 use crate::rpc::{
     CommitItem, FunctionVersion, MessageConfig, StagedKind, StagedMessage, StagedMessages,
 };
+use crate::webhooks::MessageKind;
 
 /// The largest payload of a message, and the most payload that one invocation can stage.
 pub const MAX_MESSAGE_BYTES: usize = 1024 * 1024;
-/// The most calls and cancellations that one invocation can stage.
+/// The most calls, webhooks and cancellations that one invocation can stage.
 pub const MAX_STAGED_COUNT: usize = 100;
 pub const MAX_DELAY_S: u32 = 90 * 24 * 3600;
 pub const MAX_CALL_TARGET_COUNT: usize = 64;
@@ -85,6 +86,13 @@ impl MessageConfig {
         max_concurrency: 64,
     };
 
+    /// Of every function's webhooks. Their retries follow a fixed schedule, so only an outage leads to the age.
+    pub const WEBHOOKS: Self = Self {
+        max_age_s: 7 * 24 * 3600,
+        max_concurrency: 4096,
+        ..Self::DEFAULT
+    };
+
     /// A function with `[sql]` gets 24 backends of a ledger node, and a backlog must leave most to its other requests.
     pub fn create_default(has_sql: bool) -> Self {
         let max_concurrency = if has_sql {
@@ -130,7 +138,13 @@ impl StagedMessage {
     pub fn check_fields(&self) -> Result<(), &'static str> {
         if self.kind() == StagedKind::Unspecified {
             Err("type must be call or cancellation")
-        } else if !is_valid_function_name(&self.function_name) {
+        } else if !(self.endpoint_name.as_deref()).is_none_or(is_valid_function_name) {
+            Err("endpoint must have 1 to 64 ASCII letters, digits, hyphens and underscores")
+        } else if self.endpoint_name.is_some() && self.request_id.contains('.') {
+            Err(
+                "the request_id of a webhook must have no period, which separates the signed fields",
+            )
+        } else if self.endpoint_name.is_none() && !is_valid_function_name(&self.function_name) {
             Err("function must be a valid function name")
         } else if !is_valid_request_id(&self.request_id) {
             Err("request_id must have 1 to 255 visible ASCII characters")
@@ -201,6 +215,8 @@ pub struct MessageQuery {
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct MessageStatus {
     pub request_id: String,
+    /// Null unless the message is a webhook.
+    pub endpoint: Option<String>,
     pub state: MessageState,
     /// The time of the next attempt. Null for a dead letter.
     pub due_at_unix_ms: Option<u64>,
@@ -208,7 +224,7 @@ pub struct MessageStatus {
     pub failure_count: u32,
     /// The error type of the last attempt.
     pub last_error: Option<String>,
-    /// `retries_exhausted`, `max_age_exceeded`, `target_not_found`, `request_id_conflict` or `corrupt_payload`.
+    /// `retries_exhausted`, `max_age_exceeded`, `target_not_found`, `target_disabled`, `request_id_conflict` or `corrupt_payload`.
     pub dead_letter_cause: Option<String>,
 }
 
@@ -219,6 +235,9 @@ pub struct RedriveRequest {
     pub request_id: Option<String>,
     #[serde(default)]
     pub all: bool,
+    /// Redrives only the webhooks to this endpoint.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub endpoint: Option<String>,
 }
 
 /// The response to a [`RedriveRequest`].
@@ -232,12 +251,16 @@ pub struct Redrive {
 #[serde(deny_unknown_fields)]
 pub struct CancellationRequest {
     pub request_id: String,
+    /// Selects a webhook whose ID another message of the function has too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub endpoint: Option<String>,
 }
 
-/// The stored messages of one function, as counted some seconds ago.
+/// The stored invocations or the webhooks of one function, as counted some seconds ago.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct QueueStatus {
     pub function: String,
+    pub kind: MessageKind,
     /// Includes those that are not due yet.
     pub pending_count: u64,
     pub dead_letter_count: u64,
@@ -245,6 +268,15 @@ pub struct QueueStatus {
     pub backlog_age_s: u64,
     /// Whether a restore has stopped the deliveries.
     pub is_suspended: bool,
+}
+
+impl QueueStatus {
+    pub fn format_name(&self) -> String {
+        match self.kind {
+            MessageKind::Invocation => self.function.clone(),
+            MessageKind::Webhook => format!("{} (webhooks)", self.function),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::str::FromStr;
 
+use crate::addresses::{AddressClass, classify_address};
 use crate::rpc::FunctionConfig;
 
 /// Each destination costs every resume one listener.
@@ -60,7 +61,9 @@ impl FromStr for HostPort {
         };
         let parsed = parse_fields().ok_or(OutboundError::Malformed)?;
         match parsed.find_literal_address() {
-            Some(address) if is_forbidden(address) => Err(OutboundError::ForbiddenAddress(address)),
+            Some(address) if classify_address(address.into()) == AddressClass::Forbidden => {
+                Err(OutboundError::ForbiddenAddress(address))
+            }
             None if !is_dns_name(&parsed.host) => Err(OutboundError::Malformed),
             _ => Ok(parsed),
         }
@@ -71,12 +74,6 @@ impl fmt::Display for HostPort {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}:{}", self.host, self.port)
     }
-}
-
-/// The link-local range holds the metadata services of clouds, with the host's own credentials.
-pub fn is_forbidden(address: Ipv4Addr) -> bool {
-    let is_unicast = (1..224).contains(&address.octets()[0]);
-    !is_unicast || address.is_link_local()
 }
 
 /// The last label starts with a letter, since resolvers read `0x7f.1` as an address.

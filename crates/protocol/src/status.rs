@@ -57,6 +57,41 @@ pub struct Traffic {
     pub phases: Vec<PhaseLatency>,
     /// Consecutive seconds, the oldest first.
     pub seconds: Vec<TrafficSecond>,
+    /// The versions that had requests during `window_s`, ordered by function and number.
+    #[serde(default)]
+    pub versions: Vec<VersionTraffic>,
+}
+
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct VersionTraffic {
+    pub function: String,
+    pub version: u32,
+    /// Includes clients' retries and deliveries of messages, but no replays.
+    pub request_count: u64,
+    /// The most frequent first. A request has at most one.
+    pub errors: Vec<ErrorCount>,
+    /// The errors apart from `refused` and `unknown outcome`, which the cluster can have caused.
+    pub failure_count: u64,
+    /// `failure_count` exceeds 1% of `request_count`.
+    pub is_failing: bool,
+    /// Of the requests in `latency`, those that a resumed worker served first.
+    pub cold_count: u64,
+    /// Of the requests that succeeded.
+    pub latency: Option<Latency>,
+}
+
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ErrorCount {
+    pub error_type: String,
+    pub count: u64,
+}
+
+impl VersionTraffic {
+    /// Returns text such as `7 KeyError, 1 aborted`.
+    pub fn format_errors(&self) -> String {
+        let texts = (self.errors.iter()).map(|item| format!("{} {}", item.count, item.error_type));
+        Vec::from_iter(texts).join(", ")
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
@@ -169,6 +204,45 @@ pub struct DatabaseStatus {
     #[serde(default)]
     pub member_zones: Vec<String>,
     pub primary_zone: Option<String>,
+    /// Absent for the first ten minutes.
+    pub forecast: Option<StorageForecast>,
+}
+
+/// The storage that a database needs if its recent growth continues. Keys are request IDs, with their
+/// responses, and unique values.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct StorageForecast {
+    /// The period in which `other_bytes_per_day` was measured.
+    pub window_s: u64,
+    /// On the primary's disk. Absent unless clonesafe runs the server.
+    pub free_bytes: Option<u64>,
+    pub key_bytes: u64,
+    pub key_bytes_per_day: u64,
+    /// The size at which keys expire as fast as they arrive.
+    pub final_key_bytes: u64,
+    /// Ledger entries and functions' tables, which do not expire.
+    pub other_bytes_per_day: u64,
+    /// Each ledger node's memory for the filter of `final_key_bytes`, with room for its merges.
+    pub final_filter_bytes: u64,
+}
+
+impl StorageForecast {
+    /// Returns `None` if the free space is unknown, or never runs out.
+    pub fn compute_days_until_full(&self) -> Option<f64> {
+        let key_growth = self.final_key_bytes.saturating_sub(self.key_bytes);
+        let [free_bytes, key_growth, key_rate, other_rate] = [
+            self.free_bytes?,
+            key_growth,
+            self.key_bytes_per_day,
+            self.other_bytes_per_day,
+        ]
+        .map(|count| count as f64);
+        // The growth is the lower of two lines: with growing keys, and with keys at their final size.
+        let day_count =
+            (free_bytes / (key_rate + other_rate)).max((free_bytes - key_growth) / other_rate);
+        let is_bounded = other_rate == 0.0 && key_growth <= free_bytes;
+        (!is_bounded).then_some(day_count)
+    }
 }
 
 /// An element of the response of `GET /v1/nodes`, in the format of Prometheus's `http_sd_configs`.
@@ -176,4 +250,30 @@ pub struct DatabaseStatus {
 pub struct ScrapeTarget {
     pub targets: [String; 1],
     pub labels: BTreeMap<String, String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forecast_counts_keys_only_up_to_their_final_size() {
+        for (free_bytes, other_bytes_per_day, expected) in [
+            (Some(30), 5, Some(2.0)),
+            (Some(160), 5, Some(20.0)),
+            (Some(30), 0, Some(3.0)),
+            (Some(61), 0, None),
+            (None, 5, None),
+        ] {
+            let forecast = StorageForecast {
+                free_bytes,
+                other_bytes_per_day,
+                key_bytes: 20,
+                key_bytes_per_day: 10,
+                final_key_bytes: 80,
+                ..StorageForecast::default()
+            };
+            assert_eq!(forecast.compute_days_until_full(), expected, "{forecast:?}");
+        }
+    }
 }

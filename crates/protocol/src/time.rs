@@ -16,14 +16,19 @@ pub fn convert_from_unix_ms(unix_time_ms: u64) -> SystemTime {
     UNIX_EPOCH + Duration::from_millis(unix_time_ms)
 }
 
-impl crate::rpc::ScanRequestsRequest {
+/// Returns the start and the end, which PostgreSQL can represent.
+pub fn build_time_range(since_unix_ms: Option<u64>, until_unix_ms: Option<u64>) -> [SystemTime; 2] {
     /// The start of the year 10000.
     const MAX_UNIX_TIME_MS: u64 = 253_402_300_800_000;
+    [
+        since_unix_ms.unwrap_or(0),
+        until_unix_ms.unwrap_or(u64::MAX),
+    ]
+    .map(|time_ms| convert_from_unix_ms(time_ms.min(MAX_UNIX_TIME_MS)))
+}
 
-    /// Returns the start and the end, which PostgreSQL can represent.
+impl crate::rpc::ScanRequestsRequest {
     pub fn get_time_range(&self) -> [SystemTime; 2] {
-        let start_ms = self.since_unix_ms.unwrap_or(0);
-        [start_ms, self.until_unix_ms.unwrap_or(u64::MAX)]
-            .map(|time_ms| convert_from_unix_ms(time_ms.min(Self::MAX_UNIX_TIME_MS)))
+        build_time_range(self.since_unix_ms, self.until_unix_ms)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::canary::{CanaryObservation, CanaryRule};
 use crate::deadline::{Stage, TimeBudget};
 use crate::rpc::{FunctionTraffic, FunctionVersion};
 
@@ -20,6 +21,9 @@ pub struct VersionList {
     pub function: FunctionTraffic,
     /// Ordered by number.
     pub versions: Vec<VersionSummary>,
+    /// Set if the last traffic change had `observe`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub observation: Option<CanaryObservation>,
 }
 
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
@@ -48,17 +52,25 @@ pub enum VersionState {
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum TrafficRequest {
     /// Without a version, ends the canary or else selects the previous current version.
-    Rollback {
-        version: Option<u32>,
-    },
+    Rollback { version: Option<u32> },
     /// Without a version, selects the canary.
-    Promote {
-        version: Option<u32>,
-    },
+    Promote { version: Option<u32> },
     Canary {
         version: u32,
         percent: f64,
+        /// Rolls the canary back if it fails.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        observe: Option<CanaryRule>,
     },
+}
+
+impl TrafficRequest {
+    pub fn get_canary_rule(self) -> Option<CanaryRule> {
+        match self {
+            Self::Canary { observe, .. } => observe,
+            _ => None,
+        }
+    }
 }
 
 /// The request of `POST /v1/functions/{name}/revocations`.

@@ -83,9 +83,9 @@ pub enum MigrationError {
     )]
     UsedSequence(String, String),
     #[error(
-        "migration {0} was not applied, because a string or routine body has `public.NAME` on line {1}, \
-         and the dump's objects move to the schema {2}. Write `{2}.NAME` there. If the text is data, \
-         write it as `('public' || '.NAME')`"
+        "migration {0} was not applied, because a string or routine body has `public` on line {1}, \
+         and the dump's objects move to the schema {2}. Write `{2}` or `{2}.NAME` there. If the text \
+         is data, start a string with it, in the form `U&'public'`"
     )]
     StaleReference(String, usize, String),
     #[error(

@@ -17,6 +17,9 @@ const IGNORED_SETTINGS: [&str; 4] = [
     "transaction_timeout",
 ];
 
+/// Marks a string that starts with `public` and must stay unchanged. `pg_dump` never writes this form.
+const DATA_PREFIX: &str = "U&'";
+
 /// Their first argument is the name of an object.
 const NAME_FUNCTIONS: [&str; 8] = [
     "currval",
@@ -38,7 +41,7 @@ pub(crate) fn is_dump(text: &str) -> bool {
 /// Moves the objects that the dump `text` creates in `public` to `schema_name`, and removes the
 /// statements that concern only `psql` or the original server.
 ///
-/// The error is the number of a line where a string still refers to a moved object in `public`.
+/// The error is the number of a line where a string may still refer to the moved objects.
 pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> Result<String, usize> {
     let text = remove_restrict_commands(text);
     let mut ranges = Vec::from_iter(split_statements(text.as_bytes()));
@@ -48,7 +51,7 @@ pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> Result<String, usize>
     let mut output = String::new();
     for range in ranges {
         let statement = replace_schema(&text[range.clone()], &object_names, schema_name, false);
-        if let Some(offset) = find_stale_reference(&statement, &object_names) {
+        if let Some(offset) = find_stale_reference(&statement, &object_names, schema_name) {
             let prefixes = [&text[..range.start], &statement[..offset]];
             return Err(1 + prefixes.concat().matches('\n').count());
         }
@@ -57,33 +60,56 @@ pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> Result<String, usize>
     Ok(output)
 }
 
-/// Returns the offset of a `public.NAME` in a string, which can be either data or dynamic SQL.
-fn find_stale_reference(statement: &str, object_names: &HashSet<String>) -> Option<usize> {
-    let mut tokens = Lexer::new(statement.as_bytes());
-    if tokens.next()?.is_keyword("comment") {
+/// Returns the offset of a `public` in a string, which can be either data or the schema's name.
+fn find_stale_reference(
+    statement: &str,
+    object_names: &HashSet<String>,
+    schema_name: &str,
+) -> Option<usize> {
+    let (tokens, _) = list_tokens(statement);
+    if tokens.first()?.is_keyword("comment") || tokens.get(1)?.is_keyword("type") {
         return None;
     }
-    tokens.find_map(|token| {
-        let Token::Literal(content) = token else {
-            return None;
+    (0..tokens.len()).find_map(|index| {
+        let content = match tokens[index..] {
+            // The label of an enum that the dump creates.
+            [_, Token::Symbol(b':'), Token::Symbol(b':'), schema, ..]
+                if schema.is_name(schema_name) =>
+            {
+                return None;
+            }
+            [Token::Literal(content), ..] => std::str::from_utf8(content).ok()?,
+            _ => return None,
         };
-        let content = std::str::from_utf8(content).ok()?;
-        let lowercase_content = content.to_ascii_lowercase();
-        let (offset, _) = lowercase_content
-            .match_indices("public")
-            .find(|(offset, schema)| {
-                // An escape such as `\n` is no part of the word.
-                let is_word_suffix = !content[..*offset].ends_with("\\n")
-                    && !content[..*offset].ends_with("\\t")
-                    && content[..*offset]
-                        .ends_with(|last: char| last.is_alphanumeric() || last == '_');
-                let rest = content[offset + schema.len()..].trim_start_matches('"');
-                !is_word_suffix
-                    && (rest.trim_start().strip_prefix('.'))
-                        .is_some_and(|rest| may_name_object(rest, object_names))
-            })?;
-        Some(content.as_ptr().addr() - statement.as_ptr().addr() + offset)
+        let start = content.as_ptr().addr() - statement.as_ptr().addr();
+        let text = &statement[..start + content.len()];
+        (content.to_ascii_lowercase().match_indices("public"))
+            .map(|(offset, word)| start + offset..start + offset + word.len())
+            .find(|word| may_name_schema(&text[..word.start], &text[word.end..], object_names))
+            .map(|word| word.start)
     })
+}
+
+/// Returns whether the `public` between `before` and `after` can stand for the moved objects' schema.
+fn may_name_schema(before: &str, after: &str, object_names: &HashSet<String>) -> bool {
+    let is_word_character = |character: char| character.is_alphanumeric() || character == '_';
+    // An escape such as `\n` is no part of the word.
+    let follows_escape = before.ends_with("\\n") || before.ends_with("\\t");
+    if before.ends_with(DATA_PREFIX)
+        || before.ends_with(is_word_character) && !follows_escape
+        || after.starts_with(is_word_character)
+    {
+        return false;
+    }
+    if let Some(name) = after.trim_start_matches('"').trim_start().strip_prefix('.') {
+        return may_name_object(name, object_names);
+    }
+    // Before another word, as in "public key", only `SCHEMA public` is SQL.
+    let previous_word = before.trim_end().as_bytes().last_chunk::<6>();
+    !after
+        .trim_start_matches(' ')
+        .starts_with(char::is_alphabetic)
+        || previous_word.is_some_and(|word| word.eq_ignore_ascii_case(b"schema"))
 }
 
 /// Returns whether `text` starts with one of `object_names`, or with a name that is computed.
@@ -195,7 +221,7 @@ fn replace_schema(
             }
             (Token::Literal(b"public"), _) if is_routine && is_in_search_path(before) => Some((
                 "'public'",
-                format!("{}, 'public'", escape_literal(schema_name)),
+                format!("{}, {DATA_PREFIX}public'", escape_literal(schema_name)),
             )),
             (Token::Literal(content), _)
                 if is_object_reference(before, after)

@@ -14,7 +14,7 @@ use clonesafe_sql::apply_migrations;
 const SCHEMA: &str = r#"
     SET search_path = public;
     CREATE TYPE state AS ENUM ('open', 'public');
-    CREATE TABLE customers (id serial PRIMARY KEY, note text DEFAULT 'public' || '.customers', public boolean);
+    CREATE TABLE customers (id serial PRIMARY KEY, note text DEFAULT 'public key', public boolean);
     CREATE TABLE "Orders" (id integer GENERATED ALWAYS AS IDENTITY, customer_id integer REFERENCES customers,
         state state DEFAULT 'public');
     COMMENT ON TABLE customers IS 'public.customers';
@@ -23,7 +23,8 @@ const SCHEMA: &str = r#"
     CREATE FUNCTION open_order() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN
         INSERT INTO public."Orders" (customer_id) SELECT currval('public.customers_id_seq') FROM customers
             WHERE to_regclass('public.customers') IS NOT NULL AND to_regtype('public.state') IS NOT NULL
-                AND pg_get_serial_sequence('public.customers', 'id') IS NOT NULL;
+                AND pg_get_serial_sequence('public.customers', 'id') IS NOT NULL
+                AND U&'public' || '.customers' = U&'public.customers';
         RETURN NEW;
     END $$;
     CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW EXECUTE FUNCTION open_order()"#;
@@ -81,7 +82,7 @@ async fn dump_of_the_public_schema_is_created_in_that_of_the_function() {
         let query = format!("SET ROLE fn_{function_name}; TABLE fn_{function_name}.summary");
         assert_eq!(
             run_client("psql", &server, &["-XAqtc", &query]),
-            "public.customers|public\n"
+            "public key|public\n"
         );
     }
     let error = apply_dump("with-rows", &[])
@@ -97,6 +98,13 @@ async fn dump_of_the_public_schema_is_created_in_that_of_the_function() {
         r#"PERFORM has_table_privilege('"public"."Orders"', 'insert')"#,
         "EXECUTE format('DELETE FROM public.%I', 'customers')",
         "PERFORM to_regclass('public.' || 'customers')",
+        "PERFORM to_regclass('public' || '.customers')",
+        "PERFORM FROM information_schema.tables WHERE table_schema = 'public'",
+        "PERFORM FROM pg_tables WHERE schemaname = ANY ('{audit,public}')",
+        "EXECUTE format('DELETE FROM %I.%I', 'public', 'customers')",
+        "EXECUTE 'SELECT ''public''::regnamespace'",
+        "SET LOCAL search_path = public",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA public TO current_user",
     ] {
         let routine = format!(
             "CREATE OR REPLACE PROCEDURE public.run_statement() LANGUAGE plpgsql AS $$ BEGIN\n{statement};\nEND $$"

@@ -26,7 +26,7 @@ impl Histogram {
     }
 
     pub fn record_duration(&self, duration: Duration) {
-        self.record_microseconds(u32::try_from(duration.as_micros()).unwrap_or(u32::MAX));
+        self.record_microseconds(convert_to_microseconds(duration));
     }
 
     pub fn record_microseconds(&self, duration_us: u32) {
@@ -61,6 +61,10 @@ impl Default for Histogram {
     }
 }
 
+fn convert_to_microseconds(duration: Duration) -> u32 {
+    u32::try_from(duration.as_micros()).unwrap_or(u32::MAX)
+}
+
 fn find_bucket(duration_us: u32) -> usize {
     let shift = (duration_us >> PRECISION_BITS).checked_ilog2().unwrap_or(0);
     let index = (shift << PRECISION_BITS) + (duration_us >> shift);
@@ -88,6 +92,12 @@ impl Distribution {
 
     pub fn into_counts(self) -> Vec<u64> {
         self.0
+    }
+
+    pub fn record_duration(&mut self, duration: Duration) {
+        let index = find_bucket(convert_to_microseconds(duration));
+        self.0.resize(self.0.len().max(index + 1), 0);
+        self.0[index] += 1;
     }
 
     pub fn count_samples(&self) -> u64 {

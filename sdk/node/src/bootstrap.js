@@ -88,7 +88,7 @@ async function restoreWorker(connection) {
     await hooks.runBeforeCheckpointHooks();
     // A reseeder that fails does so here, and fails the deploy.
     runReseeders();
-    // A new `WeakRef` keeps its target until the event loop runs, where a timer can register a hook.
+    // A timer can register another hook.
     await waitForImmediate();
   } while (hooks.hasBeforeCheckpointHooks() || !tryCloseReports());
   collectGarbage();

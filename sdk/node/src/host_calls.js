@@ -70,7 +70,7 @@ function stageDocument(context, resource, body) {
   forbidIdempotency();
   const { connection } = runtimeState;
   if (!connection?.isIdle) {
-    const name = resource === "entries" ? "stageEntries" : "stageCall and stageCancellation";
+    const name = resource === "entries" ? "stageEntries" : "Each function that stages a message";
     throw new Error(`${name} must be called on the main thread, before the handler finishes`);
   }
   const path = `/clonesafe/v1/invocation/${context.awsRequestId}/${resource}`;

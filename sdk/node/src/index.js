@@ -7,7 +7,12 @@ const { exemptFromReseeding } = require("./random_pools.js");
 const { registerAfterRestore, registerBeforeCheckpoint } = require("./hooks.js");
 const { deriveId, generateId, generateNonce, getIdentity } = require("./identity.js");
 const { HostRefusedError, NotWorkerProcessError } = require("./errors.js");
-const { stageCall, stageCancellation } = require("./outbox.js");
+const {
+  stageCall,
+  stageCancellation,
+  stageWebhook,
+  stageWebhookCancellation,
+} = require("./outbox.js");
 
 const INSTANCE_KEY = Symbol.for("clonesafe.sdk");
 
@@ -28,6 +33,8 @@ const sdk =
     registerBeforeCheckpoint,
     stageCall,
     stageCancellation,
+    stageWebhook,
+    stageWebhookCancellation,
     stageEntries,
   });
 Reflect.set(globalThis, INSTANCE_KEY, sdk);
@@ -46,4 +53,6 @@ exports.registerAfterRestore = sdk.registerAfterRestore;
 exports.registerBeforeCheckpoint = sdk.registerBeforeCheckpoint;
 exports.stageCall = sdk.stageCall;
 exports.stageCancellation = sdk.stageCancellation;
+exports.stageWebhook = sdk.stageWebhook;
+exports.stageWebhookCancellation = sdk.stageWebhookCancellation;
 exports.stageEntries = sdk.stageEntries;

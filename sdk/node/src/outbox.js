@@ -1,5 +1,5 @@
 "use strict";
-// Calls and cancellations that take effect after the request's commit.
+// Calls, webhooks and cancellations that take effect after the request's commit.
 
 const { stageDocument } = require("./host_calls.js");
 const { generateId } = require("./identity.js");
@@ -15,23 +15,27 @@ function stageMessage(context, message) {
 
 /**
  * @param {import("./types").Context} context
- * @param {string} functionName
+ * @param {Record<string, string>} target
  * @param {unknown} payload
- * @param {import("./types").MessageOptions} [options]
+ * @param {import("./types").MessageOptions} options
  */
-function stageCall(context, functionName, payload, options = {}) {
+function stagePayload(context, target, payload, options) {
   const { requestId = generateId(), delaySeconds = 0, ...otherOptions } = options;
   if (typeof options !== "object" || Object.keys(otherOptions).length > 0) {
     throw new TypeError("options must be an object with only requestId and delaySeconds");
   }
-  stageMessage(context, {
-    type: "call",
-    function: functionName,
-    request_id: requestId,
-    payload,
-    delay_seconds: delaySeconds,
-  });
+  stageMessage(context, { ...target, request_id: requestId, payload, delay_seconds: delaySeconds });
   return requestId;
+}
+
+/** @type {typeof import("./types").stageCall} */
+function stageCall(context, functionName, payload, options = {}) {
+  return stagePayload(context, { type: "call", function: functionName }, payload, options);
+}
+
+/** @type {typeof import("./types").stageWebhook} */
+function stageWebhook(context, endpointName, payload, options = {}) {
+  return stagePayload(context, { type: "webhook", endpoint: endpointName }, payload, options);
 }
 
 /**
@@ -43,4 +47,9 @@ function stageCancellation(context, functionName, requestId) {
   stageMessage(context, { type: "cancellation", function: functionName, request_id: requestId });
 }
 
-module.exports = { stageCall, stageCancellation };
+/** @type {typeof import("./types").stageWebhookCancellation} */
+function stageWebhookCancellation(context, endpointName, requestId) {
+  stageMessage(context, { type: "cancellation", endpoint: endpointName, request_id: requestId });
+}
+
+module.exports = { stageCall, stageCancellation, stageWebhook, stageWebhookCancellation };

@@ -8,14 +8,14 @@ const workerThreads = require("node:worker_threads");
 const { interceptCryptoCaches } = require("./crypto_caches.js");
 const { updateProcessId } = require("./identity.js");
 const { replaceMathRandom } = require("./math_random.js");
-const { checkThreadPools, trackRandomPools } = require("./random_pools.js");
+const { registerPoolReseeder, trackRandomPools } = require("./random_pools.js");
 const {
   interceptCalls,
   isInitializing,
   registerReseeder,
   reseedIfRestored,
 } = require("./reseeding.js");
-const { getChannel, reportExit } = require("./thread_pools.js");
+const { getChannel } = require("./thread_pools.js");
 require("./index.js");
 
 /** Makes each new thread load this module, whatever its options are. */
@@ -25,9 +25,7 @@ function preloadInNewThreads() {
       const execArgv = ["--require", __filename, ...(options?.execArgv ?? process.execArgv)];
       // A channel receives only what is sent after its creation.
       if (isInitializing()) getChannel();
-      const worker = Reflect.construct(original, [source, { ...options, execArgv }], newTarget);
-      if (isInitializing()) reportExit(worker);
-      return worker;
+      return Reflect.construct(original, [source, { ...options, execArgv }], newTarget);
     },
   });
   Object.assign(workerThreads, { Worker });
@@ -38,7 +36,6 @@ function reseedOnWakeup() {
   const hook = createHook({ before: reseedIfRestored }).enable();
   registerReseeder(() => isInitializing() || hook.disable());
   interceptCalls(Atomics, "wait", (original, receiver, args) => {
-    checkThreadPools();
     const result = Reflect.apply(original, receiver, args);
     reseedIfRestored();
     return result;
@@ -58,6 +55,9 @@ interceptCryptoCaches();
 trackRandomPools();
 preloadInNewThreads();
 if (!workerThreads.isMainThread && isInitializing()) reseedOnWakeup();
-// `deploy` inserts calls of this into ID libraries.
+// `deploy` inserts calls of these into ID libraries.
 Object.defineProperty(globalThis, "__clonesafeRegisterReseeder", { value: registerReseeder });
+Object.defineProperty(globalThis, "__clonesafeRegisterPoolReseeder", {
+  value: registerPoolReseeder,
+});
 syncBuiltinESMExports();

@@ -1,90 +1,97 @@
 "use strict";
-// A long array of random bytes in the image is either a pool, whose values would repeat in every
-// worker, or a key, which must not change. The runtime cannot tell which, so it fails the deploy.
+// A long run of random bytes from initialization is either a pool, whose values would repeat in every
+// worker, or a key, which must not change. It can be kept in any form, such as a string or a copy,
+// so the call that draws it fails the deploy, unless a known library or an exemption accounts for it.
 
 const crypto = require("node:crypto");
-const { runInNewContext } = require("node:vm");
 const { isMainThread } = require("node:worker_threads");
-const { interceptCalls, isInitializing, runReseeders } = require("./reseeding.js");
-const { answerCheckRequests, reportPool, waitForRestoreIfClosed } = require("./thread_pools.js");
+const { interceptCalls, isInitializing, registerReseeder } = require("./reseeding.js");
+const { reportPool, waitForRestoreIfClosed } = require("./thread_pools.js");
+
+/** @typedef {{ error: Error, callers: string[] }} Draw */
 
 // Shorter arrays are ordinary keys, salts and IVs, and longer ones are data.
 const MIN_POOL_LENGTH = 128;
 const MAX_POOL_LENGTH = 1 << 20;
+// A known library draws in the function that registers its pool, or in a callee of that function.
+const CALLER_COUNT = 2;
+const MAX_FRAME_COUNT = 12;
 
-/** @type {Set<WeakRef<NodeJS.ArrayBufferView>>} */
-const references = new Set();
-/**
- * The digest of each array's random content, and an error with the stack of the call that filled it.
- * @type {WeakMap<ArrayBufferView, { digest: string, error: Error }>}
- */
-const records = new WeakMap();
+/** @type {Set<Draw>} */
+const unknownDraws = new Set();
+/** @type {WeakMap<ArrayBufferView, Draw>} */
+const drawsByArray = new WeakMap();
+/** The positions of the functions that have registered a pool. */
+const poolFunctions = new Set();
 const exemptArrays = new WeakSet();
-let hasOpenReport = false;
 
-/** @param {NodeJS.ArrayBufferView} array */
-function computeDigest(array) {
-  return crypto.createHash("sha256").update(array).digest("hex");
+/** Returns the positions of the innermost functions that belong to neither Node nor the runtime. */
+function listCallers() {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  Error.prepareStackTrace = (_, frames) => frames;
+  Error.stackTraceLimit = MAX_FRAME_COUNT;
+  /** @type {NodeJS.CallSite[]} */
+  const frames = Object(new Error().stack);
+  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  return frames
+    .map((frame) =>
+      [
+        frame.getFileName() ?? frame.getEvalOrigin(),
+        frame.getEnclosingLineNumber(),
+        frame.getEnclosingColumnNumber(),
+      ].join(),
+    )
+    .filter((position) => !position.startsWith("node:") && !position.startsWith(__dirname))
+    .slice(0, CALLER_COUNT);
+}
+
+/** @returns {Error | undefined} */
+function findDrawError() {
+  return unknownDraws.values().next().value?.error;
+}
+
+/** @param {Draw | undefined} draw */
+function acceptDraw(draw) {
+  if (draw && unknownDraws.delete(draw) && !isMainThread) reportPool(findDrawError());
 }
 
 /**
- * Returns false if `value` is a possible pool that has entered the image unchecked.
- * @param {unknown} value
+ * Returns false if `array` is a possible pool that has entered the image unchecked.
+ * @param {unknown} array
  */
-function recordArray(value) {
-  if (!isInitializing() || !ArrayBuffer.isView(value)) return true;
-  const array = /** @type {NodeJS.ArrayBufferView} */ (value);
+function recordArray(array) {
+  if (!isInitializing() || !ArrayBuffer.isView(array) || exemptArrays.has(array)) return true;
   if (array.byteLength < MIN_POOL_LENGTH || array.byteLength > MAX_POOL_LENGTH) return true;
-  if (!records.has(array)) references.add(new WeakRef(array));
-  const error = new Error(
-    `initialization keeps ${array.byteLength} random bytes, which would be the same in every ` +
-      "worker. If they are a pool for IDs or nonces, make the call below in an after-restore " +
-      "hook. If all workers must share them, pass the array to exemptFromReseeding",
-  );
-  records.set(array, { digest: computeDigest(array), error });
-  if (isMainThread) return true;
-  if (!hasOpenReport) {
-    answerCheckRequests(() => checkThreadPools(true));
-    updateReport(error);
+  const callers = listCallers();
+  if (!drawsByArray.has(array) && !callers.some((caller) => poolFunctions.has(caller))) {
+    const error = new Error(
+      `initialization draws ${array.byteLength} random bytes, which would be the same in every ` +
+        "worker. If they are a pool for IDs or nonces, make the call below in an after-restore " +
+        "hook. If they are temporary or all workers must share them, pass the array to " +
+        "exemptFromReseeding",
+    );
+    const draw = { error, callers };
+    drawsByArray.set(array, draw);
+    if (unknownDraws.add(draw).size === 1 && !isMainThread) reportPool(error);
   }
-  return !waitForRestoreIfClosed();
+  return isMainThread || !waitForRestoreIfClosed();
 }
 
-/** Returns the error of the first array that is reachable, unchanged and not exempt. */
-function findUnknownPool() {
-  for (const reference of references) {
-    const array = reference.deref();
-    if (array && !exemptArrays.has(array)) {
-      const record = records.get(array);
-      if (record?.digest === computeDigest(array)) return record.error;
-      records.delete(array);
-    }
-    references.delete(reference);
-  }
-  return undefined;
+/**
+ * Registers a reseeder that discards the bytes that the calling function draws.
+ * @type {typeof registerReseeder}
+ */
+function registerPoolReseeder(reseeder, owner) {
+  if (!isInitializing()) return;
+  const [caller] = listCallers();
+  poolFunctions.add(caller);
+  for (const draw of unknownDraws) if (draw.callers.includes(caller)) acceptDraw(draw);
+  registerReseeder(reseeder, owner);
 }
 
-/** Must follow the reseeders, which discard the pools of known libraries, and a collection. */
 function refuseUnknownPools() {
-  const error = findUnknownPool();
-  references.clear();
+  const error = findDrawError();
   if (error) throw error;
-}
-
-/** @param {Error | undefined} error */
-function updateReport(error, isRequested = false) {
-  hasOpenReport = error !== undefined;
-  reportPool(error, isRequested);
-}
-
-/** Runs in a worker thread, on request and before the thread blocks. */
-function checkThreadPools(isRequested = false) {
-  if (!hasOpenReport || !isInitializing()) return;
-  runReseeders();
-  // A `WeakRef` keeps its target until a microtask checkpoint, which this forces.
-  runInNewContext("", {}, { microtaskMode: "afterEvaluate" });
-  require("./v8_state.js").runCollector();
-  updateReport(findUnknownPool(), isRequested);
 }
 
 /**
@@ -93,7 +100,7 @@ function checkThreadPools(isRequested = false) {
  */
 function exemptFromReseeding(bytes) {
   exemptArrays.add(bytes);
-  if (hasOpenReport && isInitializing()) updateReport(findUnknownPool());
+  acceptDraw(drawsByArray.get(bytes));
   return bytes;
 }
 
@@ -117,4 +124,9 @@ function trackRandomPools() {
   interceptCalls(Object.getPrototypeOf(crypto.webcrypto), "getRandomValues", recordResult);
 }
 
-module.exports = { checkThreadPools, exemptFromReseeding, refuseUnknownPools, trackRandomPools };
+module.exports = {
+  exemptFromReseeding,
+  refuseUnknownPools,
+  registerPoolReseeder,
+  trackRandomPools,
+};

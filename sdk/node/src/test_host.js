@@ -84,9 +84,14 @@ class TestHost {
       entries.push(...document);
       return;
     }
-    const { request_id: requestId, delay_seconds: delaySeconds = 0 } = document;
+    const { endpoint, request_id: requestId, delay_seconds: delaySeconds = 0 } = document;
     if (!isValidRequestId(requestId)) {
       throw new HostRefusedError(400, "requestId must have 1 to 255 visible ASCII characters");
+    }
+    const isValidName = typeof endpoint === "string" && /^[\w-]{1,64}$/.test(endpoint);
+    if (!("function" in document) && (!isValidName || requestId.includes("."))) {
+      const message = "endpointName must match [A-Za-z0-9_-]{1,64}, and requestId have no period";
+      throw new HostRefusedError(400, message);
     }
     if (!(delaySeconds >= 0 && delaySeconds <= MAX_DELAY_SECONDS)) {
       throw new HostRefusedError(400, "delaySeconds must be from 0 to 90 days");

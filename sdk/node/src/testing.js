@@ -7,6 +7,7 @@ const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { encodeResponse } = require("./json.js");
 const { TestHost, isValidRequestId } = require("./test_host.js");
+const { createHttpEvent, findErrorStatus } = require("./test_http.js");
 
 /** @typedef {import("./testing_types").AttemptOptions} AttemptOptions */
 /** @typedef {import("./testing_types").Result} Result */
@@ -14,6 +15,7 @@ const { TestHost, isValidRequestId } = require("./test_host.js");
 
 const MAX_PAYLOAD_BYTES = 6 * 1024 * 1024;
 const HANDLER_TIMEOUT_MS = 5000;
+const READ_METHODS = ["GET", "HEAD", "OPTIONS"];
 
 /** @type {Promise<unknown>} */
 let lastOperation = Promise.resolve();
@@ -50,7 +52,7 @@ function createResult(members) {
 }
 
 class Worker {
-  /** @type {Map<string, { caller?: string, event: unknown, response: unknown }>} */
+  /** @type {Map<string, { caller?: string, fingerprint: unknown, response: unknown }>} */
   #commits = new Map();
   #commitStatuses;
   #handler;
@@ -59,7 +61,7 @@ class Worker {
   /**
    * @param {Handler} handler
    * @param {InstanceType<typeof TestHost>} host
-   * @param {readonly number[]} commitStatuses
+   * @param {readonly number[] | null} commitStatuses
    */
   constructor(handler, host, commitStatuses) {
     this.#handler = handler;
@@ -91,6 +93,25 @@ class Worker {
 
   /** @type {import("./testing_types").Worker["invokeHandler"]} */
   invokeHandler(event, options = {}) {
+    return this.#runAttempt(event, event, false, options);
+  }
+
+  /** @type {import("./testing_types").Worker["invokeRoute"]} */
+  async invokeRoute(route, body, options = {}) {
+    const json = body === undefined ? undefined : encodeResponse(body);
+    const event = createHttpEvent(route, json, options);
+    const isReadOnly = READ_METHODS.includes(event.requestContext.http.method);
+    const requestId = isReadOnly ? undefined : options.requestId;
+    return this.#runAttempt(event, [route, body], isReadOnly, { ...options, requestId });
+  }
+
+  /**
+   * @param {unknown} event
+   * @param {unknown} identifyingValue A retry must have an equal one.
+   * @param {boolean} isReadOnly
+   * @param {AttemptOptions} options
+   */
+  #runAttempt(event, identifyingValue, isReadOnly, options) {
     const { requestId = randomUUID(), caller, isProbe, executionCount = 1 } = options;
     return runExclusively(async () => {
       if (!isValidRequestId(requestId)) {
@@ -100,11 +121,12 @@ class Worker {
         throw new RangeError(`executionCount is ${executionCount}, expected at least 1`);
       }
       const payload = encodeBoundedJson("event", event);
+      const fingerprint = JSON.parse(encodeResponse(identifyingValue));
       const commit = isProbe ? undefined : this.#commits.get(requestId);
       if (commit?.caller && caller && commit.caller !== caller) {
         return createResult({ error: new Error("the request ID is committed by another caller") });
       }
-      if (commit && !isDeepStrictEqual(commit.event, JSON.parse(payload))) {
+      if (commit && !isDeepStrictEqual(commit.fingerprint, fingerprint)) {
         return createResult({
           error: new Error("the request ID is committed with another payload"),
         });
@@ -116,12 +138,12 @@ class Worker {
           isReplayed: true,
         });
       }
-      const runExecution = () => this.#runExecution(payload, { ...options, requestId });
+      const runExecution = () => this.#runExecution(payload, isReadOnly, { ...options, requestId });
       for (let index = 1; index < executionCount; index++) await runExecution();
       const result = await runExecution();
       if (result.isCommitted) {
         const response = structuredClone(result.response);
-        this.#commits.set(requestId, { caller, event: JSON.parse(payload), response });
+        this.#commits.set(requestId, { caller, fingerprint, response });
       }
       return result;
     });
@@ -129,9 +151,10 @@ class Worker {
 
   /**
    * @param {string} payload
+   * @param {boolean} isReadOnly
    * @param {AttemptOptions & { requestId: string }} options
    */
-  async #runExecution(payload, { requestId, caller, isProbe, traceparent }) {
+  async #runExecution(payload, isReadOnly, { requestId, caller, isProbe, traceparent }) {
     const [id, staged] = [randomUUID(), createResult({})];
     const headers = new Map([
       ["clonesafe-request-id", requestId],
@@ -147,15 +170,20 @@ class Worker {
       const output = await callHandler(this.#handler, { headers, body: Buffer.from(payload) });
       await hooks.waitForLateHooks();
       const response = JSON.parse(encodeBoundedJson("response", output));
-      const { httpMethod, rawPath } = Object(JSON.parse(payload));
-      const status = Number(response?.statusCode);
-      if ((httpMethod || rawPath) && status >= 400 && !this.#commitStatuses.includes(status)) {
+      if (isReadOnly && staged.entries.length + staged.messages.length > 0) {
+        throw new Error("a GET, HEAD or OPTIONS request cannot stage writes");
+      }
+      const commitStatuses = isReadOnly ? null : this.#commitStatuses;
+      const status = findErrorStatus(JSON.parse(payload), response, commitStatuses);
+      if (status) {
         return createResult({
           response,
           error: new Error(`HTTP status ${status} does not commit`),
         });
       }
-      return createResult(isProbe ? { response } : { ...staged, response, isCommitted: true });
+      return createResult(
+        isProbe || isReadOnly ? { response } : { ...staged, response, isCommitted: true },
+      );
     } catch (error) {
       return createResult({ error });
     } finally {

@@ -1,8 +1,8 @@
 export interface WorkerOptions {
   readonly secrets?: Readonly<Record<string, string>>;
   readonly functionName?: string;
-  /** As under the manifest's `[http]`. The default is `[402]`. */
-  readonly commitStatuses?: readonly number[];
+  /** As under the manifest's `[http]`, or `null` without that table. The default is `[402]`. */
+  readonly commitStatuses?: readonly number[] | null;
 }
 
 export interface AttemptOptions {
@@ -13,6 +13,10 @@ export interface AttemptOptions {
   readonly traceparent?: string;
   /** All executions but the last are discarded, as after a crash or a hedge. */
   readonly executionCount?: number;
+}
+
+export interface RouteOptions extends AttemptOptions {
+  readonly headers?: Readonly<Record<string, string>>;
 }
 
 /** The outcome of one attempt. */
@@ -32,4 +36,6 @@ export class Worker {
   /** Loads a handler such as `index.handler`, and runs its hooks. */
   static startFunction(handlerName: string, options?: WorkerOptions): Promise<Worker>;
   invokeHandler(event: unknown, options?: AttemptOptions): Promise<Result>;
+  /** For an HTTP `route` such as "POST /payments" and a JSON `body`. */
+  invokeRoute(route: string, body?: unknown, options?: RouteOptions): Promise<Result>;
 }

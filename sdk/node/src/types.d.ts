@@ -95,9 +95,9 @@ export function getSecret(name: string): Promise<Secret>;
 export function stageEntries(context: Context, entries: readonly unknown[]): void;
 
 export interface MessageOptions {
-  /** The call's idempotency key, by which it can be cancelled. The default is `generateId()`. */
+  /** The idempotency key, by which it can be cancelled. The default is `generateId()`. */
   readonly requestId?: string;
-  /** The least time from the commit to the call, up to 90 days. */
+  /** The least time from the commit to the delivery, up to 90 days. */
   readonly delaySeconds?: number;
 }
 
@@ -114,6 +114,24 @@ export function stageCall(
 
 /** Cancels the message with `requestId` soon after the commit, unless it commits first. */
 export function stageCancellation(context: Context, functionName: string, requestId: string): void;
+
+/**
+ * Sends `payload` to one of the function's webhook endpoints at least once, if and after the
+ * running invocation commits. Returns its `webhook-id`.
+ */
+export function stageWebhook(
+  context: Context,
+  endpointName: string,
+  payload: unknown,
+  options?: MessageOptions,
+): string;
+
+/** Cancels the webhook with `requestId` soon after the commit, unless it is sent first. */
+export function stageWebhookCancellation(
+  context: Context,
+  endpointName: string,
+  requestId: string,
+): void;
 
 /**
  * Returns a UUID that depends only on the function's name, the request ID and `label`. Send it as

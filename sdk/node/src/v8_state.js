@@ -55,4 +55,4 @@ function resumeOptimization() {
   setFlagsFromString(DEFAULT_OPTIONS);
 }
 
-module.exports = { collectGarbage, deferOptimization, resumeOptimization, runCollector };
+module.exports = { collectGarbage, deferOptimization, resumeOptimization };

@@ -9,16 +9,17 @@ clonesafe.registerBeforeCheckpoint(() => exports.events.push("before"));
 clonesafe.registerAfterRestore(() => exports.events.push(clonesafe.getIdentity().workerId));
 
 /**
- * @param {{ entries?: unknown[], delays?: number[], secretName?: string, statusCode?: number }} event
+ * @param {{ entries?: unknown[], delays?: number[], secretName?: string, statusCode?: number, webhook?: string[] }} event
  * @param {import("clonesafe").Context} context
  */
 exports.handler = async (
-  { entries = [], delays = [], secretName = "KEY", statusCode },
+  { entries = [], delays = [], secretName = "KEY", statusCode, webhook },
   context,
 ) => {
   exports.contexts.push(context);
   clonesafe.stageEntries(context, entries);
   for (const delaySeconds of delays) clonesafe.stageCall(context, "void", 1, { delaySeconds });
+  if (webhook) clonesafe.stageWebhook(context, webhook[0], 1, { requestId: webhook[1] });
   const secret = (await clonesafe.getSecret(secretName)).exposeSecret();
   return {
     id: clonesafe.generateId(),
@@ -27,3 +28,10 @@ exports.handler = async (
     statusCode,
   };
 };
+
+/**
+ * @param {{ body: string, queryStringParameters?: object }} event
+ * @param {import("clonesafe").Context} context
+ */
+exports.handleRoute = (event, context) =>
+  exports.handler({ ...JSON.parse(event.body), ...event.queryStringParameters }, context);

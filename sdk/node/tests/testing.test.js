@@ -30,6 +30,15 @@ test("a committed request ID replays only its payload and caller", async () => {
   assert.match(String((await invoke(event, "other")).error), /another caller/);
 });
 
+test("a webhook needs a valid endpoint and ID", async () => {
+  const worker = await startWorker();
+  /** @type {(...webhook: string[]) => ReturnType<typeof worker.invokeHandler>} */
+  const stageWebhook = (...webhook) => worker.invokeHandler({ webhook });
+  assert.equal((await stageWebhook("shop", "a")).messages[0].endpoint, "shop");
+  assert.match(String((await stageWebhook("a/b", "a")).error), /endpointName/);
+  assert.match(String((await stageWebhook("shop", "a.b")).error), /no period/);
+});
+
 test("a failure commits nothing", async () => {
   const worker = await startWorker();
   for (const [event, expected] of [
@@ -53,4 +62,25 @@ test("only the last execution commits, and a probe does not", async () => {
   assert.deepEqual((await invoke({ executionCount: 2 })).entries, [1]);
   const fields = contexts.slice(-3).flatMap(({ isProbe, traceparent }) => [isProbe, traceparent]);
   assert.deepEqual(fields, [true, "trace", false, undefined, false, undefined]);
+});
+
+test("a route commits by its method and status", async () => {
+  /** @type {[number[] | null | undefined, string, unknown[], boolean, boolean][]} */
+  const cases = [
+    [undefined, "POST /?statusCode=402", [1], true, false],
+    [undefined, "POST /?statusCode=404", [1], false, true],
+    [null, "POST /?statusCode=404", [1], true, false],
+    [[500], "POST /?statusCode=500", [1], true, false],
+    [[500], "GET /?statusCode=500", [], false, true],
+    [undefined, "GET /?statusCode=404", [], false, false],
+    [undefined, "GET /", [1], false, true],
+  ];
+  for (const [commitStatuses, route, entries, isCommitted, hasError] of cases) {
+    const options = { secrets: { KEY: "value" }, commitStatuses };
+    const worker = await Worker.startFunction(`${__dirname}/payments.handleRoute`, options);
+    const invoke = () => worker.invokeRoute(route, { entries }, { requestId: "r" });
+    const [result, retry] = [await invoke(), await invoke()];
+    const actual = [result.isCommitted, retry.isReplayed, "error" in result];
+    assert.deepEqual(actual, [isCommitted, isCommitted, hasError], route);
+  }
 });

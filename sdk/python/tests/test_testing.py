@@ -21,6 +21,8 @@ def handler(event, context):
     ledger.stage_entries(contexts[event.get("context_index", -1)], event.get("entries", []))
     for delay_seconds in event.get("delays", []):
         outbox.stage_call(context, "void", 1, request_id="call", delay_seconds=delay_seconds)
+    if "webhook" in event:
+        outbox.stage_webhook(context, event["webhook"][0], 1, request_id=event["webhook"][1])
     return {
         "id": clonesafe.generate_id(),
         "statusCode": event.get("status", 200),
@@ -59,6 +61,14 @@ def test_each_worker_runs_the_restore_hooks_in_a_new_generation(app):
 def test_worker_does_not_replace_a_real_generation(write_page):
     with pytest.raises(RuntimeError, match="real worker"), Worker("json.loads"):
         pass
+
+
+@pytest.mark.parametrize(
+    ("webhook", "expected"), [(["shop", "a"], ["shop"]), (["a/b", "a"], []), (["shop", "a.b"], [])]
+)
+def test_webhook_needs_a_valid_endpoint_and_id(worker, webhook, expected):
+    result = worker.invoke_handler({"webhook": webhook})
+    assert [message["endpoint"] for message in result.messages] == expected
 
 
 def test_committed_request_id_replays_only_its_payload_and_caller(app, worker):
@@ -121,3 +131,19 @@ def test_probe_is_marked_and_commits_nothing(app, worker):
 def test_route_commits_by_its_method_and_status(worker, method, body, is_committed, has_error):
     result = worker.invoke_route(f"{method} /payments?a=1", body, request_id="r")
     assert (result.is_committed, result.error is not None) == (is_committed, has_error)
+
+
+@pytest.mark.parametrize(
+    ("commit_statuses", "event", "is_committed"),
+    [
+        (None, {"rawPath": "/", "status": 404}, True),
+        (None, {"requestContext": {"elb": {}}, "status": "500 Error"}, False),
+        ([500], {"Records": [{"cf": {}}], "status": 402}, False),
+        ([500], {"httpMethod": "POST", "status": 500}, True),
+        ([], {"method": "card", "status": 500}, True),
+    ],
+)
+def test_http_event_commits_by_its_status(app, commit_statuses, event, is_committed):
+    options = {"secrets": {"KEY": "value"}, "commit_statuses": commit_statuses}
+    with Worker(f"{app.__name__}.handler", **options) as worker:
+        assert worker.invoke_handler(event).is_committed == is_committed

@@ -33,6 +33,10 @@ pub struct Context {
     pub is_probe: bool,
     /// The W3C trace context for the handler's spans, if the request has a trace.
     pub traceparent: Option<String>,
+    /// The client's `X-Amzn-Trace-Id`, for X-Ray.
+    pub xray_trace_id: Option<String>,
+    /// The function's ARN, with the qualifier that the client named.
+    pub invoked_function_arn: String,
     /// When the host stops this invocation.
     pub deadline: SystemTime,
     pub(crate) execution_id: String,
@@ -51,6 +55,10 @@ impl Context {
             caller: response.find_header("Clonesafe-Caller").map(String::from),
             is_probe: response.find_header("Clonesafe-Probe").is_some(),
             traceparent: response.find_header("traceparent").map(String::from),
+            xray_trace_id: response
+                .find_header("Lambda-Runtime-Trace-Id")
+                .map(String::from),
+            invoked_function_arn: function_arn.into(),
             deadline: UNIX_EPOCH + Duration::from_millis(deadline_ms),
             execution_id: (response.require_header("Lambda-Runtime-Aws-Request-Id")?).into(),
         })

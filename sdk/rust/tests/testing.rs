@@ -42,6 +42,9 @@ fn handle_request(state: &mut State, input: Value, context: &Context) -> Result<
     for _ in 0..input["call_count"].as_u64().unwrap_or_default() {
         Outbox::connect(1)?.stage_call(context, "void", &1, MessageOptions::new())?;
     }
+    if let Some(endpoint_name) = input["endpoint"].as_str() {
+        Outbox::connect(1)?.stage_webhook(context, endpoint_name, &1, MessageOptions::new())?;
+    }
     assert!(input["panics"].is_null());
     Ok(json!({
         "id": generate_id()?,
@@ -58,7 +61,7 @@ fn start_worker(secret: &str) -> Result<Worker, Error> {
 #[test]
 fn committed_request_id_replays_only_its_payload_and_caller() -> Result<(), Error> {
     let mut worker = start_worker("value")?;
-    let payload = json!({"entries": [1, 2], "call_count": 1});
+    let payload = json!({"entries": [1, 2], "call_count": 1, "endpoint": "shop"});
     let create_attempt = |caller| Attempt {
         caller,
         ..Attempt::new("r")
@@ -69,6 +72,7 @@ fn committed_request_id_replays_only_its_payload_and_caller() -> Result<(), Erro
         "{first:?}"
     );
     assert_eq!(first.messages[0]["function"], "void");
+    assert_eq!(first.messages[1]["endpoint"], "shop");
     let retry = worker.invoke_handler(&payload, create_attempt(None))?;
     assert!(retry.is_replayed && retry.response == first.response && retry.entries.is_empty());
     for (payload, caller, expected) in [
@@ -90,6 +94,7 @@ fn failure_commits_nothing() -> Result<(), Error> {
         (json!({"entries": vec![0; 1001]}), "1000 entries"),
         (json!({"entries": ["x".repeat(1 << 20)]}), "1048576 bytes"),
         (json!({"call_count": 101}), "100 messages"),
+        (json!({"endpoint": "a/b"}), "endpoint_name"),
         (json!({"padding_length": 6 << 20}), "the response has"),
     ] {
         let result = worker.invoke_handler(&payload, Attempt::new("r"))?;
@@ -157,5 +162,37 @@ fn concurrent_workers_keep_their_generations_and_secrets() -> Result<(), Error> 
     let threads = ["first", "second"].map(|secret| thread::spawn(move || run_worker(secret)));
     let [first, second] = threads.map(|thread| thread.join().expect("the thread does not panic"));
     assert_ne!(first?, second?);
+    Ok(())
+}
+
+#[test]
+fn route_commits_by_its_method_and_status() -> Result<(), Error> {
+    let handle_route = |state: &mut State, event: Value, context: &Context| {
+        state
+            .ledger
+            .stage_entries(context, event.get("body").as_slice())?;
+        Ok(event["queryStringParameters"].clone())
+    };
+    for (commit_status, route, body, is_committed, has_error) in [
+        (Some(402), "POST /?statusCode=402", "1", true, false),
+        (Some(402), "POST /?statusCode=404", "1", false, true),
+        (None, "POST /?statusCode=404", "1", true, false),
+        (None, "POST /?status=500", "1", false, true),
+        (Some(500), "POST /?statusCode=500", "1", true, false),
+        (Some(500), "GET /?statusCode=500", "", false, true),
+        (Some(402), "GET /?statusCode=404", "", false, false),
+        (Some(402), "GET /", "1", false, true),
+    ] {
+        let mut worker = Worker::start_function(create_function, handle_route, &[])?;
+        worker.commit_statuses = commit_status.map(|status| vec![status]);
+        let result = worker.invoke_route(route, &[], body, Attempt::new("r"))?;
+        let retry = worker.invoke_route(route, &[("Attempt", "2")], body, Attempt::new("r"))?;
+        let actual = (
+            result.is_committed,
+            retry.is_replayed,
+            result.error.is_some(),
+        );
+        assert_eq!(actual, (is_committed, is_committed, has_error), "{route}");
+    }
     Ok(())
 }

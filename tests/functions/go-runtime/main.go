@@ -32,23 +32,18 @@ var (
 	storedAny      any = legacyrand.NewSource(time.Now().UnixNano())
 )
 
-// Initialization leaves these in no interface value, or with an empty buffer, unless SOURCE names them.
+// Initialization leaves the buffers of these empty, unless SOURCE names them.
 var (
-	pcgPointer = rand.NewPCG(1, 2)
-	pcgValue   rand.PCG
-	pcgCallee  = rand.NewPCG(3, 4)
 	customRand = legacyrand.New(customSource{})
 	nestedRand = map[int]*legacyrand.Rand{0: legacyrand.New(storedSource)}
 )
 
+// The tests add a file that replaces this.
+var generateOtherValue = rand.Uint64
+
 type customSource struct{ legacyrand.Source }
 
 func (customSource) Int63() int64 { return rand.Int64() }
-
-//go:noinline
-func generatePcgValues() string {
-	return fmt.Sprint(rand.New(pcgPointer).IntN(1<<60), rand.New(&pcgValue).IntN(1<<60), pcgCallee.Uint64())
-}
 
 // startThread returns a function that generates a value on a thread of its own.
 func startThread() func() uint64 {
@@ -123,12 +118,6 @@ func main() {
 		legacyrand.Seed(time.Now().UnixNano())
 	case "nested":
 		constantSources[0].Seed(time.Now().UnixNano())
-	case "pcg-pointer":
-		pcgPointer = rand.NewPCG(uint64(time.Now().UnixNano()), 0)
-	case "pcg-value":
-		pcgValue.Seed(rand.Uint64(), rand.Uint64())
-	case "pcg-callee":
-		pcgCallee.Seed(rand.Uint64(), rand.Uint64())
 	case "custom-read":
 		requireSuccess(customRand.Read(make([]byte, 1)))
 	case "nested-read":
@@ -144,9 +133,9 @@ func main() {
 		headers, payload := callHost("GET", "next", nil)
 		var result any
 		if string(payload) == `"generate"` {
-			values := generateValues(generateOnImageThread)
-			values["seeded"] += generatePcgValues()
-			result = values
+			result = generateValues(generateOnImageThread)
+		} else if string(payload) == `"other"` {
+			result = generateOtherValue()
 		} else if string(payload) == `"count"` {
 			time.Sleep(200 * time.Millisecond)
 			result = countCollections() - imageCollectionCount

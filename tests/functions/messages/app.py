@@ -19,6 +19,10 @@ def handler(event: dict[str, Any], context: clonesafe.Context) -> list[str]:
     request_ids = [outbox.stage_call(context, **call) for call in event.get("calls", [])]
     for function_name, request_id in event.get("cancellations", []):
         outbox.stage_cancellation(context, function_name, request_id)
+    for webhook in event.get("webhooks", []):
+        outbox.stage_webhook(context, **webhook)
+    for endpoint_name, request_id in event.get("webhook_cancellations", []):
+        outbox.stage_webhook_cancellation(context, endpoint_name, request_id)
     ending = None if "IS_FIXED" in os.environ else event.get("ending")
     if ending == "error":
         raise ValueError("failed on purpose")

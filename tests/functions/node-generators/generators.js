@@ -1,6 +1,5 @@
 // Every generator has been used when this module has loaded.
 
-import { throws } from "node:assert";
 import {
   createECDH,
   getRandomValues,
@@ -29,6 +28,7 @@ const pooledKey = require("nanoid3").random(32);
 const exemptBytes = exemptFromReseeding(randomBytes(256));
 const overwrittenBytes = randomBytes(256);
 overwrittenBytes[0] ^= 1;
+exemptFromReseeding(overwrittenBytes);
 
 // This removes the time, which would hide a repeat.
 function callAtFixedTime(generate) {
@@ -90,8 +90,4 @@ for (let index = 0; index < 3; index++) await generateValues();
 // Those that `deploy` inserts have no name.
 for (const reseeder of reseeders) {
   if ((reseeder.name || "inserted") === process.env.DISABLED_RESEEDER) reseeders.delete(reseeder);
-}
-// Without those, the pools fail the deploy. The runtime reports them only once.
-if (process.env.DISABLED_RESEEDER === "inserted") {
-  throws(require("clonesafe/src/random_pools.js").refuseUnknownPools);
 }

@@ -53,7 +53,7 @@ async fn deploy_function(cluster: &Cluster, name: &str, settings: &str) {
 }
 
 /// Spaces separate `arguments`.
-async fn run_client(cluster: &Cluster, arguments: &str) -> CommandOutput {
+pub async fn run_client(cluster: &Cluster, arguments: &str) -> CommandOutput {
     cluster
         .run_client(&Vec::from_iter(arguments.split(' ')))
         .await

@@ -6,6 +6,7 @@ mod feed;
 mod operations;
 mod sdks;
 mod staging;
+mod webhooks;
 
 use clonesafe_protocol::messages::MessageStatus;
 use reqwest::Method;

@@ -13,13 +13,19 @@ outbox = clonesafe.Outbox()
 def handler(event, context):
     outbox.stage_call(context, 'void', {'label': 1})
     outbox.stage_cancellation(context, 'void', 'cancelled')
+    outbox.stage_webhook(context, 'shop', 1)
+    outbox.stage_webhook(context, 'shop', 2, request_id='delayed', delay_seconds=600)
+    outbox.stage_webhook_cancellation(context, 'shop', outbox.stage_webhook(context, 'shop', 3, delay_seconds=600))
     request_id = clonesafe.derive_id(context, 'é')
     return outbox.stage_call(context, 'void', {'label': 2}, request_id=request_id, delay_seconds=600)";
 
-const NODE_SOURCE: &str = r#"import { deriveId, stageCall, stageCancellation } from "clonesafe";
+const NODE_SOURCE: &str = r#"import { deriveId, stageCall, stageCancellation, stageWebhook, stageWebhookCancellation } from "clonesafe";
 export async function handler(event, context) {
   stageCall(context, "void", { label: 1 });
   stageCancellation(context, "void", "cancelled");
+  stageWebhook(context, "shop", 1);
+  stageWebhook(context, "shop", 2, { requestId: "delayed", delaySeconds: 600 });
+  stageWebhookCancellation(context, "shop", stageWebhook(context, "shop", 3, { delaySeconds: 600 }));
   return stageCall(context, "void", { label: 2 }, { requestId: deriveId(context, "é"), delaySeconds: 600 });
 }"#;
 
@@ -31,12 +37,17 @@ public class Pay {
     public String handleRequest(String event, Context context) {
         outbox.stageCall(context, "void", Map.of("label", 1));
         outbox.stageCancellation(Context.findContext(context.getAwsRequestId()), "void", "cancelled");
+        outbox.stageWebhook(context, "shop", 1);
+        outbox.stageWebhook(context, "shop", 2, "delayed", Duration.ofMinutes(10));
+        outbox.stageWebhookCancellation(context, "shop", outbox.stageWebhook(context, "shop", 3, "3", Duration.ofMinutes(10)));
         String requestId = Clonesafe.deriveId(context, "\u00e9");
         return outbox.stageCall(context, "void", Map.of("label", 2), requestId, Duration.ofMinutes(10));
     }
 }"#;
 
 async fn check_function(cluster: &Cluster) {
+    let receiver = webhooks::Receiver::start_server(None).await;
+    receiver.set_endpoint(cluster, "pay", "shop").await;
     // It would have no effect after a probe's cancellation.
     store_event(cluster, "cancelled", 600, json!({})).await;
     assert_eq!(
@@ -56,7 +67,18 @@ async fn check_function(cluster: &Cluster) {
         .eq([DERIVED_ID])
     })
     .await;
+    assert_eq!(receiver.wait_for_ids("shop", 1).await.len(), 1);
     deliver_delayed_messages(cluster).await;
+    let requests = receiver.list_requests("shop");
+    assert!(
+        requests.iter().map(|request| &request.body).eq(["1", "2"]),
+        "{requests:?}"
+    );
+    assert_eq!(requests[1].headers["webhook-id"], "delayed");
+    assert!(
+        list_messages(cluster, "pay").await.is_empty(),
+        "a probe staged a webhook"
+    );
     let query = "SELECT sum(10 ^ (entry->>'label')::integer)::bigint FROM clonesafe.ledger_entries";
     assert_eq!(
         (

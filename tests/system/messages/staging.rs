@@ -109,21 +109,26 @@ async fn stage_call_in_rejected_commit(fault_names: &[&str]) -> Vec<String> {
         SETTINGS,
     )
     .await;
-    let client = cluster.get_client();
     let payload = json!({"calls": [build_call("uncommitted", 0)], "ending": "signal"});
+    cause_rejected_commit(&cluster, payload).await;
+    list_commits(&cluster).await
+}
+
+/// `payload` must have the ending `signal`.
+pub(super) async fn cause_rejected_commit(cluster: &Cluster, payload: Value) {
+    let client = cluster.get_client();
     let (response, ()) = tokio::join!(
         client.invoke_function("void", "contested", payload),
         async {
-            wait_for_execution(&cluster, "contested").await;
+            wait_for_execution(cluster, "contested").await;
             client
                 .invoke_until_acknowledged("void", "contested", "{}")
                 .await;
-            release_handlers(&cluster);
+            release_handlers(cluster);
         }
     );
     assert_eq!(response.status, 422, "{response:?}");
-    wait_until_delivered(&cluster).await;
-    list_commits(&cluster).await
+    wait_until_delivered(cluster).await;
 }
 
 #[tokio::test]

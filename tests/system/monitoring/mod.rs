@@ -1,10 +1,12 @@
 //! Metrics, health, traces and the status page, with a real Prometheus and a real browser.
 
+mod canaries;
 mod nodes;
 mod prometheus;
 mod status;
 mod status_page;
 mod traces;
+mod versions;
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::{CARD_NUMBER, cause_refusal, send_requests};
 use crate::harness::{Cluster, Signal, wait_for_value, wait_until};
 
-async fn wait_for_status(
+pub async fn wait_for_status(
     cluster: &Cluster,
     description: &str,
     condition: impl Fn(&ClusterStatus) -> bool,

@@ -23,14 +23,14 @@ const REPLACE_HOSTS: &str = "
         return Response.json(status);
     };";
 
-struct Browser {
+pub struct Browser {
     driver: Client,
     session_path: String,
     _process: ToolProcess,
 }
 
 impl Browser {
-    async fn start_session(cluster: &Cluster) -> Self {
+    pub async fn start_session(cluster: &Cluster) -> Self {
         let port = ReservedPort::pick().unwrap();
         let directory = cluster.create_directory("browser");
         let mut command = Command::new("chromedriver");
@@ -65,7 +65,7 @@ impl Browser {
         browser
     }
 
-    async fn send_command(&self, path: &str, body: Value) -> Value {
+    pub async fn send_command(&self, path: &str, body: Value) -> Value {
         let path = format!("{}{path}", self.session_path);
         let request = self.driver.build_request(Method::POST, &path).json(&body);
         let response = Response::send_request(request).await.unwrap();
@@ -81,7 +81,7 @@ impl Browser {
         .await
     }
 
-    async fn type_text(&self, selector: &str, text: &str) {
+    pub async fn type_text(&self, selector: &str, text: &str) {
         let query = json!({"using": "css selector", "value": selector});
         let element = self.send_command("/element", query).await;
         let id = element.as_object().unwrap().values().next().unwrap();
@@ -89,7 +89,7 @@ impl Browser {
         self.send_command(&path, json!({"text": text})).await;
     }
 
-    async fn wait_for_text(&self, selector: &str, expected: &str) {
+    pub async fn wait_for_text(&self, selector: &str, expected: &str) {
         let script = "const element = document.querySelector(arguments[0]);
             return element?.checkVisibility() ? element.textContent : ''";
         wait_until(&format!("{selector} shows {expected}"), async || {

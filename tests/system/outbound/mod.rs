@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
 use self::server::Server;
+pub use self::server::create_tls_acceptor;
 use crate::harness::{Cluster, CommandOutput, Response, Signal, find_repository_path, wait_until};
 
 const NAME: &str = "api.example.test";

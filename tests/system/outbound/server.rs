@@ -27,6 +27,20 @@ pub struct Server {
     connections: Arc<Mutex<Vec<Connection>>>,
 }
 
+/// Also returns its self-signed certificate for `name`, as PEM.
+pub fn create_tls_acceptor(name: &str) -> (TlsAcceptor, String) {
+    let identity = rcgen::generate_simple_self_signed([name.to_owned()]).unwrap();
+    let chain = vec![identity.cert.der().clone()];
+    let builder = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+    let builder = builder
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth();
+    let config = builder.with_single_cert(chain, identity.signing_key.into());
+    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+    (acceptor, identity.cert.pem())
+}
+
 impl Server {
     /// Sends everything back once the client has finished sending.
     pub async fn start_echo() -> Self {
@@ -35,19 +49,8 @@ impl Server {
 
     /// Answers `hello`. Also returns its certificate for `name`, as PEM.
     pub async fn start_tls(name: &str) -> (Self, String) {
-        let identity = rcgen::generate_simple_self_signed([name.to_owned()]).unwrap();
-        let chain = vec![identity.cert.der().clone()];
-        let builder = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
-        let builder = builder
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_no_client_auth();
-        let config = builder.with_single_cert(chain, identity.signing_key.into());
-        let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
-        (
-            Self::start_listener(Some(acceptor)).await,
-            identity.cert.pem(),
-        )
+        let (acceptor, certificate) = create_tls_acceptor(name);
+        (Self::start_listener(Some(acceptor)).await, certificate)
     }
 
     pub fn list_connections(&self) -> Vec<Connection> {

@@ -14,12 +14,14 @@ async fn deploy_program(fault_names: &[&str]) -> Cluster {
 async fn try_deploy_program(cluster: &Cluster, options: &[&str]) -> CommandOutput {
     let directory = cluster.create_directory("go");
     let compiler = find_repository_path(".tools/go/bin/go");
-    let source_directory = find_repository_path("tests/functions/go-runtime");
-    let program = directory.join("program");
+    for name in ["go.mod", "main.go"] {
+        let source = find_repository_path("tests/functions/go-runtime").join(name);
+        std::fs::copy(source, directory.join(name)).unwrap();
+    }
     let manifest = format!(
         r#"name = "go"
-        build = ["env", "CGO_ENABLED=0", {compiler:?}, "build", "-C", {source_directory:?},
-            "-buildvcs=false", "-ldflags=-s -w", "-o", {program:?}]
+        build = ["env", "CGO_ENABLED=0", {compiler:?}, "build",
+            "-buildvcs=false", "-ldflags=-s -w", "-o", "program"]
         command = ["./program"]
         max_invocations_per_worker = 1
         probes = [{{ payload = "null" }}]"#
@@ -91,16 +93,44 @@ async fn seeded_global_source_is_reseeded_and_one_in_a_structure_is_refused() {
 }
 
 #[tokio::test]
-async fn pcg_outside_an_interface_and_buffer_of_an_unknown_rand_are_refused() {
+async fn buffer_of_an_unknown_rand_is_refused() {
     let cluster = Cluster::start_default().await;
-    for (source, expected_message) in [
-        ("pcg-pointer", "that no `rand.Rand` holds"),
-        ("pcg-value", "that no `rand.Rand` holds"),
-        ("pcg-callee", "that no `rand.Rand` holds"),
-        ("custom-read", "`Rand.Read` has buffered"),
-        ("nested-read", "`Rand.Read` has buffered"),
-    ] {
+    for source in ["custom-read", "nested-read"] {
         let option = format!("--env=SOURCE={source}");
-        (try_deploy_program(&cluster, &[&option]).await).assert_failure(expected_message);
+        (try_deploy_program(&cluster, &[&option]).await).assert_failure("`Rand.Read` has buffered");
+    }
+}
+
+#[tokio::test]
+async fn pcg_that_a_worker_can_use_outside_a_stored_source_is_refused() {
+    let cluster = Cluster::start_default().await;
+    for (value, call) in [
+        ("createPcg()", "value.Uint64()"),
+        ("*createPcg()", "rand.New(&value).Uint64()"),
+        ("&service{createPcg()}", "value.generateValue()"),
+        (
+            "map[int]*rand.PCG{0: createPcg()}",
+            "rand.New(value[0]).Uint64N(1 << 60)",
+        ),
+        ("rand.Source(&service{createPcg()})", "value.Uint64()"),
+        ("createPcg().Uint64", "value()"),
+        ("createPcg()", "callSource(value)"),
+        ("[]any{createPcg()}", "value[0].(rand.Source).Uint64()"),
+    ] {
+        let source = format!(
+            r#"package main
+import "math/rand/v2"
+type service struct{{ *rand.PCG }}
+//go:noinline
+func (s *service) generateValue() uint64 {{ return s.PCG.Uint64() }}
+//go:noinline
+func callSource[S rand.Source](source S) uint64 {{ return source.Uint64() }}
+func createPcg() *rand.PCG {{ return rand.NewPCG(rand.Uint64(), 0) }}
+var value = {value}
+func init() {{ generateOtherValue = func() uint64 {{ return {call} }} }}"#
+        );
+        std::fs::write(cluster.create_directory("go").join("other.go"), source).unwrap();
+        (try_deploy_program(&cluster, &[]).await)
+            .assert_failure("a `rand.PCG` that a restore cannot find");
     }
 }

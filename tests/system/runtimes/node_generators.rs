@@ -86,6 +86,10 @@ async fn long_random_array_of_unknown_use_is_refused() {
     for expression in [
         "crypto.randomBytes(128)",
         "await util.promisify(crypto.randomBytes)(4096)",
+        "crypto.randomBytes(4096).toString('hex')",
+        "crypto.randomBytes(4096).subarray(16)",
+        "Array.from(crypto.randomFillSync(new Uint32Array(64)))",
+        "crypto.webcrypto.getRandomValues(Buffer.alloc(256)).fill(0, 0, 16)",
     ] {
         let source = format!(
             "import crypto from 'node:crypto'; import util from 'node:util';
@@ -99,19 +103,20 @@ async fn long_random_array_of_unknown_use_is_refused() {
 }
 
 #[tokio::test]
-async fn long_random_array_is_refused_only_if_a_thread_keeps_it() {
+async fn long_random_array_of_a_thread_is_refused_unless_it_is_exempt() {
     let cluster = Cluster::start_default().await;
     let wait = "Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)";
+    let exemption = "require('clonesafe').exemptFromReseeding";
     for (target, thread_suffix, main_suffix, is_refused) in [
         ("globalThis.pool =", "", "", true),
         ("globalThis.pool =", wait, "", true),
         ("globalThis.pool =", "for (;;);", "", true),
-        ("globalThis.pool =", "", "await thread.terminate();", false),
-        ("", "", "", false),
-        ("", wait, "", false),
+        ("globalThis.pool =", "", "await thread.terminate();", true),
+        (exemption, "", "", false),
+        (exemption, wait, "", false),
     ] {
         let thread_source = format!(
-            "(() => {{ {target} require('crypto').randomFillSync(Buffer.alloc(4096)); }})();
+            "(() => {{ {target} (require('crypto').randomFillSync(Buffer.alloc(4096))); }})();
             require('worker_threads').parentPort.on('message', () => {{}}).postMessage('ready');
             {thread_suffix}"
         );
@@ -125,7 +130,7 @@ async fn long_random_array_is_refused_only_if_a_thread_keeps_it() {
         let settings = "runtime = 'node'\nhandler = 'index.handler'";
         let output = try_deploy_files(&cluster, settings, &files).await;
         if is_refused {
-            output.assert_failure("initialization keeps 4096 random bytes");
+            output.assert_failure("initialization draws 4096 random bytes");
         } else {
             output.assert_success();
         }

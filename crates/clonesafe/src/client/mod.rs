@@ -148,6 +148,24 @@ impl GatewayClient {
         Ok(())
     }
 
+    /// Reads a list until a page has fewer than `page_size` items. `build_path` gets the last item so far.
+    pub async fn fetch_pages<Item: DeserializeOwned>(
+        &self,
+        page_size: usize,
+        build_path: impl Fn(Option<&Item>) -> String,
+    ) -> Result<Vec<Item>> {
+        let mut items = Vec::new();
+        loop {
+            let request = self.build_request(Method::GET, &build_path(items.last()));
+            let page: Vec<Item> = self.fetch_document(request).await?;
+            let is_last = page.len() < page_size;
+            items.extend(page);
+            if is_last {
+                return Ok(items);
+            }
+        }
+    }
+
     /// [`Self::send_request`] for a route whose response is one JSON document.
     pub async fn fetch_document<Document: DeserializeOwned>(
         &self,

@@ -16,17 +16,34 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    #[command(flatten)]
+    range: TimeRange,
+    #[command(flatten)]
+    options: OutputOptions,
+}
+
+#[derive(clap::Args)]
+pub struct TimeRange {
     /// Skip earlier commits: an age such as 2h, or a UTC time such as 2027-01-31T12:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_unix_time_ms)]
     since: Option<u64>,
     /// Skip the commits from this age or time on
     #[arg(long, value_name = "TIME", value_parser = parse_unix_time_ms)]
     until: Option<u64>,
-    #[command(flatten)]
-    options: OutputOptions,
 }
 
-fn parse_unix_time_ms(text: &str) -> Result<u64> {
+impl TimeRange {
+    pub(super) fn check_bounds(self) -> Result<[Option<u64>; 2]> {
+        let Self { since, until } = self;
+        ensure!(
+            until.is_none() || since < until,
+            "--since must precede --until"
+        );
+        Ok([since, until])
+    }
+}
+
+pub(super) fn parse_unix_time_ms(text: &str) -> Result<u64> {
     let time = match humantime::parse_duration(text) {
         Ok(age) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
         Err(_) => humantime::parse_rfc3339(&text.trim().to_uppercase())
@@ -44,15 +61,8 @@ async fn report_progress() -> Infallible {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    let Arguments {
-        since,
-        until,
-        options,
-    } = arguments;
-    ensure!(
-        until.is_none() || since < until,
-        "--since must precede --until"
-    );
+    let Arguments { range, options } = arguments;
+    let [since, until] = range.check_bounds()?;
     let client = options.cluster.connect_client().await?;
     let bounds = [("since", since), ("until", until)].into_iter();
     let bounds = bounds.filter_map(|(name, time_ms)| Some(format!("{name}_unix_ms={}", time_ms?)));
@@ -72,6 +82,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             report.worker_count,
             report.violation_count
         );
+        if report.archived_entry_count > 0 {
+            print_line!("Also read {} archived entries", report.archived_entry_count);
+        }
+        if report.erased_response_count > 0 {
+            let count = report.erased_response_count;
+            print_line!("{count} responses are erased, so their unique_fields were not checked");
+        }
         for violation in &report.violations {
             print_line!("  {violation}");
         }

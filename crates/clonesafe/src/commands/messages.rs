@@ -14,7 +14,7 @@ use crate::output::{format_time, print_json, print_line, print_table};
 pub enum Command {
     /// List the pending messages and dead letters of a function
     List {
-        /// The function that receives the messages
+        /// The function that receives the invocations or stages the webhooks
         name: FunctionName,
         /// List only the messages in this state
         #[arg(long, value_parser = ["pending", "dead"])]
@@ -24,7 +24,7 @@ pub enum Command {
     },
     /// Make dead letters pending again, with new retries and a new age
     Redrive {
-        /// The function that receives the messages
+        /// The function that receives the invocations or stages the webhooks
         name: FunctionName,
         /// The dead letter's request ID
         #[arg(value_name = "ID", required_unless_present = "all")]
@@ -32,23 +32,29 @@ pub enum Command {
         /// Redrive every dead letter of the function
         #[arg(long, conflicts_with = "request_id")]
         all: bool,
+        /// Redrive only the webhooks to this endpoint
+        #[arg(long)]
+        endpoint: Option<String>,
         #[command(flatten)]
         options: OutputOptions,
     },
     /// Deliver a function's messages again after a restore from a backup
     Resume {
-        /// The function that receives the messages
+        /// The function that receives the invocations or stages the webhooks
         name: FunctionName,
         #[command(flatten)]
         cluster: ClusterOptions,
     },
-    /// Remove a message, so that its invocation cannot commit
+    /// Remove a message, so that its invocation cannot commit or its webhook is not sent again
     Cancel {
-        /// The function that receives the message
+        /// The function that receives the invocation or stages the webhook
         name: FunctionName,
         /// The message's request ID
         #[arg(value_name = "ID")]
         request_id: String,
+        /// The webhook's endpoint, if an invocation or another webhook has the same ID
+        #[arg(long)]
+        endpoint: Option<String>,
         #[command(flatten)]
         cluster: ClusterOptions,
     },
@@ -72,6 +78,7 @@ pub async fn run_command(command: Command) -> Result<()> {
             name,
             request_id,
             all,
+            endpoint,
             options,
         } => {
             let client = options.cluster.connect_client().await?;
@@ -80,7 +87,11 @@ pub async fn run_command(command: Command) -> Result<()> {
                     Method::POST,
                     &format!("/v1/functions/{name}/messages/redrives"),
                 )
-                .json(&RedriveRequest { request_id, all });
+                .json(&RedriveRequest {
+                    request_id,
+                    all,
+                    endpoint,
+                });
             let redrive: Redrive = client.fetch_document(request).await?;
             match options.json {
                 true => print_json(&redrive)?,
@@ -101,6 +112,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Cancel {
             name,
             request_id,
+            endpoint,
             cluster,
         } => {
             let client = cluster.connect_client().await?;
@@ -109,7 +121,10 @@ pub async fn run_command(command: Command) -> Result<()> {
                     Method::POST,
                     &format!("/v1/functions/{name}/messages/cancellations"),
                 )
-                .json(&CancellationRequest { request_id });
+                .json(&CancellationRequest {
+                    request_id,
+                    endpoint,
+                });
             client.send_request(request).await?;
             print_line!("The message is cancelled");
         }
@@ -122,22 +137,12 @@ async fn fetch_messages(
     name: &FunctionName,
     state: Option<&str>,
 ) -> Result<Vec<MessageStatus>> {
-    let mut statuses = Vec::<MessageStatus>::new();
-    loop {
-        let after = statuses.last().map(|status| &*status.request_id);
-        let path = append_query(
-            &format!("/v1/functions/{name}/messages"),
-            &[("state", state), ("after", after)],
-        );
-        let page: Vec<_> = client
-            .fetch_document(client.build_request(Method::GET, &path))
-            .await?;
-        let is_last = page.len() < MESSAGE_PAGE_SIZE;
-        statuses.extend::<Vec<MessageStatus>>(page);
-        if is_last {
-            return Ok(statuses);
-        }
-    }
+    let path = format!("/v1/functions/{name}/messages");
+    let statuses = client.fetch_pages(MESSAGE_PAGE_SIZE, |last: Option<&MessageStatus>| {
+        let after = last.map(|status| &*status.request_id);
+        append_query(&path, &[("state", state), ("after", after)])
+    });
+    statuses.await
 }
 
 fn print_messages(statuses: Vec<MessageStatus>) {
@@ -149,11 +154,20 @@ fn print_messages(statuses: Vec<MessageStatus>) {
             Some(status.failure_count.to_string()),
             status.last_error,
             status.dead_letter_cause,
+            status.endpoint,
         ]
         .map(|cell| cell.unwrap_or_else(|| "-".to_owned()))
     });
     print_table(
-        ["ID", "STATE", "DUE", "FAILURES", "LAST ERROR", "CAUSE"],
+        [
+            "ID",
+            "STATE",
+            "DUE",
+            "FAILURES",
+            "LAST ERROR",
+            "CAUSE",
+            "ENDPOINT",
+        ],
         rows,
     );
 }

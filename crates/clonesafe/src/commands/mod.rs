@@ -1,11 +1,13 @@
 //! One module for each subcommand.
 
+mod archive;
 mod audit;
 mod bench;
 mod credentials;
 mod database;
 mod deploy;
 mod doctor;
+mod erase;
 mod events;
 mod feed;
 mod gateway;
@@ -30,6 +32,7 @@ mod secrets;
 mod status;
 mod up;
 mod versions;
+mod webhooks;
 
 use anyhow::Result;
 
@@ -57,7 +60,9 @@ pub enum Command {
     Logs(logs::Arguments),
     /// Show what happened to one request: its attempts, its commit and its ledger entries
     Request(request::Arguments),
-    /// List, redrive and cancel a function's stored invocations
+    /// Erase one request's stored response; its ID stays committed
+    Erase(erase::Arguments),
+    /// List, redrive and cancel a function's stored invocations and webhooks
     #[command(subcommand)]
     Messages(messages::Command),
     /// Enable and read a function's feed of ledger entries
@@ -65,6 +70,9 @@ pub enum Command {
     Feed(feed::Command),
     /// Check every stored response and ledger entry
     Audit(audit::Arguments),
+    /// Move old ledger entries to the object store, and read them there
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Show or set how long request IDs are remembered
     Retention(retention::Arguments),
     /// Describe images
@@ -73,6 +81,9 @@ pub enum Command {
     /// Set, list and delete a function's secrets
     #[command(subcommand)]
     Secrets(secrets::Command),
+    /// Set, list, rotate and delete a function's webhook endpoints
+    #[command(subcommand)]
+    Webhooks(webhooks::Command),
     /// Create, list and revoke API credentials
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -138,6 +149,7 @@ impl Command {
             Self::Versions(command) => versions::run_command(command).await,
             Self::Logs(arguments) => logs::run_command(arguments).await,
             Self::Request(arguments) => request::run_command(arguments).await,
+            Self::Erase(arguments) => erase::run_command(arguments).await,
             Self::Messages(command) => messages::run_command(command).await,
             Self::Feed(command) => feed::run_command(command).await,
             Self::Doctor(arguments) => doctor::run_command(arguments).await,
@@ -152,10 +164,12 @@ impl Command {
                 write_output(&script);
                 Ok(())
             }
+            Self::Archive(command) => archive::run_command(command).await,
             Self::Audit(arguments) => audit::run_command(arguments).await,
             Self::Retention(arguments) => retention::run_command(arguments).await,
             Self::Image(command) => image::run_command(command).await,
             Self::Secrets(command) => secrets::run_command(command).await,
+            Self::Webhooks(command) => webhooks::run_command(command).await,
             Self::Credentials(command) => credentials::run_command(command).await,
             Self::Events(arguments) => events::run_command(arguments).await,
             Self::Keys(command) => keys::run_command(command).await,

@@ -32,9 +32,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let (mut reports, mut unreachable_gateways) = (Vec::new(), Vec::new());
     let mut retention_period_s = None;
     for name in function_names {
-        let request = client.build_request(Method::GET, &format!("/v1/functions/{name}/request"));
-        let request = request.query(&[("id", &arguments.request_id)]);
-        let report: RequestReport = client.fetch_document(request).await?;
+        let report = fetch_report(&client, &name, &arguments.request_id).await?;
         unreachable_gateways.clone_from(&report.unreachable_gateways);
         retention_period_s = report.retention_period_s;
         if report.commit.is_some() || !report.entries.is_empty() || !report.events.is_empty() {
@@ -63,6 +61,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         describe_retention_period(retention_period_s)
     );
     Ok(())
+}
+
+pub(super) async fn fetch_report(
+    client: &GatewayClient,
+    function_name: &str,
+    request_id: &str,
+) -> Result<RequestReport> {
+    let path = format!("/v1/functions/{function_name}/request");
+    let request = client.build_request(Method::GET, &path);
+    client
+        .fetch_document(request.query(&[("id", request_id)]))
+        .await
 }
 
 async fn list_function_names(client: &GatewayClient) -> Result<Vec<String>> {
@@ -127,6 +137,9 @@ fn print_report(report: &RequestReport) {
     lines.sort_by_key(|(unix_time_ms, _)| *unix_time_ms);
     for (unix_time_ms, text) in lines {
         print_line!("  {}  {text}", format_precise_time(unix_time_ms));
+    }
+    if (report.commit.iter()).any(|commit| commit.is_response_erased) {
+        print_line!("  The response is erased, so a retry gets status 410.");
     }
     if report.entries.iter().any(|item| item.entry.is_none()) {
         let entry_count = report.entries.len();

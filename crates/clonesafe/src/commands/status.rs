@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use clonesafe_protocol::status::{ClusterStatus, DatabaseStatus, HostCondition, Latency, Traffic};
+use clonesafe_protocol::status::{
+    ClusterStatus, DatabaseStatus, HostCondition, Latency, Traffic, VersionTraffic,
+};
 use indicatif::{HumanBytes, ProgressBar};
 use reqwest::{Method, Url};
 
@@ -101,6 +103,10 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
     }
     if status.cells.is_empty() {
         print_line!("Database:  {}", format_database(status.database.as_ref()));
+        print_forecast("", status.database.as_ref());
+    }
+    for cell in &status.cells {
+        print_forecast(&format!("cell {}: ", cell.index), cell.database.as_ref());
     }
     let mut zone_host_counts = BTreeMap::<_, u64>::new();
     for host in (status.hosts.iter()).filter(|host| host.condition == HostCondition::Live) {
@@ -126,7 +132,7 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
     for queue in &status.queues {
         print_line!(
             "Messages:  {}: {} pending, the oldest due for {} s, {} dead",
-            queue.function,
+            queue.format_name(),
             queue.pending_count,
             queue.backlog_age_s,
             queue.dead_letter_count,
@@ -135,6 +141,30 @@ fn print_summary(status: &ClusterStatus, page_url: &str) {
     let fenced_count = status.fenced_commit_count;
     print_line!("Fenced:    {fenced_count} writes since the ledger nodes started");
     print_line!("Live view: {page_url}");
+}
+
+fn print_forecast(prefix: &str, database: Option<&DatabaseStatus>) {
+    let Some(database) = database else {
+        return;
+    };
+    let Some(forecast) = &database.forecast else {
+        print_line!("Forecast:  {prefix}none yet; it needs 10 minutes of measurements");
+        return;
+    };
+    let free_space = match (
+        forecast.free_bytes.map(HumanBytes),
+        forecast.compute_days_until_full(),
+    ) {
+        (None, _) => "unknown free space".to_owned(),
+        (Some(free), None) => format!("{free} free, which is enough"),
+        (Some(free), Some(day_count)) => format!("{free} free, full in {day_count:.1} days"),
+    };
+    print_line!(
+        "Forecast:  {prefix}{free_space}; request IDs will take {}, other data grows by {} a day, and each ledger node's filter needs {}",
+        HumanBytes(forecast.final_key_bytes),
+        HumanBytes(forecast.other_bytes_per_day),
+        HumanBytes(forecast.final_filter_bytes),
+    );
 }
 
 fn format_database(database: Option<&DatabaseStatus>) -> String {
@@ -174,6 +204,21 @@ fn print_tables(status: &ClusterStatus) {
         });
         print_table(["FUNCTION", "VERSION", "TRAFFIC", "READY HOSTS"], rows);
     }
+    if !status.traffic.versions.is_empty() {
+        print_line!("");
+        let headers = [
+            "FUNCTION",
+            "VERSION",
+            "REQUESTS",
+            "COLD",
+            "P50 / P99",
+            "ERRORS",
+        ];
+        print_table(
+            headers,
+            status.traffic.versions.iter().map(format_version_traffic),
+        );
+    }
     let phases = &status.traffic.phases;
     if phases
         .iter()
@@ -189,6 +234,23 @@ fn print_tables(status: &ClusterStatus) {
         });
         print_table(["PHASE", "RESUMED P50 / P99", "WARM P50 / P99"], rows);
     }
+}
+
+fn format_version_traffic(item: &VersionTraffic) -> [String; 6] {
+    let format_cold_share = |latency: Latency| {
+        format!(
+            "{:.1}%",
+            100.0 * item.cold_count as f64 / latency.count as f64
+        )
+    };
+    [
+        item.function.clone(),
+        item.version.to_string(),
+        item.request_count.to_string(),
+        item.latency.map_or("-".to_owned(), format_cold_share),
+        format_latency(item.latency),
+        item.format_errors(),
+    ]
 }
 
 fn format_counts(counts: impl IntoIterator<Item = (String, u64)>) -> String {

@@ -8,6 +8,7 @@ use super::scan::{Versions, get_response};
 
 pub fn check_request(request: &CommittedRequest, versions: &Versions, report: &mut AuditReport) {
     report.request_count += 1;
+    report.erased_response_count += u64::from(request.is_response_erased);
     report.entry_count += request.entries.len() as u64;
     let response = get_response(request);
     let version = versions.get_version(response.version_id);

@@ -1,6 +1,7 @@
 //! The audit of the requests that were committed in a time range. Its memory does not grow with
 //! their number.
 
+mod archive;
 mod checks;
 mod external_sort;
 mod scan;
@@ -21,6 +22,7 @@ use self::external_sort::ExternalSorter;
 use self::scan::{Scanner, Versions};
 use self::unique_values::ValueCollector;
 use self::workers::{ViolatingWorkers, build_worker_record};
+use crate::archive::{Archive, ArchiveError};
 use crate::guarded_query::run_guarded_query;
 
 const MAX_DESCRIPTION_COUNT: u16 = 100;
@@ -38,6 +40,8 @@ pub enum AuditError {
     Ledger(#[from] Status),
     #[error("the audit cannot use a file in the gateway's TMPDIR: {0}; audit a shorter time range")]
     TemporaryFile(#[from] io::Error),
+    #[error("the audit cannot read the archive: {0}")]
+    Archive(#[from] ArchiveError),
     #[error("a thread of the audit failed: {0}")]
     Thread(#[from] JoinError),
 }
@@ -45,6 +49,7 @@ pub enum AuditError {
 /// `guard` excludes other audits.
 pub async fn run_audit(
     cells: &[(Database, ReplicaSet)],
+    archives: &[Archive],
     range: ScanRequestsRequest,
     guard: OwnedMutexGuard<()>,
 ) -> Result<AuditReport, AuditError> {
@@ -54,6 +59,9 @@ pub async fn run_audit(
         versions: Versions::default(),
     };
     let mut report = check_requests(scanner).await?;
+    for archive in archives {
+        archive::check_archive(archive, range.get_time_range(), &mut report).await?;
+    }
 
     let databases = Vec::from_iter(cells.iter().map(|(database, _)| database.clone()));
     let query = async move {

@@ -108,7 +108,7 @@ fn hash_unique_values<'a>(
     versions: &'a Versions,
 ) -> Option<impl Iterator<Item = (&'a str, blake3::Hash)>> {
     let response = get_response(request);
-    let config = versions.get_config(response.version_id);
+    let config = (versions.get_config(response.version_id)).filter(|_| !request.is_response_erased);
     let pointers = config.map_or(&[][..], |config| &config.unique_fields);
     let values = list_unique_values(&response.body, pointers)?.into_iter();
     Some(values.map(|value| {

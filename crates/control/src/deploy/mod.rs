@@ -134,6 +134,7 @@ pub async fn run_traffic_change(
         database,
         reporter,
         ticket,
+        canary_rule: request.get_canary_rule(),
     };
     reporter
         .report_result(shift.apply_request(function_name, request).await)
@@ -206,6 +207,7 @@ async fn deploy_version(
         database,
         reporter,
         ticket,
+        canary_rule: request.observe,
     };
     shift.move_traffic(&version, percent, false).await
 }

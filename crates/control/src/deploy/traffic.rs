@@ -7,6 +7,7 @@ use clonesafe_invoke::Cell;
 use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
 use clonesafe_invoke::versions::{QUALIFIER_RETENTION, VersionError};
 use clonesafe_protocol::api::DeployEvent;
+use clonesafe_protocol::canary::{CanaryRule, ObservationState};
 use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::{FunctionTraffic, FunctionVersion};
 use clonesafe_protocol::versions::{TrafficRequest, VersionState};
@@ -26,6 +27,7 @@ pub(super) struct TrafficShift<'a> {
     pub reporter: &'a Reporter<'a>,
     /// Reserved when the command started.
     pub ticket: u64,
+    pub canary_rule: Option<CanaryRule>,
 }
 
 impl TrafficShift<'_> {
@@ -35,6 +37,19 @@ impl TrafficShift<'_> {
         request: TrafficRequest,
     ) -> Result<DeployEvent, DeployError> {
         let state = FunctionState::load_function(self.database, function_name).await?;
+        // An operator who means to end the canary must not leave the current version instead. This follows
+        // the load of `state`, so it sees every rollback that `state` includes.
+        if let TrafficRequest::Rollback { version: None } = request
+            && let Some(observation) = self.database.find_canary_observation(function_name).await?
+            && observation.state == ObservationState::RolledBack
+            && !state.traffic.is_current_version_revoked
+        {
+            return Err(VersionError::AlreadyRolledBack(
+                function_name.to_owned(),
+                observation.version,
+            )
+            .into());
+        }
         let is_rollback = matches!(request, TrafficRequest::Rollback { .. });
         let (version, percent) = resolve_request(&state, request)?;
         self.move_traffic(version, percent, is_rollback).await
@@ -77,6 +92,11 @@ impl TrafficShift<'_> {
         let outcome = if percent > 0.0 {
             let message = format!("Sending {percent}% of the traffic to version {number}");
             self.reporter.report_progress(message).await;
+            if let Some(rule) = self.canary_rule {
+                self.database
+                    .store_canary_rule(self.ticket, version, rule)
+                    .await?;
+            }
             self.reporter.confirm_permission().await?;
             let canary_percent = (percent < 100.0).then_some(percent);
             let change = self
@@ -120,6 +140,7 @@ impl TrafficShift<'_> {
             traffic_percent: percent,
             image_id: version.image_id.clone(),
             host_count,
+            observation_id: self.canary_rule.map(|_| self.ticket),
         })
     }
 }
@@ -173,7 +194,9 @@ fn resolve_request(
             state.find_published_version(version)?;
             return Err(VersionError::AlreadyCurrent(name.clone(), version));
         }
-        TrafficRequest::Canary { version, percent } => {
+        TrafficRequest::Canary {
+            version, percent, ..
+        } => {
             state.check_canary_baseline()?;
             (version, percent)
         }

@@ -32,6 +32,12 @@ pub fn validate_request(request: &DeployRequest) -> Result<(), String> {
     {
         return Err(format!("traffic_percent {percent} must be from 0 to 100"));
     }
+    if let Some(rule) = request.observe {
+        rule.check_limits()?;
+        if !(request.traffic_percent).is_some_and(|percent| percent > 0.0 && percent < 100.0) {
+            return Err("observe needs a traffic_percent above 0 and below 100".to_owned());
+        }
+    }
     if !build
         .command
         .first()

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::ControlState;
+use crate::archive::Archive;
 use crate::audit;
 use crate::cells::call_cells;
 
@@ -33,6 +34,7 @@ pub(super) async fn audit_ledger(
     let range = query.ok().map(|query| ScanRequestsRequest {
         since_unix_ms: query.since_unix_ms,
         until_unix_ms: query.until_unix_ms,
+        accepts_erased_responses: true,
     });
     let range = range.filter(|range| matches!(range.get_time_range(), [start, end] if start < end));
     let message =
@@ -42,7 +44,8 @@ pub(super) async fn audit_ledger(
     let cells = call_cells(&control.cells, |cell| async move {
         Ok((cell.get_database()?, cell.ledger.clone()))
     });
-    let report = audit::run_audit(&cells.await?, range, guard).await;
+    let archives = Archive::open_cells(&control.store, &control.cells).await?;
+    let report = audit::run_audit(&cells.await?, &archives, range, guard).await;
     let report = report.map_err(|error| ApiError::Unavailable(error.to_string()))?;
     caller
         .confirm_credential(&control.invoke_path, Instant::now())

@@ -38,10 +38,12 @@ pub(super) fn get_cell_support(operation_id: &str) -> CellSupport {
         | "invoke_function" | "list_functions" | "list_versions" | "inspect_image" | "read_logs"
         | "describe_request" | "list_secrets" | "find_missing_objects" | "put_object" | "create_ticket"
         | "deploy_function" | "migrate_function" | "change_traffic" | "revoke_version" | "audit_ledger"
+        | "erase_response" | "archive_entries" | "read_archive"
         | "list_events" | "list_hosts" | "set_host_state" | "list_keys" | "rotate_key" | "rotate_root_key"
         | "get_status" | "list_scrape_targets" | "get_node_metrics" | "get_node_health" | "get_retention"
         | "list_join_tokens" | "create_join_token" | "revoke_join_token" | "list_credentials"
         | "list_messages" | "redrive_messages" | "cancel_message" | "resume_messages" | "enable_feed" | "read_feed"
+        | "list_webhook_endpoints" | "set_webhook_endpoint" | "rotate_webhook_secret" | "delete_webhook_endpoint"
         => CellSupport::Complete,
         _ => CellSupport::Missing,
     }

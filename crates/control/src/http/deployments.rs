@@ -9,6 +9,7 @@ use axum::response::Response;
 use clonesafe_invoke::ApiError;
 use clonesafe_invoke::http::{Caller, CommandStart, stream_events};
 use clonesafe_protocol::api::DeployRequest;
+use clonesafe_protocol::canary::CanaryRule;
 use clonesafe_protocol::lambda::REGION_VARIABLES;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,8 @@ use crate::deploy::{self, Reporter};
 pub(super) struct DeploySummary {
     root_id: String,
     traffic_percent: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    observe: Option<CanaryRule>,
 }
 
 pub(super) async fn deploy_function(

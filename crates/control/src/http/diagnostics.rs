@@ -14,12 +14,13 @@ use clonesafe_invoke::request_events::collect_events;
 use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::diagnostics::{EventReport, RequestReport};
 use clonesafe_protocol::identifiers::is_valid_request_id;
-use clonesafe_protocol::rpc::FindEventsRequest;
+use clonesafe_protocol::rpc::{FindEventsRequest, ReadLogsRequest};
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{ControlState, FunctionName};
+use crate::archive::Archive;
 use crate::function_logs::{LogReader, MAX_LINE_COUNT};
 use crate::guarded_query::run_guarded_query;
 
@@ -32,12 +33,25 @@ pub(super) struct LogQuery {
     /// Keeps the response open, and sends new lines.
     #[serde(default)]
     follow: bool,
+    /// Selects the lines of this version.
+    version: Option<u32>,
+    /// Selects the lines of this request.
+    request_id: Option<String>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 pub(super) struct RequestQuery {
     /// The request ID.
     id: String,
+}
+
+pub(super) fn parse_request_id(
+    query: Result<Query<RequestQuery>, QueryRejection>,
+) -> Result<String, ApiError> {
+    let request_id = query.map(|Query(query)| query.id).ok();
+    let message = "`id` must have 1 to 255 visible ASCII characters";
+    (request_id.filter(|id| is_valid_request_id(id)))
+        .ok_or_else(|| ApiError::InvalidRequest(message.to_owned()))
 }
 
 pub(super) async fn read_logs(
@@ -48,13 +62,30 @@ pub(super) async fn read_logs(
     let query = query
         .ok()
         .filter(|query| query.lines <= Some(MAX_LINE_COUNT));
-    let Query(LogQuery { lines, follow }) = query.ok_or_else(|| {
-        let message = format!("`lines` must be at most {MAX_LINE_COUNT}, and `follow` a boolean");
+    let Query(LogQuery {
+        lines,
+        follow,
+        version,
+        request_id,
+    }) = query.ok_or_else(|| {
+        let message = format!(
+            "`lines` must be at most {MAX_LINE_COUNT}, `follow` a boolean, and `version` a number"
+        );
         ApiError::InvalidRequest(message)
     })?;
+    if (request_id.as_ref()).is_some_and(|id| !is_valid_request_id(id)) {
+        let message = "`request_id` must have 1 to 255 visible ASCII characters";
+        return Err(ApiError::InvalidRequest(message.to_owned()));
+    }
+    let query = ReadLogsRequest {
+        function_name,
+        version_number: version,
+        request_id,
+        ..ReadLogsRequest::default()
+    };
     let permit = Arc::clone(&control.log_permits).try_acquire_owned();
     let permit = permit.map_err(|_| ApiError::Refused("too many clients read logs".to_owned()))?;
-    let reader = LogReader::new(control.invoke_path.cells.clone(), function_name);
+    let reader = LogReader::new(control.invoke_path.cells.clone(), query);
     Ok(stream_events(async move |sender| {
         let transfer = reader.send_lines(lines.unwrap_or(100), follow, sender);
         // A gateway that stops waits for its responses, and this one has no end of its own.
@@ -72,11 +103,7 @@ pub(super) async fn describe_request(
     FunctionName(function_name): FunctionName,
     query: Result<Query<RequestQuery>, QueryRejection>,
 ) -> Result<Json<RequestReport>, ApiError> {
-    let request_id = query.map(|Query(query)| query.id).unwrap_or_default();
-    if !is_valid_request_id(&request_id) {
-        let message = "`id` must have 1 to 255 visible ASCII characters";
-        return Err(ApiError::InvalidRequest(message.to_owned()));
-    }
+    let request_id = parse_request_id(query)?;
     let query = FindEventsRequest {
         function_name,
         request_id,
@@ -84,12 +111,13 @@ pub(super) async fn describe_request(
     let cell = (control.invoke_path).find_cell(&query.function_name, &query.request_id);
     let cell = &control.cells[cell.await?.index];
     let database = cell.get_database()?;
+    let archive = Archive::open_cell(&control.store, cell)?;
     // Each search can occupy a connection, and other management calls need the rest.
     let search = async {
         let guard = Arc::clone(&cell.request_search_lock).lock_owned().await;
-        let (database, key) = (database.clone(), query.clone());
+        let key = query.clone();
         let query = async move {
-            (database.load_request_history(&key.function_name, &key.request_id)).await
+            (archive.load_request_history(&key.function_name, &key.request_id)).await
         };
         run_guarded_query(guard, query).await
     };
@@ -97,7 +125,7 @@ pub(super) async fn describe_request(
         timeout(SEARCH_TIMEOUT, search),
         collect_events(&cell.peers.gateways, &query)
     );
-    let (commit, mut entries) = history.unwrap_or(Err(DatabaseError::Timeout))?;
+    let (commit, mut entries) = history.unwrap_or(Err(DatabaseError::Timeout.into()))?;
     if !caller.credential.has_scope(Scope::Ledger) {
         // Their times remain, because only they show a commit whose ID has expired.
         entries.iter_mut().for_each(|item| item.entry = None);

@@ -77,17 +77,21 @@ pub(super) async fn log_change(
     }
     let (mut parts, mut body) = request.into_parts();
     let mut _permit = None;
+    let mut summary = None;
+    if let Logging::PathAndQuery(summarize_query) = logging {
+        summary = summarize_query(&parts.uri);
+    }
     if let Logging::PathAndBody(summarize_body) = logging {
         let (content, permit) = control
             .invoke_path
             .admission
             .read_upload(body, MAX_DOCUMENT_BYTES)
             .await?;
-        let summary =
-            summarize_body(&content).filter(|value| value.to_string().len() <= MAX_SUMMARY_BYTES);
-        details.extend(summary.map(|summary| ("request".to_owned(), summary)));
+        summary = summarize_body(&content);
         (body, _permit) = (content.into(), Some(permit));
     }
+    let summary = summary.filter(|value| value.to_string().len() <= MAX_SUMMARY_BYTES);
+    details.extend(summary.map(|summary| ("request".to_owned(), summary)));
     let database = get_database(&control)?;
     let mut event = Event {
         action: action.to_owned(),

@@ -50,6 +50,7 @@ async fn rotate_cell_key(cell: &ControlCell, purpose: KeyPurpose) -> Result<KeyS
         database.reencrypt_secrets(&ring).await?;
         database.reencrypt_credentials(&ring).await?;
         database.reencrypt_role_credentials(&ring).await?;
+        clonesafe_messages::reencrypt_webhook_secrets(&database, &ring).await?;
     }
     Ok(describe_key(&keys.get_ring(), purpose, cell.get_label()))
 }

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::database::get_database;
 use super::document::read_document;
+use super::webhooks::check_endpoint_name;
 use super::{ControlState, FunctionName};
 use crate::ControlPlane;
 
@@ -64,7 +65,12 @@ pub(super) async fn redrive_messages(
     FunctionName(function_name): FunctionName,
     body: Body,
 ) -> Result<Json<Redrive>, ApiError> {
-    let RedriveRequest { request_id, all } = read_document(&control, body).await?;
+    let RedriveRequest {
+        request_id,
+        all,
+        endpoint,
+    } = read_document(&control, body).await?;
+    check_endpoint_name(endpoint.as_deref())?;
     if request_id.is_some() == all {
         return Err(ApiError::InvalidRequest(
             "the body needs either `request_id` or `all`".to_owned(),
@@ -73,7 +79,7 @@ pub(super) async fn redrive_messages(
     check_request_id("request_id", request_id.as_deref())?;
     let messages = control.invoke_path.get_messages();
     let message_count = messages
-        .redrive_messages(&function_name, request_id.as_deref())
+        .redrive_messages(&function_name, request_id.as_deref(), endpoint.as_deref())
         .await?;
     Ok(Json(Redrive { message_count }))
 }
@@ -83,12 +89,16 @@ pub(super) async fn cancel_message(
     FunctionName(function_name): FunctionName,
     body: Body,
 ) -> Result<(), ApiError> {
-    let CancellationRequest { request_id } = read_document(&control, body).await?;
+    let CancellationRequest {
+        request_id,
+        endpoint,
+    } = read_document(&control, body).await?;
+    check_endpoint_name(endpoint.as_deref())?;
     check_request_id("request_id", Some(&request_id))?;
     Ok(control
         .invoke_path
         .get_messages()
-        .cancel_message(&function_name, &request_id)
+        .cancel_message(&function_name, &request_id, endpoint.as_deref())
         .await?)
 }
 

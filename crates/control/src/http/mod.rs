@@ -1,5 +1,6 @@
 //! The HTTP API: the router, and what its handlers share.
 
+mod archive;
 mod audit;
 mod cells;
 mod credentials;
@@ -7,6 +8,7 @@ mod database;
 mod deployments;
 mod diagnostics;
 mod document;
+mod erasure;
 mod events;
 mod hosts;
 mod images;
@@ -22,6 +24,7 @@ mod routes;
 mod secrets;
 mod tickets;
 mod versions;
+mod webhooks;
 
 use std::sync::Arc;
 

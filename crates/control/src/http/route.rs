@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::extract::Query;
 use axum::handler::Handler;
-use axum::http::{Method, StatusCode};
+use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{MethodFilter, MethodRouter, on};
 use clonesafe_invoke::admission::MAX_DOCUMENT_BYTES;
 use clonesafe_invoke::http::{Access, JSON_LINES};
@@ -32,6 +33,7 @@ pub(super) enum Logging {
     Off,
     Path,
     PathAndBody(SummarizeBody),
+    PathAndQuery(fn(&Uri) -> Option<Value>),
 }
 
 pub(super) struct Route {
@@ -150,9 +152,22 @@ impl Route {
         self.with_request::<T>().with_logged_fields::<T>()
     }
 
+    pub fn with_logged_query<T: JsonSchema + Serialize + DeserializeOwned>(mut self) -> Self {
+        self.logging = Logging::PathAndQuery(|uri| {
+            serde_json::to_value(Query::<T>::try_from_uri(uri).ok()?.0).ok()
+        });
+        self.with_query::<T>()
+    }
+
     /// For a handler whose commit decides which later commands take precedence.
     pub fn disable_path_ticket(mut self) -> Self {
         self.needs_path_ticket = false;
+        self
+    }
+
+    /// For a `POST` that must not take effect after a later command.
+    pub fn enable_path_ticket(mut self) -> Self {
+        self.needs_path_ticket = true;
         self
     }
 

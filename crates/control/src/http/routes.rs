@@ -14,6 +14,7 @@ use clonesafe_protocol::api::{
     JoinTokenStatus, KeyStatus, MigrationReport, MigrationRequest, NewJoinToken, ObjectIdList,
     Retention, SecretStatus, SecretVersion, Ticket,
 };
+use clonesafe_protocol::archive::{ArchivePage, ArchiveProgress, ArchiveQuery, ArchiveRequest};
 use clonesafe_protocol::diagnostics::{LogLine, RequestReport};
 use clonesafe_protocol::feed::{FeedPage, FeedQuery};
 use clonesafe_protocol::images::ImageReport;
@@ -24,12 +25,16 @@ use clonesafe_protocol::messages::{
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, NodeStatus, ScrapeTarget};
 use clonesafe_protocol::versions::{Revocation, RevocationRequest, TrafficRequest, VersionList};
+use clonesafe_protocol::webhooks::{
+    WebhookEndpointChange, WebhookEndpointQuery, WebhookEndpointRequest, WebhookEndpointStatus,
+};
 
 use super::cells::CellQuery;
 use super::route::{JSON, Route};
 use super::{
-    audit, check_health, credentials, deployments, diagnostics, events, hosts, images, keys,
-    messages, migrations, monitoring, objects, openapi, retention, secrets, tickets, versions,
+    archive, audit, check_health, credentials, deployments, diagnostics, erasure, events, hosts,
+    images, keys, messages, migrations, monitoring, objects, openapi, retention, secrets, tickets,
+    versions, webhooks,
 };
 
 #[rustfmt::skip]
@@ -84,6 +89,9 @@ pub(super) fn list_routes() -> Vec<Route> {
 
         Route::new("POST /v1/functions/{name}/revocations", Function(Admin), versions::revoke_version)
             .with_logged_request::<RevocationRequest>().with_response::<Revocation>(),
+        Route::new("DELETE /v1/functions/{name}/response", Function(Admin), erasure::erase_response)
+            .with_logged_query::<diagnostics::RequestQuery>().with_empty_response(StatusCode::OK)
+            .disable_path_ticket(),
         Route::new("DELETE /v1/functions/{name}", Function(Admin), versions::delete_function)
             .with_response::<FunctionTraffic>(),
 
@@ -99,6 +107,21 @@ pub(super) fn list_routes() -> Vec<Route> {
             .with_empty_response(StatusCode::OK).disable_path_ticket(),
         Route::new("GET /v1/functions/{name}/feed", Function(Ledger), messages::read_feed)
             .with_query::<FeedQuery>().with_response::<FeedPage>(),
+
+        Route::new("GET /v1/functions/{name}/webhooks", Function(ReadOnly), webhooks::list_webhook_endpoints)
+            .with_query::<WebhookEndpointQuery>().with_response::<Vec<WebhookEndpointStatus>>(),
+        Route::new("PUT /v1/functions/{name}/webhooks/{endpoint}", Function(Deploy), webhooks::set_webhook_endpoint)
+            .with_request::<WebhookEndpointRequest>().with_logged_fields::<webhooks::LoggedEndpoint>()
+            .with_response::<WebhookEndpointChange>(),
+        Route::new("POST /v1/functions/{name}/webhooks/{endpoint}/rotations", Function(Deploy), webhooks::rotate_webhook_secret)
+            .with_response::<WebhookEndpointChange>().enable_path_ticket(),
+        Route::new("DELETE /v1/functions/{name}/webhooks/{endpoint}", Function(Deploy), webhooks::delete_webhook_endpoint)
+            .with_response::<WebhookEndpointChange>(),
+
+        Route::new("POST /v1/archive", Cluster(Admin), archive::archive_entries)
+            .with_logged_request::<ArchiveRequest>().with_response::<ArchiveProgress>().disable_path_ticket(),
+        Route::new("GET /v1/functions/{name}/archive", Function(Ledger), archive::read_archive)
+            .with_query::<ArchiveQuery>().with_response::<ArchivePage>(),
 
         Route::new("POST /v1/audit", Cluster(ReadOnly), audit::audit_ledger)
             .with_query::<audit::AuditQuery>().with_response::<AuditReport>().disable_logging(),

@@ -51,6 +51,9 @@ pub(super) async fn change_traffic(
         let message = format!("percent {percent} must be above 0 and below 100");
         return Err(ApiError::InvalidRequest(message));
     }
+    if let Some(rule) = request.get_canary_rule() {
+        rule.check_limits().map_err(ApiError::InvalidRequest)?;
+    }
     let database = get_database(&control)?;
     let ticket = reserve_ticket(&control, &name, start_time).await?;
     // It needs no deployment permit: running deployments must not block a rollback.

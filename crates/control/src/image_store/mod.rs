@@ -1,5 +1,6 @@
 //! The cluster's image store: encrypted objects in a bucket, and their index in the database.
 
+mod archive_files;
 mod bucket;
 mod cipher;
 mod collector;
@@ -26,6 +27,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::archive_files::ARCHIVE_DIRECTORY;
 use self::bucket::Bucket;
 pub use self::bucket::{BucketError, S3Location, StoreLocation};
 use self::cipher::{MAX_STORED_BYTES, decrypt_object, encrypt_object};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use clonesafe_invoke::InvokePath;
 use clonesafe_invoke::metrics::{RequestMetrics, RequestOutcome, get_histogram_index};
 use clonesafe_protocol::phase::Phase;
 use clonesafe_protocol::rpc::activity_server::Activity;
@@ -15,10 +16,10 @@ use clonesafe_transport::{Role, authorize_peer};
 use parking_lot::Mutex;
 use tonic::{Request, Response, Status};
 
+use super::version_traffic::{SUMMARY_LENGTH, estimate_latency, summarize_versions};
 use super::{GatewayProbe, Monitoring};
 
 const HISTORY_LENGTH: usize = 120;
-const SUMMARY_LENGTH: usize = 60;
 /// Every gateway has sampled a second this long after its end.
 const SAMPLE_DELAY_MS: u64 = 250;
 
@@ -67,22 +68,27 @@ impl Totals {
     }
 
     fn estimate_latency(&self, phase_index: usize, is_cold: bool) -> Option<Latency> {
-        let distribution = &self.distributions[get_histogram_index(phase_index, is_cold)];
-        Some(Latency {
-            count: distribution.count_samples(),
-            p50_ms: distribution.estimate_quantile_ms(0.5)?,
-            p99_ms: distribution.estimate_quantile_ms(0.99)?,
-        })
+        estimate_latency(&self.distributions[get_histogram_index(phase_index, is_cold)])
     }
 }
 
 /// Samples at each full second of the wall clock, so that the samples of gateways line up.
-pub async fn record_activity(monitoring: &Monitoring, metrics: &RequestMetrics) -> Infallible {
+pub async fn record_activity(monitoring: &Monitoring, invoke_path: &InvokePath) -> Infallible {
     let mut earlier = Totals::default();
     loop {
         let now_ms = get_unix_time_ms();
         tokio::time::sleep(Duration::from_millis(1000 - now_ms % 1000)).await;
-        let totals = Totals::read_metrics(metrics);
+        let cells = invoke_path.cells.iter();
+        let version_samples = Vec::from_iter(cells.flat_map(|cell| cell.take_version_samples()));
+        let observed_functions = invoke_path
+            .get_catalog_cell()
+            .routing
+            .list_observed_functions();
+        monitoring
+            .canaries
+            .add_samples(&observed_functions, &version_samples);
+        monitoring.versions.add_second(version_samples);
+        let totals = Totals::read_metrics(&invoke_path.metrics);
         let mut samples = monitoring.samples.lock();
         if samples.len() > HISTORY_LENGTH {
             samples.pop_front();
@@ -101,6 +107,7 @@ impl Activity for GatewayProbe {
         authorize_peer(&request, Role::Gateway)?;
         let mut activity = GatewayActivity {
             samples: self.0.monitoring.samples.lock().clone().into(),
+            versions: self.0.monitoring.versions.list_activities(),
             ..GatewayActivity::default()
         };
         for host in (self.0.cells.iter()).flat_map(|cell| cell.routing.list_live_hosts()) {
@@ -152,5 +159,6 @@ pub(super) fn summarize_traffic(activities: &[GatewayActivity], unix_time_ms: u6
             .map(describe_phase)
             .collect(),
         seconds: seconds.iter().zip(start_s..).map(describe_second).collect(),
+        versions: summarize_versions(activities),
     }
 }

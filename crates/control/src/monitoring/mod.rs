@@ -1,12 +1,14 @@
 //! The gateway's metrics, its access to those of other nodes, and the status of the whole cluster.
 
 mod activity;
+mod canaries;
 mod cells;
 mod inventory;
 mod nodes;
 mod probe;
 mod problems;
 mod status;
+mod version_traffic;
 mod zones;
 
 use std::sync::Arc;
@@ -25,7 +27,9 @@ pub use self::status::get_status;
 const CACHE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Monitoring {
+    pub canaries: canaries::CanaryReports,
     samples: activity::ActivitySamples,
+    versions: version_traffic::VersionHistory,
     inventory: Cache<Vec<inventory::Inventory>>,
     status: Cache<ClusterStatus>,
 }
@@ -33,7 +37,9 @@ pub struct Monitoring {
 impl Monitoring {
     pub fn new() -> Self {
         Self {
+            canaries: Default::default(),
             samples: Default::default(),
+            versions: Default::default(),
             inventory: Cache(Mutex::default()),
             status: Cache(Mutex::default()),
         }

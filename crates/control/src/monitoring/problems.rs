@@ -1,22 +1,26 @@
 //! What is wrong in a cluster's status, and what to do about it. It does no I/O.
 
+use std::cmp::Reverse;
 use std::time::SystemTime;
 
-use clonesafe_invoke::metrics::RequestOutcome::{FunctionError, Refused, TimedOut, Unavailable};
+use clonesafe_invoke::metrics::RequestOutcome::{Refused, TimedOut, Unavailable};
 use clonesafe_protocol::messages::QueueStatus;
 use clonesafe_protocol::rpc::FunctionTraffic;
-use clonesafe_protocol::status::{ClusterStatus, HostCondition, Problem};
+use clonesafe_protocol::status::{ClusterStatus, HostCondition, Problem, Traffic};
 use clonesafe_telemetry::Label;
 use clonesafe_transport::Role;
 
+use super::version_traffic::MAX_FAILURE_PERCENT;
 use super::zones::list_zone_problems;
 use crate::image_store::INCOMPLETE_STORE_REMEDY;
 
 const MAX_LISTED_NAME_COUNT: usize = 5;
-const MAX_FAILURE_PERCENT: u64 = 1;
 const MAX_CONNECTION_PERCENT: u64 = 90;
 /// Longer than the default retries of a message.
 const MAX_BACKLOG_AGE_S: u64 = 300;
+const MIN_DAYS_UNTIL_FULL: f64 = 14.0;
+/// A shorter period can consist of one burst.
+const MIN_FORECAST_WINDOW_S: u64 = 3600;
 const MAX_TRANSACTION_ID_AGE: u64 = 1_000_000_000;
 
 #[derive(Default)]
@@ -59,6 +63,25 @@ pub(super) fn list_problems(
     problems.0
 }
 
+/// Names the failing versions with the most failures. They belong to no single cell.
+pub(super) fn list_failing_versions(traffic: &Traffic) -> Vec<Problem> {
+    let mut versions = Vec::from_iter(traffic.versions.iter().filter(|item| item.is_failing));
+    versions.sort_by_key(|item| Reverse(item.failure_count));
+    Vec::from_iter(versions.iter().take(MAX_LISTED_NAME_COUNT).map(|item| {
+        let (name, number) = (&item.function, item.version);
+        Problem {
+            is_critical: false,
+            summary: format!(
+                "Version {number} of {name} failed in {} of {} requests in the last {} s",
+                item.failure_count, item.request_count, traffic.window_s
+            ),
+            remedy: format!(
+                "Read `clonesafe logs {name} --version {number}`. If the version is new and still has traffic, run `clonesafe rollback {name}`."
+            ),
+        }
+    }))
+}
+
 impl Problems {
     fn add_problem(&mut self, is_critical: bool, summary: String, remedy: &str) {
         self.0.push(Problem {
@@ -86,6 +109,15 @@ impl Problems {
         if count * 100 > limit * MAX_CONNECTION_PERCENT {
             let summary = format!("The database uses {count} of {limit} connections");
             let remedy = "Raise max_connections, or lower --sql-connections on ledger nodes.";
+            self.add_problem(false, summary, remedy);
+        }
+        if let Some(forecast) = &database.forecast
+            && forecast.window_s >= MIN_FORECAST_WINDOW_S
+            && let Some(day_count @ ..MIN_DAYS_UNTIL_FULL) = forecast.compute_days_until_full()
+        {
+            let summary =
+                format!("At its recent growth, the database fills its disk in {day_count:.1} days");
+            let remedy = "Enlarge each member's disk, or move old entries out with `clonesafe archive create`.";
             self.add_problem(false, summary, remedy);
         }
         if database.transaction_id_age > MAX_TRANSACTION_ID_AGE {
@@ -188,7 +220,7 @@ impl Problems {
                     .queues
                     .iter()
                     .filter(predicate)
-                    .map(|queue| queue.function.clone()),
+                    .map(QueueStatus::format_name),
             )
         };
         if let Some(names) = list_functions(|queue| queue.is_suspended) {
@@ -242,11 +274,6 @@ impl Problems {
                 &[Refused],
                 "were refused",
                 "The message of a 429 names the cause. For overload, add hosts or raise the limit that it names.",
-            ),
-            (
-                &[FunctionError],
-                "ended in a function error",
-                "Read `clonesafe logs NAME`. After a bad deploy, run `clonesafe rollback NAME`.",
             ),
         ] {
             let count: u64 = (outcomes.iter().filter_map(|item| counts.get(item.as_str()))).sum();

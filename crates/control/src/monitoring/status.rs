@@ -13,7 +13,7 @@ use super::activity::summarize_traffic;
 use super::cells::merge_statuses;
 use super::inventory::load_inventory;
 use super::nodes::{Node, list_cell_nodes};
-use super::problems::{Expiries, list_problems};
+use super::problems::{Expiries, list_failing_versions, list_problems};
 use crate::ControlPlane;
 use crate::cells::ControlCell;
 use crate::image_manifests::list_obsolete_versions;
@@ -28,7 +28,11 @@ pub async fn get_status(control: &ControlPlane) -> Arc<ClusterStatus> {
 async fn load_status(control: &ControlPlane) -> ClusterStatus {
     let unix_time_ms = get_unix_time_ms();
     let statuses = (control.cells.iter()).map(|cell| load_cell_status(control, cell, unix_time_ms));
-    merge_statuses(control, join_all(statuses).await).await
+    let mut status = merge_statuses(control, join_all(statuses).await).await;
+    status
+        .problems
+        .extend(list_failing_versions(&status.traffic));
+    status
 }
 
 async fn load_cell_status(

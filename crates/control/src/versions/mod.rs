@@ -24,6 +24,8 @@ pub async fn list_versions(
     invoke_path: &InvokePath,
     function_name: &str,
 ) -> Result<VersionList, VersionError> {
+    // First, so that `traffic` includes a rollback that it reports.
+    let observation = database.find_canary_observation(function_name).await?;
     let FunctionState { traffic, versions } =
         FunctionState::load_function(database, function_name).await?;
     let summaries = versions.into_iter().map(|stored| VersionSummary {
@@ -37,6 +39,7 @@ pub async fn list_versions(
     Ok(VersionList {
         versions: summaries.collect(),
         function: traffic,
+        observation,
     })
 }
 

@@ -1,10 +1,11 @@
 -- Returns a function's messages that have been due for min_age_s, apart from running_ids, unless another
 -- relay holds its lease. The caller keeps the lease while it has a message. No message's row is changed.
+-- max_endpoint_count is NULL unless name is a queue of webhooks; see list_due_webhooks.
 --
 -- The marker is the replication barrier: no message is delivered that a failover can still lose.
 CREATE OR REPLACE PROCEDURE clonesafe.claim_messages(
     INOUT marker bigint[], gateway_time timestamptz, own_relay_id bigint, name text, running_ids bigint[],
-    min_age_s integer, max_count integer, max_bytes bigint,
+    min_age_s integer, max_count integer, max_bytes bigint, max_endpoint_count integer, endpoint_running_ids text,
     INOUT has_other_relay boolean DEFAULT false, INOUT request_ids text[] DEFAULT NULL,
     INOUT message_ids bigint[] DEFAULT NULL, INOUT revisions integer[] DEFAULT NULL,
     INOUT failure_counts integer[] DEFAULT NULL, INOUT refusal_counts integer[] DEFAULT NULL,
@@ -28,12 +29,15 @@ BEGIN
             callers, encrypted_payloads
         FROM (
             SELECT *, sum(octet_length(encrypted_payload)) OVER (ROWS UNBOUNDED PRECEDING) AS byte_count FROM (
-                SELECT * FROM clonesafe.messages
+                (SELECT * FROM clonesafe.messages
                 WHERE function_name = name AND state = 'pending' AND due_at <= now - min_age_s * interval '1 s'
-                    AND message_id NOT IN (SELECT unnest(running_ids))
-                    AND NOT EXISTS (SELECT FROM clonesafe.suspended_queues WHERE function_name = name)
-                ORDER BY due_at LIMIT max_count
-            ) AS due
+                    AND message_id NOT IN (SELECT unnest(running_ids)) AND max_endpoint_count IS NULL
+                ORDER BY due_at LIMIT max_count)
+                UNION ALL
+                SELECT * FROM clonesafe.list_due_webhooks(
+                    name, now, endpoint_running_ids::jsonb, max_endpoint_count, max_count)
+                WHERE max_endpoint_count IS NOT NULL
+            ) AS due WHERE NOT EXISTS (SELECT FROM clonesafe.suspended_queues WHERE function_name = name)
         ) AS counted WHERE byte_count <= max_bytes;
 
         IF message_ids IS NULL AND running_ids = '{}' THEN

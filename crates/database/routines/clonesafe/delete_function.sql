@@ -1,5 +1,5 @@
 -- It does not apply if a later command has published a version or changed the traffic. It keeps the
--- secrets that later commands have set, as it would have if it had arrived in order.
+-- secrets and webhook endpoints that later commands have set, as it would have if it had arrived in order.
 CREATE OR REPLACE PROCEDURE clonesafe.delete_function(
     INOUT marker bigint[], ticket bigint, name text, INOUT is_applied boolean DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
@@ -22,6 +22,8 @@ BEGIN
         WHERE function_name = name AND encrypted_value IS NOT NULL
             AND NOT clonesafe.is_command_overtaken(
                 format('secret/%s/%s', name, secret_name), start_time);
+        DELETE FROM clonesafe.webhook_endpoints WHERE function_name = name AND NOT clonesafe.is_command_overtaken(
+            format('webhook/%s/%s', name, endpoint_name) COLLATE "default", start_time);
         PERFORM clonesafe.record_command('deletion/' || name, start_time);
     END IF;
     CALL clonesafe.commit_with_marker(marker);

@@ -13,7 +13,7 @@ BEGIN
         INSERT INTO clonesafe.placements
         SELECT function_name, new_index FROM clonesafe.functions
         UNION SELECT function_name, new_index FROM clonesafe.sql_functions
-        UNION SELECT function_name COLLATE "default", new_index FROM clonesafe.messages;
+        UNION SELECT split_part(function_name, '/', 1) COLLATE "default", new_index FROM clonesafe.messages;
         INSERT INTO clonesafe.buckets SELECT bucket, bucket % new_count FROM generate_series(0, 4095) AS bucket;
     END IF;
     CALL clonesafe.commit_with_marker(marker);

@@ -65,5 +65,6 @@ BEGIN
         COMMIT;
     END IF;
     CALL clonesafe.summarize_tick_span();
+    CALL clonesafe.sample_database_size(tick);
     COMMIT;
 END $$;

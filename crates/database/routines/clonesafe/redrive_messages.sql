@@ -2,7 +2,7 @@
 -- It skips conflicts, which would take the request ID from its owner, or commit it again after its expiry.
 CREATE OR REPLACE PROCEDURE clonesafe.redrive_messages(
     INOUT marker bigint[], gateway_time timestamptz, name text, first_id text, last_id text, max_count integer,
-    INOUT message_count bigint DEFAULT 0, INOUT last_redriven_id text DEFAULT NULL
+    endpoint_name text, INOUT message_count bigint DEFAULT 0, INOUT last_redriven_id text DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 DECLARE
     now timestamptz := clonesafe.get_confirmed_time(gateway_time);
@@ -14,6 +14,7 @@ BEGIN
             SELECT ctid FROM clonesafe.messages
             WHERE function_name = name AND state = 'dead' AND request_id BETWEEN first_id AND last_id
                 AND dead_letter_cause <> 'request_id_conflict' AND conflict_id = 0
+                AND (split_part(request_id, ' ', 2) <> endpoint_name) IS NOT TRUE
             ORDER BY request_id FETCH FIRST (max_count) ROWS WITH TIES))
         RETURNING request_id
     )

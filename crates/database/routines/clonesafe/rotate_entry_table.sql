@@ -3,12 +3,10 @@
 CREATE OR REPLACE PROCEDURE clonesafe.rotate_entry_table(max_bytes bigint) LANGUAGE plpgsql AS $$
 DECLARE
     parent_id regclass := 'clonesafe.ledger_entries';
-    open_table_id regclass;
+    open_table_id regclass := clonesafe.find_open_entry_table();
     new_name text := 'clonesafe.ledger_entries_' || clonesafe.get_retention_tick();
     parent pg_class;
 BEGIN
-    open_table_id := refobjid FROM pg_rewrite JOIN pg_depend ON classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid
-        WHERE ev_class = 'clonesafe.open_entries'::regclass AND refobjid <> ev_class LIMIT 1;
     IF pg_table_size(open_table_id) < max_bytes
         OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (parent_id, open_table_id))
         OR EXISTS (SELECT FROM pg_publication_tables WHERE schemaname = 'clonesafe' AND tablename ^@ 'ledger_entries')

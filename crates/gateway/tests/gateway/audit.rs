@@ -20,6 +20,7 @@ fn create_requests(version_ids: [u64; 2]) -> Vec<CommittedRequest> {
         CommittedRequest {
             function_name: "echo".to_owned(),
             request_id: format!("r{index}"),
+            is_response_erased: false,
             response: Some(StoredResponse {
                 generation,
                 version_id: version_ids[usize::from(index >= 1000)],

@@ -264,6 +264,7 @@ impl Gateway {
 
 pub fn create_deploy_request() -> DeployRequest {
     DeployRequest {
+        observe: None,
         traffic_percent: None,
         ticket: None,
         root_id: ObjectId::hash_content(ROOT_CONTENT.as_bytes()).to_string(),

@@ -131,6 +131,7 @@ impl ledger_server::Ledger for TestLedger {
             LookupResult {
                 is_deferred,
                 is_caller_conflict: false,
+                erased_attempt_id: None,
                 is_conflict: stored.is_some() && matching.is_none(),
                 stored_response: matching
                     .filter(|_| !is_deferred)
@@ -256,6 +257,7 @@ impl host_server::Host for TestHost {
             idle_worker_count: 0,
             queue_delay_us: 0,
             is_overloaded,
+            has_resume_failed: false,
             log_tail: "output".to_owned(),
             is_ledger_unreachable: self.state.is_ledger_unreachable.load(SeqCst),
         }))

@@ -74,7 +74,11 @@ impl Build {
             &self.pool.sql,
             &self.function_name,
         );
-        let log = Arc::new(FunctionLog::new(&self.function_name, secrets.clone()));
+        let log = Arc::new(FunctionLog::new(
+            &self.function_name,
+            self.version_number,
+            secrets.clone(),
+        ));
         let mut session = Session::new(endpoints, grant, log);
 
         let init_timeout = Duration::from_millis(self.settings.init_timeout_ms.into());

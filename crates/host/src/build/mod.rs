@@ -174,6 +174,7 @@ impl Build {
                 &self.pool.grants.service,
                 directory,
                 self.version_id,
+                self.version_number,
                 name,
                 &self.config,
             )

@@ -23,16 +23,18 @@ const RECORD_OVERHEAD_BYTES: usize = 128;
 /// The log budget that the workers of one version share.
 pub struct FunctionLog {
     function_name: String,
+    version_number: u32,
     pub(super) secrets: Arc<FunctionSecrets>,
     /// The limit, and the number of lines dropped since the last logged one.
     budget: Mutex<(RateLimit, u64)>,
 }
 
 impl FunctionLog {
-    pub fn new(function_name: &str, secrets: Arc<FunctionSecrets>) -> Self {
+    pub fn new(function_name: &str, version_number: u32, secrets: Arc<FunctionSecrets>) -> Self {
         let limit = RateLimit::new(LOG_BYTES_PER_SECOND, Duration::from_secs(1));
         Self {
             function_name: function_name.to_owned(),
+            version_number,
             secrets,
             budget: Mutex::new((limit, 0)),
         }
@@ -59,7 +61,7 @@ impl FunctionLog {
         )
     }
 
-    pub(super) fn write_line(&self, generation: u64, line: &[u8]) {
+    pub(super) fn write_line(&self, generation: u64, request_id: Option<&str>, line: &[u8]) {
         let dropped_line_count = {
             let (limit, dropped_line_count) = &mut *self.budget.lock();
             if !limit.try_spend(line.len() + RECORD_OVERHEAD_BYTES, Instant::now()) {
@@ -73,30 +75,43 @@ impl FunctionLog {
             tracing::warn!(%function, dropped_line_count, "guest output exceeded its rate limit");
             self.report_failure(
                 None,
+                None,
                 format!("{dropped_line_count} lines exceeded the rate limit"),
             );
         }
         let worker = format_worker_id(generation);
         let text = self.sanitize_output(Some(generation), line);
-        tracing::info!(target: "guest", %function, %worker, "{text}");
-        self.store_record(Some(generation), false, text);
+        let record = self.create_record(Some(generation), request_id, text);
+        let (version, request) = (self.version_number, record.request_id.as_deref());
+        tracing::info!(target: "guest", %function, %worker, version, request, "{}", record.text);
+        (RECENT_LOGS.lock()).append_record(function, request_id, record);
     }
 
-    /// Adds a failure of a worker to what `clonesafe logs` shows. `text` has no raw guest output.
-    pub fn report_failure(&self, generation: Option<u64>, text: String) {
-        self.store_record(generation, true, text);
+    /// Adds a failure of a worker to what `clonesafe logs` shows. `text` has no raw guest output. With a
+    /// `request_id`, it follows the words "request ID".
+    pub fn report_failure(&self, generation: Option<u64>, request_id: Option<&str>, text: String) {
+        let mut record = self.create_record(generation, request_id, text);
+        record.is_from_host = true;
+        if let Some(redacted_id) = &record.request_id {
+            record.text = format!("request {redacted_id} {}", record.text);
+        }
+        (RECENT_LOGS.lock()).append_record(&self.function_name, request_id, record);
     }
 
-    fn store_record(&self, generation: Option<u64>, is_from_host: bool, text: String) {
-        let record = LogRecord {
+    fn create_record(
+        &self,
+        generation: Option<u64>,
+        request_id: Option<&str>,
+        text: String,
+    ) -> LogRecord {
+        LogRecord {
             generation,
-            is_from_host,
+            version_number: Some(self.version_number),
+            // A client can put a card number into its request ID.
+            request_id: request_id.map(|id| self.sanitize_text(id.as_bytes())),
             text,
             ..LogRecord::default()
-        };
-        RECENT_LOGS
-            .lock()
-            .append_record(&self.function_name, record);
+        }
     }
 }
 
@@ -108,7 +123,7 @@ mod tests {
     use super::*;
 
     fn sanitize_text(bytes: &[u8]) -> String {
-        FunctionLog::new("function", Arc::default()).sanitize_text(bytes)
+        FunctionLog::new("function", 1, Arc::default()).sanitize_text(bytes)
     }
 
     proptest! {
@@ -137,8 +152,8 @@ mod tests {
 
     #[test]
     fn lines_over_the_rate_are_dropped() {
-        let log = FunctionLog::new("function", Arc::default());
-        (0..10_000).for_each(|_| log.write_line(1, b"line"));
+        let log = FunctionLog::new("function", 1, Arc::default());
+        (0..10_000).for_each(|_| log.write_line(1, None, b"line"));
         assert!(log.budget.lock().1 > 0);
     }
 }

@@ -23,6 +23,10 @@ pub struct GuestOutput {
     pipe: Option<pipe::Receiver>,
     pub(super) log: Arc<FunctionLog>,
     generation: u64,
+    /// The last request that the guest has received.
+    request_id: Option<Arc<str>>,
+    /// The value of `request_id` when `line` began.
+    line_request_id: Option<Arc<str>>,
     /// Holds at most one byte more than `MAX_LINE_BYTES`, which marks it as truncated.
     line: Vec<u8>,
     /// The last lines with their line feeds, for deploy errors.
@@ -43,6 +47,8 @@ impl GuestOutput {
             pipe: Some(pipe),
             log,
             generation,
+            request_id: None,
+            line_request_id: None,
             line: Vec::new(),
             tail: VecDeque::new(),
             capture: None,
@@ -71,6 +77,18 @@ impl GuestOutput {
             .map(|line| self.log.sanitize_output(Some(self.generation), line))
             .collect();
         lines.join("\n").trim_end().to_owned()
+    }
+
+    /// Assigns the lines that begin from now on to `request_id`.
+    pub fn start_request(&mut self, request_id: &str) {
+        self.drain_pipe();
+        self.request_id = Some(request_id.into());
+    }
+
+    /// [`FunctionLog::report_failure`] for the guest's last request.
+    pub fn report_failure(&mut self, text: String) {
+        self.drain_pipe();
+        (self.log).report_failure(Some(self.generation), self.request_id.as_deref(), text);
     }
 
     pub fn start_capture(&mut self) {
@@ -109,6 +127,9 @@ impl GuestOutput {
     fn append_bytes(&mut self, bytes: &[u8]) {
         for segment in bytes.split_inclusive(|byte| b"\n\r".contains(byte)) {
             let text = segment.strip_suffix(b"\n").unwrap_or(segment);
+            if self.line.is_empty() {
+                self.line_request_id.clone_from(&self.request_id);
+            }
             let free_bytes = MAX_LINE_BYTES + 1 - self.line.len();
             self.line.extend(&text[..text.len().min(free_bytes)]);
             if segment.ends_with(b"\n") || self.has_separating_carriage_return() {
@@ -139,7 +160,8 @@ impl GuestOutput {
             text.drain(..text.ceil_char_boundary(text.len().saturating_sub(MAX_CAPTURE_BYTES)));
         }
         if !line.is_empty() {
-            self.log.write_line(self.generation, line);
+            self.log
+                .write_line(self.generation, self.line_request_id.as_deref(), line);
             // Whole lines are removed, so that no part of a card number escapes redaction.
             while !self.tail.is_empty() && self.tail.len() + line.len() > MAX_TAIL_BYTES {
                 while self.tail.pop_front().is_some_and(|byte| byte != b'\n') {}
@@ -158,16 +180,40 @@ impl Drop for GuestOutput {
 
 #[cfg(test)]
 mod tests {
-    use clonesafe_protocol::rpc::SecretValue;
+    use clonesafe_protocol::rpc::{ReadLogsRequest, SecretValue};
     use tokio::io::AsyncWriteExt;
     use tokio::time::Instant;
 
     use super::*;
+    use crate::guest::recent_logs::RECENT_LOGS;
+
+    #[tokio::test]
+    async fn line_belongs_to_the_request_in_which_it_began() {
+        let (mut sender, receiver) = pipe::pipe().unwrap();
+        let log = Arc::new(FunctionLog::new("attributed", 1, Arc::default()));
+        let mut output = GuestOutput::new(receiver, log, 1);
+        sender.write_all(b"hook\n").await.unwrap();
+        output.start_request("first");
+        sender.write_all(b"unread\nunterminated").await.unwrap();
+        output.start_request("second");
+        sender.write_all(b" rest\nown\n").await.unwrap();
+        drop(output);
+        let records = RECENT_LOGS.lock().read_records(&ReadLogsRequest {
+            function_name: "attributed".to_owned(),
+            max_count: u32::MAX,
+            ..ReadLogsRequest::default()
+        });
+        let request_ids = Vec::from_iter(records.iter().map(|record| record.request_id.as_deref()));
+        assert_eq!(
+            request_ids,
+            [None, Some("first"), Some("first"), Some("second")]
+        );
+    }
 
     #[tokio::test]
     async fn capture_has_no_output_of_an_earlier_invocation() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1);
         sender.write_all(b"earlier\nunterminated").await.unwrap();
         output.start_capture();
@@ -178,7 +224,7 @@ mod tests {
     #[tokio::test]
     async fn capture_keeps_only_the_own_generation() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1_799_381_013_123_456);
         output.start_capture();
         sender
@@ -195,7 +241,7 @@ mod tests {
     #[tokio::test]
     async fn card_number_that_is_cut_at_a_space_leaves_no_digit() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1);
         let padding = "x".repeat(MAX_LINE_BYTES - "4111 1111 1111".len());
         let text = format!("{padding}4111 1111 1111 1111\n");
@@ -205,7 +251,7 @@ mod tests {
 
     #[tokio::test]
     async fn secret_with_a_carriage_return_leaves_no_fragment() {
-        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
         let secrets = ["longer-part\rtail", "ab\rcd\ref"].map(|value| SecretValue {
             name: "KEY".to_owned(),
             version: 1,
@@ -236,7 +282,7 @@ mod tests {
     #[tokio::test]
     async fn tail_holds_the_last_lines() {
         let (mut sender, receiver) = pipe::pipe().unwrap();
-        let log = Arc::new(FunctionLog::new("function", Arc::default()));
+        let log = Arc::new(FunctionLog::new("function", 1, Arc::default()));
         let mut output = GuestOutput::new(receiver, log, 1);
         // A full pipe takes several reads. Its capacity is 8 KiB once the user's quota is exhausted.
         let capacity = rustix::pipe::fcntl_getpipe_size(&sender).unwrap();

@@ -22,32 +22,60 @@ pub struct RecentLogs {
 
 #[derive(Default)]
 struct Buffer {
-    records: VecDeque<LogRecord>,
+    entries: VecDeque<Entry>,
     byte_count: usize,
 }
 
-fn measure_record(record: &LogRecord) -> usize {
-    size_of::<LogRecord>() + record.text.len()
+struct Entry {
+    record: LogRecord,
+    /// Not redacted, so it never leaves the host.
+    request_id: Option<Box<str>>,
+}
+
+impl Entry {
+    fn count_bytes(&self) -> usize {
+        let ids = [
+            self.request_id.as_deref(),
+            self.record.request_id.as_deref(),
+        ];
+        size_of::<Self>()
+            + self.record.text.len()
+            + ids.into_iter().flatten().map(str::len).sum::<usize>()
+    }
+
+    fn matches_filters(&self, request: &ReadLogsRequest) -> bool {
+        (request.version_number.is_none() || request.version_number == self.record.version_number)
+            && (request.request_id.is_none()
+                || request.request_id.as_deref() == self.request_id.as_deref())
+    }
 }
 
 impl RecentLogs {
     /// Sets the record's time. Times increase strictly, so that a reader can continue after one.
-    pub fn append_record(&mut self, function_name: &str, mut record: LogRecord) {
+    pub fn append_record(
+        &mut self,
+        function_name: &str,
+        request_id: Option<&str>,
+        mut record: LogRecord,
+    ) {
         let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
         self.last_time_us = u64::try_from(now_us)
             .unwrap_or(0)
             .max(self.last_time_us + 1);
         record.unix_time_us = self.last_time_us;
         let buffer = self.buffers.entry(function_name.to_owned()).or_default();
-        buffer.byte_count += measure_record(&record);
-        buffer.records.push_back(record);
+        let request_id = request_id.map(Box::from);
+        let entry = Entry { record, request_id };
+        buffer.byte_count += entry.count_bytes();
+        buffer.entries.push_back(entry);
         while buffer.byte_count > MAX_BYTES_PER_FUNCTION
-            && let Some(oldest) = buffer.records.pop_front()
+            && let Some(oldest) = buffer.entries.pop_front()
         {
-            buffer.byte_count -= measure_record(&oldest);
+            buffer.byte_count -= oldest.count_bytes();
         }
         if self.buffers.len() > MAX_FUNCTION_COUNT {
-            let get_time = |buffer: &Buffer| buffer.records.back().map(|last| last.unix_time_us);
+            let get_time =
+                |buffer: &Buffer| buffer.entries.back().map(|last| last.record.unix_time_us);
             let oldest_time = self.buffers.values().map(get_time).min().flatten();
             self.buffers
                 .retain(|_, buffer| get_time(buffer) != oldest_time);
@@ -55,12 +83,18 @@ impl RecentLogs {
     }
 
     pub fn read_records(&self, request: &ReadLogsRequest) -> Vec<LogRecord> {
-        let Some(Buffer { records, .. }) = self.buffers.get(&request.function_name) else {
+        let Some(Buffer { entries, .. }) = self.buffers.get(&request.function_name) else {
             return Vec::new();
         };
-        let start = records.partition_point(|record| record.unix_time_us <= request.after_unix_us);
-        let start = start.max(records.len().saturating_sub(request.max_count as usize));
-        records.range(start..).cloned().collect()
+        let start =
+            entries.partition_point(|entry| entry.record.unix_time_us <= request.after_unix_us);
+        let matches = entries
+            .range(start..)
+            .filter(|entry| entry.matches_filters(request));
+        let latest = matches.rev().take(request.max_count as usize);
+        let mut records = Vec::from_iter(latest.map(|entry| entry.record.clone()));
+        records.reverse();
+        records
     }
 }
 
@@ -76,14 +110,14 @@ mod tests {
                 text: format!("{index:01000}"),
                 ..LogRecord::default()
             };
-            logs.append_record("busy", record.clone());
-            logs.append_record(&index.to_string(), record);
+            logs.append_record("busy", None, record.clone());
+            logs.append_record(&index.to_string(), None, record);
         }
         assert_eq!(logs.buffers.len(), MAX_FUNCTION_COUNT);
         let mut request = ReadLogsRequest {
             function_name: "busy".to_owned(),
-            after_unix_us: 0,
             max_count: u32::MAX,
+            ..ReadLogsRequest::default()
         };
         let records = logs.read_records(&request);
         assert!((900..1050).contains(&records.len()));

@@ -277,7 +277,11 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (_, pipe) = tokio::net::unix::pipe::pipe().unwrap();
-        let output = GuestOutput::new(pipe, Arc::new(FunctionLog::new("echo", Arc::default())), 1);
+        let output = GuestOutput::new(
+            pipe,
+            Arc::new(FunctionLog::new("echo", 1, Arc::default())),
+            1,
+        );
         let mut server = GuestServer::new(listener, output);
         let mut client = std::pin::pin!(client(address));
         loop {

@@ -200,6 +200,7 @@ impl ImageCache {
             &self.pool.grants.service,
             directory,
             version_id,
+            version.number,
             function,
             &config,
         )

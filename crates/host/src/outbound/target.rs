@@ -8,7 +8,8 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::outbound::{HostPort, is_forbidden};
+use clonesafe_protocol::addresses::{AddressClass, classify_address};
+use clonesafe_protocol::outbound::HostPort;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -137,17 +138,10 @@ impl Target {
 
 /// Whoever controls a name's DNS records must not be able to point it at the host itself.
 fn is_remote(address: IpAddr) -> bool {
-    match address.to_canonical() {
-        IpAddr::V4(address) => !address.is_loopback() && !is_forbidden(address),
-        IpAddr::V6(address) => {
-            // fd00:ec2::/32 holds the metadata service of EC2.
-            !(address.is_loopback()
-                || address.is_unspecified()
-                || address.is_multicast()
-                || address.is_unicast_link_local()
-                || address.segments()[..2] == [0xfd00, 0xec2])
-        }
-    }
+    matches!(
+        classify_address(address),
+        AddressClass::Public | AddressClass::Private
+    )
 }
 
 #[cfg(test)]

@@ -60,6 +60,8 @@ impl Request {
 
 pub(super) enum Reply {
     Finished(Outcome),
+    /// The function has failed in the new worker. The text names the cause.
+    ResumeFailed(String),
     /// The worker terminated before it delivered the request, which another worker can serve.
     Declined(Box<Request>),
 }

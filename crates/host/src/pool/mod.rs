@@ -18,7 +18,8 @@ pub use invocation::Request;
 use invocation::{Invocation, Reply};
 use parking_lot::Mutex;
 pub use scheduler::PoolLimits;
-use scheduler::{Admission, Demand, Placement, Refusal, Scheduler, Ticket};
+pub use scheduler::Refusal;
+use scheduler::{Admission, Demand, Placement, Scheduler, Ticket};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -72,6 +73,7 @@ impl Pool {
             }
             match self.submit_request(request).await? {
                 Reply::Finished(outcome) => return Ok(outcome),
+                Reply::ResumeFailed(cause) => return Err(Refusal::ResumeFailed(cause)),
                 Reply::Declined(declined) => request = *declined,
             }
         }

@@ -29,7 +29,7 @@ pub struct PoolLimits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("the host's queue is full")]
     QueueFull,
@@ -39,6 +39,9 @@ pub enum Refusal {
     Expired,
     #[error("no worker can be resumed while the lease service is unreachable")]
     StartsSuspended,
+    /// The function has failed in the new worker. Every other refusal is due to load.
+    #[error("{0}")]
+    ResumeFailed(String),
 }
 
 pub struct Demand {

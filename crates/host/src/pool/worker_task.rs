@@ -15,7 +15,7 @@ use clonesafe_sql_endpoint::UsedTransaction;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::invocation::{Invocation, Request};
+use super::invocation::{Invocation, Reply, Request};
 use super::scheduler::{Scheduler, Ticket};
 use super::sql_outcome::{commit_transaction, roll_back_transaction};
 use super::{Pool, Slot};
@@ -49,19 +49,23 @@ pub(super) async fn run_worker(pool: Arc<Pool>, invocation: Invocation, index: u
         timings: Vec::new(),
     };
     let last_reply = match task.resume_worker(invocation).await {
-        (Ok(()), invocation) => task.serve_requests(invocation).await,
+        (Ok(()), invocation) => (task.serve_requests(invocation).await)
+            .map(|(invocation, outcome)| (invocation, Reply::Finished(outcome))),
         (Err(error), invocation) => {
             tracing::warn!(function = %task.version.function_name, %error, "a resume failed");
             task.version
                 .log
-                .report_failure(None, format!("a resume failed: {error}"));
-            invocation.map(|invocation| (invocation, Outcome::Refused(error.to_string())))
+                .report_failure(None, None, format!("a resume failed: {error}"));
+            invocation.zip(Some(match error.is_function_fault() {
+                true => Reply::ResumeFailed(error.to_string()),
+                false => Reply::Finished(Outcome::Refused(error.to_string())),
+            }))
         }
     };
     // The slot is free before the client can send its next request.
     drop(task);
-    if let Some((invocation, outcome)) = last_reply {
-        invocation.send_outcome(outcome);
+    if let Some((invocation, reply)) = last_reply {
+        let _ = invocation.reply.send(reply);
     }
 }
 
@@ -269,8 +273,8 @@ impl WorkerTask {
                     worker.get_grant().create_identity(),
                 );
                 tracing::warn!(%function, worker = %id.worker_id, %error, "a request was aborted");
-                let text = format!("request {} was aborted: {error}", request.key.request_id);
-                self.version.log.report_failure(Some(id.generation), text);
+                let text = format!("was aborted: {error}");
+                worker.session.server.output.report_failure(text);
                 self.worker = None;
                 // The relay retries a message, after a delay and at most `max_retries` times.
                 return Some(match error.get_function_error_type() {
@@ -312,6 +316,7 @@ impl WorkerTask {
             takeover_sequence: self.takeover.as_ref().map_or(0, Takeover::get_sequence),
             share_timeout_ms: 0,
             staged: None,
+            response_tombstone: (self.version.discards_responses).then(|| fastrand::u64(..)),
         };
         item.attach_messages(output.messages);
         self.record_phase(Phase::Handler, delivered_at.elapsed());
@@ -403,6 +408,10 @@ impl WorkerTask {
             CommitOutcome::Replayed(stored) => (stored, true),
             CommitOutcome::Conflict => return Outcome::Conflict(true),
             CommitOutcome::CallerConflict => return Outcome::CallerConflict(true),
+            // The gateway then looks the request ID up.
+            CommitOutcome::Erased => {
+                return Outcome::Unknown("the committed response is erased".to_owned());
+            }
             CommitOutcome::InvalidEntry(message) => {
                 let document = encode_error_document("Function.InvalidLedgerEntry", message);
                 return Outcome::FunctionError(document);
@@ -410,8 +419,10 @@ impl WorkerTask {
             CommitOutcome::RepeatedValue(pointer) => {
                 let (function, generation) = (&self.version.function_name, response.generation);
                 tracing::error!(%function, generation, pointer, "a commit repeated a unique value");
-                let text = format!("request {request_id} repeated a committed value at {pointer}");
-                self.version.log.report_failure(Some(generation), text);
+                let text = format!("repeated a committed value at {pointer}");
+                self.version
+                    .log
+                    .report_failure(Some(generation), Some(request_id), text);
                 // Its later values are likely to repeat too.
                 self.worker = None;
                 return Outcome::RepeatedField(pointer);
@@ -507,7 +518,9 @@ impl WorkerTask {
         let function = &self.version.function_name;
         if matches!(error, WorkerError::Exited(ExitReason::ExceededLimit(_))) {
             tracing::warn!(%function, %error, "a worker exceeded a limit");
-            self.version.log.report_failure(None, error.to_string());
+            self.version
+                .log
+                .report_failure(None, None, error.to_string());
         } else {
             tracing::debug!(%function, %error, "a worker ended");
         }

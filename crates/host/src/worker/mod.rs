@@ -67,6 +67,13 @@ pub enum WorkerError {
 }
 
 impl WorkerError {
+    pub fn is_function_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::HookTimeout(..) | Self::Lifecycle(Termination::HookTimeout(_))
+        ) || self.get_function_error_type().is_some()
+    }
+
     /// Returns AWS Lambda's error type if the function has caused this end of its handler.
     pub fn get_function_error_type(&self) -> Option<&'static str> {
         match self {
@@ -263,6 +270,7 @@ impl Worker {
         if !options.traceparent.is_empty() {
             response = response.add_header("traceparent", &options.traceparent);
         }
+        self.session.server.output.start_request(request_id);
         self.route_mode = options.route_mode;
         self.has_uncommitted_execution = true;
         if let Some(sql) = &self.sql {
@@ -495,9 +503,9 @@ impl Worker {
                 || !output.messages.is_empty()
                 || output.transaction.is_some()
             {
-                let generation = self.get_grant().claims.generation;
-                let text = format!("HTTP status {status} discarded a handler's entries and SQL");
-                self.version.log.report_failure(Some(generation), text);
+                let text =
+                    format!("failed: HTTP status {status} discarded a handler's entries and SQL");
+                self.session.server.output.report_failure(text);
             }
             output.result = HandlerResult::Error(http_status::encode_status_error(status, body));
         }

@@ -1,4 +1,4 @@
-//! The calls and cancellations that one run of the handler has staged.
+//! The calls, webhooks and cancellations that one run of the handler has staged.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use crate::guest::Response;
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OutboxError {
     #[error(
-        "the body must be a JSON object with type, function and request_id, and for a call with \
-         payload and an optional number delay_seconds (line {0}, column {1})"
+        "the body must be a JSON object with type, request_id and either function or endpoint, and for a call \
+         or webhook with payload and an optional number delay_seconds (line {0}, column {1})"
     )]
     Malformed(usize, usize),
     #[error("{0}")]
@@ -41,7 +41,8 @@ impl OutboxError {
 #[serde(deny_unknown_fields)]
 struct Document<'a> {
     r#type: String,
-    function: String,
+    function: Option<String>,
+    endpoint: Option<String>,
     request_id: String,
     #[serde(default, borrow, deserialize_with = "deserialize_payload")]
     payload: Option<&'a RawValue>,
@@ -56,7 +57,7 @@ fn deserialize_payload<'a, D: Deserializer<'a>>(
     Deserialize::deserialize(input).map(Some)
 }
 
-/// Appends the message in `body` to `messages`, if `call_targets` has its function.
+/// Appends the message in `body` to `messages`, unless it names a function that `call_targets` lacks.
 pub fn stage_message(
     messages: &mut Vec<StagedMessage>,
     call_targets: &[String],
@@ -70,24 +71,30 @@ pub fn stage_message(
         .map_err(|error| OutboxError::Malformed(error.line(), error.column()))?;
     let delay_s =
         Duration::try_from_secs_f64(document.delay_seconds).map_or(u32::MAX, round_delay_up);
-    let (kind, payload) = match (&*document.r#type, document.payload, delay_s) {
-        ("call", Some(payload), _) => (StagedKind::Call, payload.get()),
-        ("cancellation", None, 0) => (StagedKind::Cancellation, ""),
+    let target = (&document.function, &document.endpoint);
+    let (kind, payload) = match (&*document.r#type, target, document.payload, delay_s) {
+        ("call", (Some(_), None), Some(payload), _)
+        | ("webhook", (None, Some(_)), Some(payload), _) => (StagedKind::Call, payload.get()),
+        ("cancellation", (Some(_), None) | (None, Some(_)), None, 0) => {
+            (StagedKind::Cancellation, "")
+        }
         _ => {
             return Err(OutboxError::InvalidField(
-                "type must be call, with a payload, or cancellation, with no payload or delay_seconds",
+                "type must be call, with function and payload; webhook, with endpoint and payload; or \
+                 cancellation, with function or endpoint and no payload or delay_seconds",
             ));
         }
     };
     let message = StagedMessage {
         kind: kind.into(),
-        function_name: document.function,
+        function_name: document.function.unwrap_or_default(),
+        endpoint_name: document.endpoint,
         request_id: document.request_id,
         payload: payload.to_owned().into(),
         delay_s,
     };
     message.check_fields().map_err(OutboxError::InvalidField)?;
-    if !call_targets.contains(&message.function_name) {
+    if message.endpoint_name.is_none() && !call_targets.contains(&message.function_name) {
         return Err(OutboxError::UndeclaredTarget(message.function_name));
     }
     messages.push(message);
@@ -98,7 +105,7 @@ pub fn stage_message(
     Ok(())
 }
 
-/// Returns the JSON text that the clone check compares for each call in `messages`.
+/// Returns the JSON text that the clone check compares for each call and webhook in `messages`.
 pub fn describe_calls(messages: &[StagedMessage]) -> Vec<String> {
     let calls = messages
         .iter()
@@ -147,6 +154,43 @@ mod tests {
             let mut messages = Vec::new();
             assert!(stage_fields(&mut messages, fields).is_err(), "{fields}");
             assert_eq!(messages, []);
+        }
+    }
+
+    #[test]
+    fn webhook_needs_a_valid_endpoint_and_id() {
+        for (fields, is_valid) in [
+            (
+                r#""type":"webhook","endpoint":"shop","request_id":"r","payload":1"#,
+                true,
+            ),
+            (
+                r#""type":"cancellation","endpoint":"shop","request_id":"r""#,
+                true,
+            ),
+            (
+                r#""type":"webhook","endpoint":"shop","request_id":"r.1","payload":1"#,
+                false,
+            ),
+            (
+                r#""type":"webhook","endpoint":"a shop","request_id":"r","payload":1"#,
+                false,
+            ),
+            (
+                r#""type":"webhook","endpoint":"","request_id":"r","payload":1"#,
+                false,
+            ),
+            (
+                r#""type":"call","endpoint":"shop","request_id":"r","payload":1"#,
+                false,
+            ),
+            (
+                r#""type":"cancellation","endpoint":"shop","function":"void","request_id":"r""#,
+                false,
+            ),
+        ] {
+            let result = stage_message(&mut Vec::new(), &[], format!("{{{fields}}}").as_bytes());
+            assert_eq!(result.is_ok(), is_valid, "{fields}");
         }
     }
 

@@ -186,6 +186,10 @@ impl Attempt {
                 self.refund = self.refund.or(self.token);
                 self.record_acknowledgement(now, Acknowledgement::from_ledger(response));
             }
+            // A running dispatch may have the only copy of the response.
+            LookupResult::Erased { attempt_id } => {
+                (self.answer).get_or_insert((Outcome::Erased { attempt_id }, self.deadline));
+            }
             LookupResult::Conflict => self.answer = Some((Outcome::Conflict, now)),
             LookupResult::CallerConflict => self.answer = Some((Outcome::CallerConflict, now)),
             LookupResult::NotCommitted => {}
@@ -231,7 +235,9 @@ impl Attempt {
                 self.last_cause = Some(cause);
                 return;
             }
-            DispatchResult::Refused(cause) | DispatchResult::Overloaded(cause) => {
+            DispatchResult::Refused(cause)
+            | DispatchResult::ResumeFailed(cause)
+            | DispatchResult::Overloaded(cause) => {
                 self.refusal_count += 1;
                 (
                     cause,

@@ -209,6 +209,7 @@ prop_compose! {
             30 => Just(LookupResult::NotCommitted),
             5 => Just(LookupResult::Failed),
             1 => Just(LookupResult::Conflict),
+            1 => Just(LookupResult::Erased { attempt_id: 1 }),
             2 => Just(LookupResult::Committed(StoredResponse::default())),
         ]), 1..9),
         is_request_id_new in any::<bool>(),
@@ -253,6 +254,7 @@ proptest! {
             Outcome::Acknowledged(item) => item.is_replayed != dispatches.iter().any(is_original),
             Outcome::Unavailable(_) | Outcome::TimedOut => !dispatches.iter().any(is_answer),
             Outcome::Conflict | Outcome::CallerConflict => true,
+            Outcome::Erased { .. } => !dispatches.iter().any(is_original),
             Outcome::ForeignCommit => false,
         };
         prop_assert!(is_justified);
@@ -342,6 +344,15 @@ fn own_commit_found_by_a_lookup_is_not_marked_as_replayed() {
     let committed = LookupResult::Committed(StoredResponse::default());
     script.lookups.push((1880, committed));
     script.run_attempt().assert_acknowledged_within(2011);
+}
+
+#[test]
+fn own_commit_without_a_stored_response_is_acknowledged_by_its_dispatch() {
+    let mut script = Script::new([(4000, create_success())]);
+    (script.lookups).push((1, LookupResult::Erased { attempt_id: 1 }));
+    let history = script.run_attempt();
+    history.assert_acknowledged_within(4001);
+    assert_eq!(history.dispatches.len(), 1);
 }
 
 #[test]

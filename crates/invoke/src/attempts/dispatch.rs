@@ -107,6 +107,9 @@ pub async fn finish_dispatch(dispatch: Dispatch) -> DispatchResult {
         DispatchResult::Refused(cause) if response.is_overloaded && !route.has_accepting_host() => {
             DispatchResult::Overloaded(cause)
         }
+        DispatchResult::Refused(cause) if response.has_resume_failed => {
+            DispatchResult::ResumeFailed(cause)
+        }
         result => result,
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::attempt::{Action, Attempt, Conditions};
 use super::backlog_entry::BacklogEntry;
+use super::classification::{classify_dispatch, classify_outcome};
 use super::dispatch::{Dispatch, finish_dispatch};
 use super::outcome::{AttemptResult, DispatchResult, LookupResult};
 use super::{Invocation, Invoker};
@@ -83,6 +84,8 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
     };
     view.route.record_attempt();
     let mut dispatches = FuturesUnordered::new();
+    // The first dispatch that decides how the attempt counts, and its version.
+    let mut classified_dispatch = None;
     let mut lookup = pin!(Fuse::terminated());
     let mut timer = response_margin.create_timer(*deadline);
     let start_dispatch = |view: &AttemptView, requires_new_worker, is_speculative| {
@@ -144,6 +147,15 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                 }
                 view.backlog
                     .record_outcome(&view.route, &key.request_id, &outcome);
+                let latency = (*deadline - invocation.route.get_attempt_timeout()).elapsed();
+                if let Some((class, route)) = classified_dispatch.or_else(|| {
+                    Some((
+                        classify_outcome(&outcome, key.attempt_id, latency)?,
+                        Arc::clone(&view.route),
+                    ))
+                }) {
+                    (invoker.version_samples).record_attempt(&route, &key.request_id, class);
+                }
                 let has_dispatched = !view.hosts.is_empty();
                 return AttemptResult {
                     outcome,
@@ -165,12 +177,16 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                     continue;
                 };
                 view.backlog.record_dispatch();
+                let route = Arc::clone(&dispatch.route);
                 let result = finish_dispatch(dispatch);
-                dispatches.push(result.map(move |result| (index, result)));
+                dispatches.push(result.map(move |result| (index, route, result)));
             }
             Action::WaitUntil(time) => tokio::select! {
                 biased;
-                Some((index, result)) = dispatches.next() => {
+                Some((index, route, result)) = dispatches.next() => {
+                    if classified_dispatch.is_none() {
+                        classified_dispatch = classify_dispatch(&result).zip(Some(route));
+                    }
                     if let Some(description) = result.describe_failure() {
                         events.record_event(&key.function_name, &key.request_id, description);
                     }

@@ -95,6 +95,9 @@ async fn send_batch(
 }
 
 fn convert_result(result: rpc::LookupResult) -> Option<LookupResult> {
+    if let Some(attempt_id) = result.erased_attempt_id {
+        return Some(LookupResult::Erased { attempt_id });
+    }
     match result.stored_response {
         _ if result.is_caller_conflict => Some(LookupResult::CallerConflict),
         _ if result.is_conflict => Some(LookupResult::Conflict),

@@ -4,6 +4,7 @@ mod attempt;
 #[cfg(test)]
 mod attempt_tests;
 mod backlog_entry;
+mod classification;
 mod database_clock;
 mod dispatch;
 mod driver;
@@ -32,6 +33,7 @@ use self::response_margin::ResponseMargin;
 use crate::admission::AdmissionPermit;
 use crate::request_events::RequestEvents;
 use crate::routing::{Route, RoutingTable, Target};
+use crate::version_counts::VersionSamples;
 
 /// A validated request.
 pub struct Invocation {
@@ -98,6 +100,7 @@ pub struct Invoker {
     response_margin: ResponseMargin,
     pub database_clock: DatabaseClock,
     pub relay: Relay,
+    pub version_samples: VersionSamples,
     running_attempts: Mutex<HashMap<CoalescingKey, OutcomeReceiver>>,
 }
 
@@ -117,6 +120,7 @@ impl Invoker {
             response_margin: ResponseMargin::default(),
             database_clock: DatabaseClock::default(),
             relay: Relay::default(),
+            version_samples: VersionSamples::default(),
             running_attempts: Mutex::default(),
         }
     }
@@ -143,6 +147,9 @@ impl Invoker {
                     _ => Outcome::ForeignCommit,
                 }
             }
+            &Outcome::Erased {
+                attempt_id: stored_id,
+            } if requires_own_response && stored_id != attempt_id => Outcome::ForeignCommit,
             _ => result.outcome,
         }
     }
@@ -208,6 +215,7 @@ impl Invoker {
             LookupResult::Committed(response) => {
                 Outcome::Acknowledged(Acknowledgement::from_ledger(response))
             }
+            LookupResult::Erased { attempt_id } => Outcome::Erased { attempt_id },
             LookupResult::Conflict => Outcome::Conflict,
             LookupResult::CallerConflict => Outcome::CallerConflict,
             LookupResult::NotCommitted => return None,

@@ -47,6 +47,10 @@ pub enum Outcome {
     CallerConflict,
     /// Another attempt has committed the request ID, and this one may not use its response.
     ForeignCommit,
+    /// The attempt `attempt_id` has committed the request ID, and its response is erased.
+    Erased {
+        attempt_id: u64,
+    },
     /// No handler has run for the attempt, and none will.
     Refused(String),
     Unavailable(String),
@@ -69,6 +73,8 @@ pub enum DispatchResult {
     CallerConflict,
     /// No handler ran.
     Refused(String),
+    /// No handler ran, because the function failed in a new worker, as in a restore hook.
+    ResumeFailed(String),
     /// No handler ran, because the host is overloaded, and no other host is likely to do better.
     Overloaded(String),
     /// A handler started and commits nothing.
@@ -94,9 +100,10 @@ impl DispatchResult {
             | Self::FunctionError(_)
             | Self::Conflict
             | Self::CallerConflict => return None,
-            Self::Refused(cause) | Self::Overloaded(cause) | Self::NotSent(cause) => {
-                ("a dispatch ran no handler", cause)
-            }
+            Self::Refused(cause)
+            | Self::ResumeFailed(cause)
+            | Self::Overloaded(cause)
+            | Self::NotSent(cause) => ("a dispatch ran no handler", cause),
             Self::Aborted(cause) | Self::RepeatedValue { cause, .. } => {
                 ("an execution was aborted", cause)
             }
@@ -112,6 +119,9 @@ impl DispatchResult {
 #[derive(Clone, Debug)]
 pub enum LookupResult {
     Committed(StoredResponse),
+    Erased {
+        attempt_id: u64,
+    },
     Conflict,
     CallerConflict,
     NotCommitted,

@@ -125,6 +125,11 @@ impl FunctionRoutes {
         })
     }
 
+    pub fn list_observed_functions(&self) -> impl Iterator<Item = (u64, FunctionTraffic)> {
+        (self.by_name.values())
+            .filter_map(|Function { traffic, .. }| Some((traffic.observation_id?, traffic.clone())))
+    }
+
     pub fn get_route(&self, version_id: u64) -> Option<&Arc<Route>> {
         Some(&self.by_version_id.get(&version_id)?.1)
     }

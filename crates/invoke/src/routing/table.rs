@@ -1,5 +1,6 @@
 //! The snapshot of functions and hosts, and its refresh from the database.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,6 +96,14 @@ impl RoutingTable {
             .iter()
             .flat_map(|item| item.functions.list_functions())
             .collect()
+    }
+
+    /// Returns the functions whose canaries are observed, by observation ID.
+    pub fn list_observed_functions(&self) -> HashMap<u64, FunctionTraffic> {
+        let snapshot = self.snapshot.read();
+        HashMap::from_iter(
+            (snapshot.iter()).flat_map(|item| item.functions.list_observed_functions()),
+        )
     }
 
     pub fn get_snapshot_age(&self) -> Option<Duration> {

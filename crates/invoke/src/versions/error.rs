@@ -25,6 +25,11 @@ pub enum VersionError {
     NoPreviousVersion(String),
     #[error("{0} has no canary; name a version from `clonesafe versions {0}`")]
     NoCanary(String),
+    #[error(
+        "version {1} of {0} was already rolled back automatically; to leave the current version too, \
+         name an earlier one with --to"
+    )]
+    AlreadyRolledBack(String, u32),
     #[error("version {1} of {0} is current, so it cannot be the canary; name another version")]
     AlreadyCurrent(String, u32),
     #[error(

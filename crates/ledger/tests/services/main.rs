@@ -5,6 +5,7 @@
 mod attempts;
 mod backfill;
 mod credentials;
+mod erasure;
 mod exactly_once;
 mod failover;
 mod fairness;

@@ -204,6 +204,7 @@ async fn scan_returns_exactly_its_time_range_although_the_clock_has_jumped() {
     for start_ms in 1..45 {
         let end_ms = start_ms + random.u64(1..6);
         let response = client.scan_requests(ScanRequestsRequest {
+            accepts_erased_responses: true,
             since_unix_ms: Some(start_ms),
             until_unix_ms: Some(end_ms),
         });

@@ -44,7 +44,7 @@ pub(super) fn check_cursor(
     if cursor.position != 0 && !is_known && !is_injected("skip_feed_history_check") {
         return Err(MessageError::Conflict(
             "the database was restored to a time before the cursor; reconcile with \
-             clonesafe.ledger_entries, and continue from an earlier cursor or without one"
+             clonesafe.ledger_entries and its archive, and continue from an earlier cursor or without one"
                 .to_owned(),
         ));
     }

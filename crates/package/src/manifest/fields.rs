@@ -148,14 +148,34 @@ impl TryFrom<toml::Value> for Timeout {
     type Error = &'static str;
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
-        value
-            .as_str()
-            .and_then(|text| humantime::parse_duration(text.trim()).ok())
+        parse_duration(&value)
             .and_then(|duration| u32::try_from(duration.as_millis()).ok())
             .filter(|&milliseconds| milliseconds > 0)
             .map(|milliseconds| Self { milliseconds })
             .ok_or(r#"expected a duration from 1 ms to 49 days with its unit, such as "500ms" or "30s""#)
     }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub(super) struct RetentionPeriod {
+    pub seconds: u32,
+}
+
+impl TryFrom<toml::Value> for RetentionPeriod {
+    type Error = &'static str;
+
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        parse_duration(&value)
+            .filter(|duration| duration.subsec_nanos() == 0)
+            .and_then(|duration| u32::try_from(duration.as_secs()).ok())
+            .map(|seconds| Self { seconds })
+            .ok_or(r#"expected a duration of whole seconds with its unit, such as "0s" or "15m""#)
+    }
+}
+
+fn parse_duration(value: &toml::Value) -> Option<std::time::Duration> {
+    humantime::parse_duration(value.as_str()?.trim()).ok()
 }
 
 #[derive(Deserialize)]

@@ -15,7 +15,7 @@ use clonesafe_protocol::outbound::{OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig, HttpConfig, OutboundDestination};
 use serde::Deserialize;
 
-use self::fields::{Address, CommandLine, ErrorStatus, JsonPointer, Timeout};
+use self::fields::{Address, CommandLine, ErrorStatus, JsonPointer, RetentionPeriod, Timeout};
 pub use self::fields::{FunctionName, SecretName, VariableName, VariableValue};
 use self::messages::Messages;
 pub(crate) use self::runtime::Runtime;
@@ -96,6 +96,7 @@ pub struct Manifest {
     hook_timeout: Option<Timeout>,
     handler_timeout: Option<Timeout>,
     idle_timeout: Option<Timeout>,
+    response_retention: Option<RetentionPeriod>,
     pub max_invocations_per_worker: Option<NonZeroU32>,
     max_concurrent_requests: Option<NonZeroU32>,
 }
@@ -293,6 +294,7 @@ impl Manifest {
                 .unwrap_or(self.outbound.is_empty() && !self.has_long_handler()),
             call_targets: self.calls.iter().map(FunctionName::to_string).collect(),
             messages: (self.messages).map(|messages| messages.create_config(self.sql.is_some())),
+            response_retention_s: self.response_retention.map(|period| period.seconds),
             has_sql_endpoint: self.sql.is_some(),
             http: self.http.as_ref().map(|http| HttpConfig {
                 commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),

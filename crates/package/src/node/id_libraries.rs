@@ -17,6 +17,17 @@ pub(super) const PACKAGES: [(&str, u32); 13] = [
     ("xid-js", 0),
 ];
 
+/// The packages that draw many random bytes at once. The runtime refuses such a call in other code.
+pub(super) const POOL_PACKAGES: [&str; 7] = [
+    "@lukeed/uuid",
+    "dd-trace",
+    "nanoid",
+    "uid",
+    "undici",
+    "uuid",
+    "ws",
+];
+
 pub(super) struct State {
     pub package_name: &'static str,
     /// Matches once in each copy of the library, also in one that has none of `forms`. The runtime

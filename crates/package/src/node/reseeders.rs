@@ -11,7 +11,7 @@ use clonesafe_image::{SourceEntry, SourceFile};
 
 use super::MODULE_DIRECTORY_NAME;
 use super::code_pattern::{Pattern, split_tokens};
-use super::id_libraries::{PACKAGES, STATES};
+use super::id_libraries::{PACKAGES, POOL_PACKAGES, STATES};
 use crate::PackageError;
 use crate::bundle::Bundle;
 
@@ -103,28 +103,33 @@ impl SourceEditor {
             pattern if pattern.can_match(source) => pattern.find_matches(&tokens),
             _ => BTreeMap::new(),
         };
-        let mut arguments_by_offset = BTreeMap::new();
+        let mut calls_by_offset = BTreeMap::new();
         for state in STATES {
-            let earlier_count = arguments_by_offset.len();
+            let earlier_count = calls_by_offset.len();
+            let function_name = match POOL_PACKAGES.contains(&state.package_name) {
+                true => "__clonesafeRegisterPoolReseeder",
+                false => "__clonesafeRegisterReseeder",
+            };
             for (pattern, template) in state.forms {
                 for (offset, bindings) in find_matches(*pattern) {
-                    arguments_by_offset.insert(offset, bindings.expand_template(template));
+                    calls_by_offset
+                        .insert(offset, (function_name, bindings.expand_template(template)));
                 }
             }
             if let Some(fingerprint) = state.fingerprint
                 && is_required(state.package_name)
-                && find_matches(fingerprint).len() > arguments_by_offset.len() - earlier_count
+                && find_matches(fingerprint).len() > calls_by_offset.len() - earlier_count
             {
                 return Err(state.package_name);
             }
         }
-        if arguments_by_offset.is_empty() {
+        if calls_by_offset.is_empty() {
             return Ok(None);
         }
         let mut source = source.to_owned();
-        for (offset, arguments) in arguments_by_offset.into_iter().rev() {
+        for (offset, (function_name, arguments)) in calls_by_offset.into_iter().rev() {
             // Without a quote or a line break, this is valid in a string for `eval` too.
-            let call = format!("globalThis.__clonesafeRegisterReseeder?.({arguments}) || ");
+            let call = format!("globalThis.{function_name}?.({arguments}) || ");
             source.insert_str(offset, &call);
         }
         Ok(Some(source))

@@ -46,6 +46,10 @@ final class TestHost {
         if (document instanceof Map<?, ?> message) {
             boolean hasValidId = isValidRequestId(message.get("request_id"));
             requireCondition(hasValidId, 400, "requestId must have 1 to 255 visible ASCII characters");
+            if (message.get("endpoint") instanceof String name) {
+                boolean isValid = name.matches("[\\w-]{1,64}") && !message.get("request_id").toString().contains(".");
+                requireCondition(isValid, 400, "endpointName must match [\\w-]{1,64}, and requestId have no period");
+            }
             double seconds = message.get("delay_seconds") instanceof Number number ? number.doubleValue() : 0;
             requireCondition(seconds >= 0 && seconds <= MAX_DELAY_SECONDS, 400, "delay must be from 0 to 90 days");
             List<Map<?, ?>> extended = new ArrayList<>(messages);

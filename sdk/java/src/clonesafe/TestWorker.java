@@ -2,10 +2,13 @@ package clonesafe;
 
 import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /** Runs a function in the test's own process, without a cluster, and remembers the request IDs that it commits. */
@@ -33,7 +36,7 @@ public final class TestWorker {
         }
     }
 
-    private record Commit(String caller, Object event, byte[] response) {}
+    private record Commit(String caller, Object fingerprint, byte[] response) {}
 
     private static final int MAX_PAYLOAD_BYTES = 6 * 1024 * 1024;
     private static final int HANDLER_TIMEOUT_MS = 5000;
@@ -45,6 +48,7 @@ public final class TestWorker {
     private final Map<String, String> secrets;
     private final Handler handler;
     private long generation;
+    private Set<Integer> commitStatuses = Set.of(402);
 
     /** Constructs the handler, which is named as in the manifest, and runs the hooks that have not run yet. */
     public TestWorker(String handlerName, Map<String, String> secrets) throws Exception {
@@ -65,38 +69,53 @@ public final class TestWorker {
         }
     }
 
+    /** Sets {@code commit_statuses} of the manifest's {@code [http]}. Null stands for a manifest without that table. */
+    public void setCommitStatuses(Set<Integer> statuses) {
+        commitStatuses = statuses;
+    }
+
     /** Makes one attempt with the JSON text {@code payload}. */
     public Result invokeHandler(String payload, Attempt attempt) {
         byte[] json = payload.getBytes(StandardCharsets.UTF_8);
-        Object event = parseBoundedJson("payload", json);
+        return runAttempt(json, parseBoundedJson("payload", json), false, attempt);
+    }
+
+    /** Makes one attempt for an HTTP {@code route} such as "POST /payments". {@code body} is JSON text, or null. */
+    public Result invokeRoute(String route, Map<String, String> headers, String body, Attempt attempt) {
+        byte[] json = JsonWriter.encodeValue(TestHttp.createEvent(route, headers, body, attempt.caller));
+        Object document = body == null ? null : parseBoundedJson("body", body.getBytes(StandardCharsets.UTF_8));
+        return runAttempt(json, Arrays.asList(route, document), route.matches("(GET|HEAD|OPTIONS) .*"), attempt);
+    }
+
+    private Result runAttempt(byte[] json, Object fingerprint, boolean isReadOnly, Attempt attempt) {
         synchronized (LOCK) {
             Commit commit = commits.get(attempt.requestId);
-            if (commit != null && !attempt.isProbe) {
-                return replayCommit(commit, attempt.caller, event);
+            if (commit != null && !attempt.isProbe && !isReadOnly) {
+                return replayCommit(commit, attempt.caller, fingerprint);
             }
             for (int index = 1; index < attempt.executionCount; index++) {
-                runExecution(json, event, attempt);
+                runExecution(json, isReadOnly, attempt);
             }
-            Result result = runExecution(json, event, attempt);
+            Result result = runExecution(json, isReadOnly, attempt);
             if (result.isCommitted) {
                 byte[] response = JsonWriter.encodeValue(result.response);
-                commits.put(attempt.requestId, new Commit(attempt.caller, event, response));
+                commits.put(attempt.requestId, new Commit(attempt.caller, fingerprint, response));
             }
             return result;
         }
     }
 
-    private static Result replayCommit(Commit commit, String caller, Object event) {
+    private static Result replayCommit(Commit commit, String caller, Object fingerprint) {
         if (caller != null && commit.caller != null && !caller.equals(commit.caller)) {
             return discardWrites(null, new IllegalStateException("the request ID is committed by another caller"));
         }
-        if (!Objects.equals(event, commit.event)) {
+        if (!Objects.equals(fingerprint, commit.fingerprint)) {
             return discardWrites(null, new IllegalStateException("the request ID is committed with another payload"));
         }
         return new Result(JsonParser.parseDocument(commit.response), null, true, true, List.of(), List.of());
     }
 
-    private Result runExecution(byte[] payload, Object event, Attempt attempt) {
+    private Result runExecution(byte[] payload, boolean isReadOnly, Attempt attempt) {
         String executionId = UUID.randomUUID().toString();
         Map<String, String> headers = new HashMap<>();
         headers.put("clonesafe-request-id", attempt.requestId);
@@ -108,10 +127,17 @@ public final class TestWorker {
         try {
             byte[] body = handler.invokeMethod(payload, new Context(new HostResponse(200, headers, payload)));
             Object response = parseBoundedJson("response", body);
-            if (isServerError(event, response)) {
-                return discardWrites(response, new IllegalStateException("an HTTP status of 5xx does not commit"));
+            Result result = host.createResult(response);
+            if (isReadOnly && !(result.entries.isEmpty() && result.messages.isEmpty())) {
+                throw new IllegalStateException("a GET, HEAD or OPTIONS request cannot stage writes");
             }
-            return attempt.isProbe ? discardWrites(response, null) : host.createResult(response);
+            Object event = JsonParser.parseDocument(payload);
+            Optional<Integer> status = TestHttp.findErrorStatus(event, response, isReadOnly ? null : commitStatuses);
+            if (status.isPresent()) {
+                String message = "HTTP status " + status.get() + " does not commit";
+                return discardWrites(response, new IllegalStateException(message));
+            }
+            return attempt.isProbe || isReadOnly ? discardWrites(response, null) : result;
         } catch (InvocationTargetException error) {
             return discardWrites(null, error.getCause());
         } catch (ReflectiveOperationException | RuntimeException error) {
@@ -126,13 +152,6 @@ public final class TestWorker {
         GenerationPage.createTestPage(generation);
         Host.setTestHost(host);
         return host;
-    }
-
-    private static boolean isServerError(Object event, Object response) {
-        return event instanceof Map<?, ?> request
-                && (request.containsKey("httpMethod") || request.containsKey("rawPath"))
-                && response instanceof Map<?, ?> members
-                && String.valueOf(members.get("statusCode")).matches("5\\d\\d");
     }
 
     private static Result discardWrites(Object response, Throwable error) {

@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Uses {@link TestWorker} as a function's own tests do. Run it with {@code make test-sdks}. */
 public final class TestWorkerTest {
     private static final List<Object> EVENTS = new ArrayList<>();
 
-    public record Input(int entryCount, String secretName, int status) {}
+    public record Input(int entryCount, String secretName, int status, String endpoint) {}
 
     public static class Payments {
         public Payments() {
@@ -23,10 +24,22 @@ public final class TestWorkerTest {
             EVENTS.add(context.isProbe());
             new Ledger().stageEntries(context, Collections.nCopies(input.entryCount, "entry"));
             new Outbox().stageCall(context, "void", 1);
+            if (input.endpoint != null) {
+                new Outbox().stageWebhook(context, input.endpoint, 1);
+            }
             if (input.secretName != null) {
                 Clonesafe.getSecret(input.secretName);
             }
             return Map.of("id", Clonesafe.generateId(), "statusCode", input.status);
+        }
+    }
+
+    public static class Routes {
+        public Object handleRequest(Map<String, Object> event, Context context) {
+            if (event.containsKey("body")) {
+                new Ledger().stageEntries(context, List.of(event.get("body")));
+            }
+            return event.get("queryStringParameters");
         }
     }
 
@@ -46,10 +59,32 @@ public final class TestWorkerTest {
         assertFailure(worker.invokeHandler(payload, new Attempt("r", "other", false, 1)), "another caller");
         assertTrue(EVENTS.equals(List.of("before", "first", "before", "second", true, false, false)), EVENTS);
 
+        Result notification = worker.invokeHandler("{\"endpoint\": \"shop\"}", new Attempt("webhook"));
+        assertTrue(notification.messages().get(1).get("endpoint").equals("shop"), notification);
+
         Attempt attempt = new Attempt("failing");
+        assertFailure(worker.invokeHandler("{\"endpoint\": \"a/b\"}", attempt), "endpointName");
         assertFailure(worker.invokeHandler("{\"entryCount\": 1001}", attempt), "1000 entries");
         assertFailure(worker.invokeHandler("{\"secretName\": \"OTHER\"}", attempt), "lack OTHER");
-        assertFailure(worker.invokeHandler("{\"rawPath\": \"/\", \"status\": 500}", attempt), "5xx");
+        assertFailure(worker.invokeHandler("{\"rawPath\": \"/\", \"status\": 500}", attempt), "status 500");
+
+        assertRouteResult(Set.of(402), "POST /?statusCode=402", "1", true, false);
+        assertRouteResult(Set.of(402), "POST /?statusCode=404", "1", false, true);
+        assertRouteResult(null, "POST /?statusCode=404", "1", true, false);
+        assertRouteResult(Set.of(500), "POST /?statusCode=500", "1", true, false);
+        assertRouteResult(Set.of(500), "GET /?statusCode=500", null, false, true);
+        assertRouteResult(Set.of(402), "GET /?statusCode=404", null, false, false);
+        assertRouteResult(Set.of(402), "GET /", "1", false, true);
+        assertFailure(worker.invokeHandler("{\"rawPath\": \"/\", \"status\": 404}", attempt), "status 404");
+    }
+
+    private static void assertRouteResult(Set<Integer> commitStatuses, String route, String body,
+            boolean isCommitted, boolean hasError) throws Exception {
+        TestWorker worker = new TestWorker(Routes.class.getName(), Map.of());
+        worker.setCommitStatuses(commitStatuses);
+        Result result = worker.invokeRoute(route, Map.of(), body, new Attempt("r"));
+        assertTrue(result.isCommitted() == isCommitted && (result.error() != null) == hasError, result);
+        assertTrue(worker.invokeRoute(route, Map.of(), body, new Attempt("r")).isReplayed() == isCommitted, route);
     }
 
     private static void assertFailure(Result result, String expected) {

@@ -22,6 +22,12 @@ def is_valid_request_id(request_id: object) -> bool:
     return isinstance(request_id, str) and bool(re.fullmatch("[!-~]{1,255}", request_id))
 
 
+def _is_valid_webhook(message: dict[str, Any]) -> bool:
+    name = message["endpoint"]
+    is_valid_name = isinstance(name, str) and bool(re.fullmatch("[A-Za-z0-9_-]{1,64}", name))
+    return is_valid_name and "." not in message["request_id"]
+
+
 @dataclass
 class Execution:
     id: str
@@ -64,6 +70,10 @@ class TestHost:
             if not is_valid_request_id(document["request_id"]):
                 raise HostRefusedError(
                     400, "request_id must have 1 to 255 visible ASCII characters"
+                )
+            if "endpoint" in document and not _is_valid_webhook(document):
+                raise HostRefusedError(
+                    400, "endpoint must match [A-Za-z0-9_-]{1,64}, and request_id have no period"
                 )
             if not 0 <= document.get("delay_seconds", 0) <= _MAX_DELAY_SECONDS:
                 raise HostRefusedError(400, "delay_seconds must be from 0 to 90 days")

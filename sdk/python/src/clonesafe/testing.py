@@ -19,12 +19,12 @@ import uuid
 from collections.abc import Collection, Mapping
 from typing import Any
 from unittest import mock
-from urllib.parse import parse_qs
 
 from . import _connection, _generation_page, _hooks, bootstrap
 from ._context import Context
 from ._json import encode_json, encode_response
 from ._test_host import MAX_PAYLOAD_BYTES, Execution, TestHost, is_valid_request_id
+from ._test_http import create_http_event, find_error_status
 
 __all__ = ["ConflictError", "Result", "Worker"]
 
@@ -57,7 +57,8 @@ class Result:
 class Worker:
     """Imports `handler_name`, runs its hooks, and remembers the request IDs that it commits.
 
-    `commit_statuses` is that of the manifest's `[http]`. One Worker can be open at a time.
+    `commit_statuses` is that of the manifest's `[http]`, or None without that table.
+    One Worker can be open at a time.
     """
 
     def __init__(
@@ -66,7 +67,7 @@ class Worker:
         *,
         secrets: Mapping[str, str] | None = None,
         function_name: str = "test",
-        commit_statuses: Collection[int] = (402,),
+        commit_statuses: Collection[int] | None = (402,),
     ) -> None:
         self._handler_name = handler_name
         self._function_name = function_name
@@ -123,7 +124,7 @@ class Worker:
         method, _, target = route.partition(" ")
         if not (method.isupper() and target.startswith("/")):
             raise ValueError(f'route is {route!r}, expected a form such as "POST /payments"')
-        event = _create_http_event(method, target, headers or {}, options.get("caller"))
+        event = create_http_event(method, target, headers or {}, options.get("caller"))
         if body is not None:
             event["body"] = encode_json(body).decode()
             event["headers"].setdefault("content-type", "application/json")
@@ -168,8 +169,8 @@ class Worker:
             return result
         if is_read_only and (result.entries or result.messages):
             return Result(error=RuntimeError("a GET, HEAD or OPTIONS request cannot stage writes"))
-        status = _find_http_status(event, result.response)
-        if status >= (500 if is_read_only else 400) and status not in self._commit_statuses:
+        commit_statuses = None if is_read_only else self._commit_statuses
+        if status := find_error_status(json.loads(payload), result.response, commit_statuses):
             return Result(result.response, RuntimeError(f"HTTP status {status} does not commit"))
         if is_read_only or is_probe:
             return Result(result.response)
@@ -222,35 +223,3 @@ def _check_size(name: str, content: bytes) -> bytes:
             f"the {name} has {len(content)} bytes, expected at most {MAX_PAYLOAD_BYTES}"
         )
     return content
-
-
-def _find_http_status(event: object, response: object) -> int:
-    """Return 200 unless `event` has one of API Gateway's formats."""
-    is_http = isinstance(event, dict) and ("httpMethod" in event or "rawPath" in event)
-    return int(response.get("statusCode", 200)) if is_http and isinstance(response, dict) else 200
-
-
-def _create_http_event(
-    method: str, target: str, headers: Mapping[str, str], caller: str | None
-) -> dict[str, Any]:
-    path, _, query = target.partition("?")
-    parameters = parse_qs(query, keep_blank_values=True)
-    return {
-        "version": "2.0",
-        "routeKey": "$default",
-        "rawPath": path,
-        "rawQueryString": query,
-        "queryStringParameters": {name: ",".join(values) for name, values in parameters.items()},
-        "headers": {"host": "localhost"} | {name.lower(): text for name, text in headers.items()},
-        "isBase64Encoded": False,
-        "requestContext": {
-            "http": {
-                "method": method,
-                "path": path,
-                "protocol": "HTTP/1.1",
-                "sourceIp": "127.0.0.1",
-            },
-            "stage": "$default",
-            **({"authorizer": {"iam": {"userId": caller}}} if caller else {}),
-        },
-    }

@@ -102,6 +102,12 @@ impl TestHost {
                         "request_id must have 1 to 255 visible ASCII characters",
                     );
                 }
+                if message.get("endpoint").is_some() && !is_valid_webhook(&message) {
+                    return refuse_call(
+                        400,
+                        "endpoint_name must match [A-Za-z0-9_-]{1,64}, and request_id have no period",
+                    );
+                }
                 if message["delay_seconds"].as_f64() > Some(MAX_DELAY_SECONDS) {
                     return refuse_call(400, "the delay must be at most 90 days");
                 }
@@ -131,4 +137,11 @@ fn check_limits<'a>(
         413,
         format!("one invocation can stage {max_count} {name} and {MAX_STAGED_BYTES} bytes"),
     )
+}
+
+fn is_valid_webhook(message: &Value) -> bool {
+    let [name, request_id] =
+        ["endpoint", "request_id"].map(|key| message[key].as_str().unwrap_or_default());
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    (1..=64).contains(&name.len()) && name.bytes().all(is_name_byte) && !request_id.contains('.')
 }

@@ -19,6 +19,7 @@
 //! ```
 
 mod host;
+mod http;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -27,16 +28,18 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 pub(crate) use self::host::answer_call;
 use self::host::{TestHost, create_response, is_valid_identifier};
+use self::http::{create_http_event, find_error_status};
 use crate::identity::attach_to_test_page;
 use crate::invocation::{Failure, call_handler};
 use crate::json::encode_json;
 use crate::{Context, Error, Function};
 
 const MAX_PAYLOAD_BYTES: usize = 6 * 1024 * 1024;
+const READ_METHODS: [&str; 3] = ["GET", "HEAD", "OPTIONS"];
 const FUNCTION_ARN: &str = "arn:aws:lambda:local:000000000000:function:test";
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -107,7 +110,7 @@ pub struct AttemptResult {
     pub is_replayed: bool,
     /// The entries that this attempt has committed, so a replay has none.
     pub entries: Vec<Value>,
-    /// The same for staged calls and cancellations.
+    /// The same for staged calls, webhooks and cancellations.
     pub messages: Vec<Value>,
 }
 
@@ -150,6 +153,8 @@ impl Commit {
 
 /// A function named `test` whose hooks have run. It remembers the request IDs that it commits.
 pub struct Worker {
+    /// As under the manifest's `[http]`, or `None` without that table. The default is 402.
+    pub commit_statuses: Option<Vec<u32>>,
     host: TestHost,
     handler: Handler,
     commits: HashMap<String, Commit>,
@@ -195,6 +200,7 @@ impl Worker {
             })
         };
         Ok(Self {
+            commit_statuses: Some(vec![402]),
             host,
             handler: Box::new(handler),
             commits: HashMap::new(),
@@ -205,6 +211,38 @@ impl Worker {
     pub fn invoke_handler(
         &mut self,
         payload: &impl Serialize,
+        attempt: Attempt<'_>,
+    ) -> Result<AttemptResult, Error> {
+        let json = encode_json(payload)?;
+        self.run_attempt(&json, parse_bounded_json("payload", &json)?, false, attempt)
+    }
+
+    /// As [`Self::invoke_handler`], for an HTTP `route` such as `POST /payments`.
+    pub fn invoke_route(
+        &mut self,
+        route: &str,
+        headers: &[(&str, &str)],
+        body: &str,
+        attempt: Attempt<'_>,
+    ) -> Result<AttemptResult, Error> {
+        let event = create_http_event(route, headers, body, attempt.caller)?;
+        let method = &event["requestContext"]["http"]["method"];
+        let is_read_only = READ_METHODS.iter().any(|read_method| method == read_method);
+        let document = serde_json::from_str(body).unwrap_or_else(|_| json!(body));
+        self.run_attempt(
+            &encode_json(&event)?,
+            json!([route, document]),
+            is_read_only,
+            attempt,
+        )
+    }
+
+    /// A retry must have an equal `payload`, which is `json` without the headers of a route.
+    fn run_attempt(
+        &mut self,
+        json: &[u8],
+        payload: Value,
+        is_read_only: bool,
         attempt: Attempt<'_>,
     ) -> Result<AttemptResult, Error> {
         let texts = [
@@ -221,20 +259,18 @@ impl Worker {
         if attempt.execution_count == 0 {
             return Err("execution_count is 0, expected at least 1".into());
         }
-        let json = encode_json(payload)?;
-        let payload = parse_bounded_json("payload", &json)?;
         if let Some(commit) = self
             .commits
             .get(attempt.request_id)
-            .filter(|_| !attempt.is_probe)
+            .filter(|_| !attempt.is_probe && !is_read_only)
         {
             return Ok(commit.replay_response(attempt.caller, &payload));
         }
         for _ in 1..attempt.execution_count {
-            let _ = self.run_execution(&json, attempt);
+            let _ = self.run_execution(json, is_read_only, attempt);
         }
         let result = self
-            .run_execution(&json, attempt)
+            .run_execution(json, is_read_only, attempt)
             .unwrap_or_else(AttemptResult::from_error);
         if result.is_committed {
             let (caller, response) = (attempt.caller.map(String::from), result.response.clone());
@@ -253,6 +289,7 @@ impl Worker {
     fn run_execution(
         &mut self,
         payload: &[u8],
+        is_read_only: bool,
         attempt: Attempt<'_>,
     ) -> Result<AttemptResult, Error> {
         let context = attempt.create_context()?;
@@ -265,7 +302,14 @@ impl Worker {
             response: parse_bounded_json("response", &body?)?,
             ..AttemptResult::default()
         };
-        if !attempt.is_probe {
+        if is_read_only && !(host.entries.is_empty() && host.messages.is_empty()) {
+            return Err("a GET, HEAD or OPTIONS request cannot stage writes".into());
+        }
+        let commit_statuses = self.commit_statuses.as_deref().filter(|_| !is_read_only);
+        let event = parse_bounded_json("event", payload)?;
+        if let Some(status) = find_error_status(&event, &result.response, commit_statuses) {
+            result.error = Some(format!("HTTP status {status} does not commit"));
+        } else if !attempt.is_probe && !is_read_only {
             (result.is_committed, result.entries, result.messages) =
                 (true, host.entries, host.messages);
         }

@@ -134,6 +134,11 @@ async fn run_operation(
             let outbox = &state.outbox;
             outbox.stage_call(context, "void", &json!({"label": 1}), MessageOptions::new())?;
             outbox.stage_cancellation(context, "void", "cancelled")?;
+            outbox.stage_webhook(context, "shop", &1, MessageOptions::new())?;
+            let delayed = MessageOptions::new().delay(Duration::from_mins(10));
+            outbox.stage_webhook(context, "shop", &2, delayed.clone().request_id("delayed"))?;
+            let webhook_id = outbox.stage_webhook(context, "shop", &3, delayed)?;
+            outbox.stage_webhook_cancellation(context, "shop", &webhook_id)?;
             let options = MessageOptions::new()
                 .request_id(derive_id(context, "é"))
                 .delay(Duration::from_mins(10));

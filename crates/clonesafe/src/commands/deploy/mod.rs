@@ -1,6 +1,7 @@
 //! `clonesafe deploy`
 
 pub(super) mod events;
+pub(super) mod observation;
 pub(super) mod progress;
 mod upload;
 
@@ -8,7 +9,7 @@ use std::env;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clonesafe_image::upload_tree;
 use clonesafe_package::{
     FunctionName, Manifest, PackageEvent, PackageOptions, VariableName, VariableValue,
@@ -17,6 +18,7 @@ use clonesafe_package::{
 use clonesafe_protocol::api::{DeployRequest, Ticket};
 use reqwest::{Method, StatusCode};
 
+use self::observation::ObservationOptions;
 use self::progress::ProgressReporter;
 use self::upload::GatewaySink;
 use super::migrate::{describe_report, send_migrations};
@@ -44,14 +46,28 @@ pub struct Arguments {
     #[arg(long, value_name = "PERCENT", value_parser = parse_percent, conflicts_with = "no_traffic")]
     canary: Option<f64>,
     #[command(flatten)]
+    observation: ObservationOptions,
+    #[command(flatten)]
     options: OutputOptions,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let observe = arguments.observation.create_rule()?;
+    ensure!(
+        observe.is_none() || arguments.canary.is_some(),
+        "--observe needs --canary PERCENT"
+    );
     let manifest = load_manifest(&arguments)?;
     let migrations = read_migrations(&arguments.directory, &manifest)?;
     let client = arguments.options.cluster.connect_client().await?;
     let ticket = reserve_ticket(&client, &manifest.name).await?;
+    if manifest
+        .create_function_config()
+        .response_retention_s
+        .is_some()
+    {
+        check_erasure_support(&client).await?;
+    }
     let sink = GatewaySink::connect_gateway(client.clone()).await?;
     let reporter = ProgressReporter::new();
     if let Some(notice) = manifest.describe_hedge_default() {
@@ -88,6 +104,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         config: manifest.create_function_config(),
         build: package.build_config,
         traffic_percent: arguments.canary.or(arguments.no_traffic.then_some(0.0)),
+        observe,
         ticket,
     };
     let name = manifest.name.to_string();
@@ -100,7 +117,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "Deployed {} as version {}",
         rollout.function, rollout.version
     );
-    rollout.print_result(&description, arguments.options.json)
+    rollout
+        .report_result(&description, &arguments.options)
+        .await
 }
 
 /// Marks the command's start, so that it yields to a rollback that starts during its build. A gateway
@@ -122,6 +141,16 @@ async fn reserve_ticket(client: &GatewayClient, name: &FunctionName) -> Result<O
         StatusCode::NOT_FOUND => Ok(None),
         _ => Err(read_error_response(response).await),
     }
+}
+
+/// A gateway of release 0.2.0 would ignore `response_retention`, and keep the responses.
+async fn check_erasure_support(client: &GatewayClient) -> Result<()> {
+    let response = client.send_request(client.build_request(Method::GET, "/openapi.json"));
+    ensure!(
+        (response.await?.text().await?).contains("response_retention_s"),
+        "the gateway's release does not support response_retention; upgrade the cluster first"
+    );
+    Ok(())
 }
 
 fn load_manifest(arguments: &Arguments) -> Result<Manifest> {

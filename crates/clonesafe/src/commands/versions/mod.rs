@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use self::text::{print_functions, print_revocation, print_versions};
 use super::deploy::events::follow_rollout;
+use super::deploy::observation::ObservationOptions;
 use super::deploy::progress::ProgressReporter;
 use crate::client::OutputOptions;
 use crate::output::{print_json, print_line};
@@ -31,6 +32,8 @@ pub enum Command {
         /// Above 0 and below 100
         #[arg(value_parser = parse_percent, help_heading = None)]
         percent: f64,
+        #[command(flatten)]
+        observation: ObservationOptions,
     },
     /// Give a published version all of the traffic
     Promote {
@@ -93,9 +96,15 @@ pub async fn run_command(command: Command) -> Result<()> {
             function,
             version,
             percent,
+            observation,
         } => {
+            let observe = observation.create_rule()?;
             function
-                .change_traffic(TrafficRequest::Canary { version, percent })
+                .change_traffic(TrafficRequest::Canary {
+                    version,
+                    percent,
+                    observe,
+                })
                 .await
         }
         Command::Promote { function, version } => {
@@ -188,6 +197,6 @@ impl Function {
             TrafficRequest::Promote { .. } => format!("Promoted version {version} of {name}"),
             TrafficRequest::Canary { .. } => format!("Version {version} is the canary of {name}"),
         };
-        rollout.print_result(&description, self.options.json)
+        rollout.report_result(&description, &self.options).await
     }
 }

@@ -36,7 +36,13 @@ pub(super) fn print_functions(functions: &[FunctionTraffic]) {
     print_table(["NAME", "VERSION", "CANARY", "STATE"], rows);
 }
 
-pub(super) fn print_versions(VersionList { function, versions }: VersionList) {
+pub(super) fn print_versions(
+    VersionList {
+        function,
+        versions,
+        observation,
+    }: VersionList,
+) {
     let rows = versions.into_iter().map(|summary| {
         let number = summary.version;
         let state = match summary.state {
@@ -57,6 +63,9 @@ pub(super) fn print_versions(VersionList { function, versions }: VersionList) {
     });
     let headers = ["VERSION", "STATE", "TRAFFIC", "HOSTS", "PUBLISHED", "IMAGE"];
     print_table(headers, rows);
+    if let Some(observation) = observation {
+        print_line!("Canary {observation}");
+    }
     if function.is_paused {
         print_line!("{} is paused", function.name);
     }

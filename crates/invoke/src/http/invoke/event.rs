@@ -62,10 +62,11 @@ pub(super) async fn enqueue_event(
         messages.enqueue_message(&message, delay_s),
     );
     match admission.await.or(Err(ApiError::TimedOut))? {
-        Ok(Admission::Duplicate) if request_id.requires_own_response() => {
+        Ok(Admission::Duplicate | Admission::Erased) if request_id.requires_own_response() => {
             Err(ApiError::InvocationIdConflict)
         }
         Ok(Admission::Stored | Admission::Duplicate) => Ok(StatusCode::ACCEPTED.into_response()),
+        Ok(Admission::Erased) => Err(ApiError::ErasedResponse),
         Ok(Admission::OtherPayload) => Err(request_id.describe_conflict()),
         Ok(Admission::OtherCaller) => Err(ApiError::CallerConflict),
         Err(error) => Err(ApiError::OutcomeUnknown(error.to_string())),

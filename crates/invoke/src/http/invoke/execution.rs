@@ -28,6 +28,7 @@ use crate::metrics::Observation;
 use crate::payload_hasher::MAX_INLINE_HASH_BYTES;
 use crate::routing::Target;
 use crate::state::InvokePath;
+use crate::version_counts::AttemptClass;
 
 const REPLAY_TIMEOUT: Duration = TimeBudget::DEFAULT.get_timeout(Stage::Replay);
 /// How long a refusal waits for the lookup that can replace it with a stored response.
@@ -160,6 +161,11 @@ pub(super) async fn run_invocation(
                 admission_permit.start_invocation(route.get_max_concurrent_requests())?;
                 complete_key(invoke_path, options, &mut key, &payload, receipt_time).await
             };
+            let record_refusal = |refusal| {
+                let samples = &cell.invoker.version_samples;
+                samples.record_attempt(&route, target.request_id, AttemptClass::REFUSAL);
+                refusal
+            };
             match admission.await {
                 Ok(()) => {
                     deadline = receipt_time + route.get_attempt_timeout();
@@ -194,14 +200,14 @@ pub(super) async fn run_invocation(
                     }
                     outcome
                 }
-                Err(refusal) if is_request_id_new => return Err(refusal),
+                Err(refusal) if is_request_id_new => return Err(record_refusal(refusal)),
                 // A replay needs no worker.
                 Err(refusal) => {
                     let outcome = timeout(REFUSAL_LOOKUP_TIMEOUT, find_replay(key.clone()))
                         .await
                         .unwrap_or_default()
                         .filter(|outcome| !matches!(outcome, Outcome::Unavailable(_)));
-                    resolve_replay(outcome.ok_or(refusal)?, key).await
+                    resolve_replay(outcome.ok_or_else(|| record_refusal(refusal))?, key).await
                 }
             }
         }

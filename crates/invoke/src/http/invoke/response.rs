@@ -64,6 +64,7 @@ pub(super) async fn encode_outcome(
         }
         Outcome::Conflict => return Err(options.request_id.describe_conflict()),
         Outcome::CallerConflict => return Err(ApiError::CallerConflict),
+        Outcome::Erased { .. } => return Err(ApiError::ErasedResponse),
         Outcome::ForeignCommit => return Err(ApiError::InvocationIdConflict),
         Outcome::Refused(cause) => return Err(ApiError::Refused(cause)),
         Outcome::Unavailable(cause) => return Err(ApiError::OutcomeUnknown(cause)),
@@ -137,6 +138,7 @@ pub(super) fn classify_response(response: &Result<Response, ApiError>) -> Reques
             headers if is_replay(headers) => RequestOutcome::Replayed,
             _ => RequestOutcome::Committed,
         },
+        Err(ApiError::ErasedResponse) => RequestOutcome::Replayed,
         Err(error) => match error.get_status_and_type().0 {
             StatusCode::TOO_MANY_REQUESTS => RequestOutcome::Refused,
             StatusCode::GATEWAY_TIMEOUT => RequestOutcome::TimedOut,

@@ -22,14 +22,14 @@ pub(super) enum SourceType {
     Runtime,
 }
 
-pub(super) const PCG_METHOD: &[u8] = b"math/rand/v2.(*PCG).Uint64\0";
+pub(super) const PCG_METHOD: &str = "math/rand/v2.(*PCG).Uint64";
 /// The first method in each type's table for `rand.Source`.
 #[rustfmt::skip]
-const FIRST_METHODS: [(SourceType, &[u8]); 4] = [
-    (SourceType::Fibonacci, b"math/rand.(*rngSource).Int63\0"),
-    (SourceType::LockedFibonacci, b"math/rand.(*lockedSource).Int63\0"),
+const FIRST_METHODS: [(SourceType, &str); 4] = [
+    (SourceType::Fibonacci, "math/rand.(*rngSource).Int63"),
+    (SourceType::LockedFibonacci, "math/rand.(*lockedSource).Int63"),
     (SourceType::Pcg, PCG_METHOD),
-    (SourceType::Runtime, b"math/rand.(*runtimeSource).Int63\0"),
+    (SourceType::Runtime, "math/rand.(*runtimeSource).Int63"),
 ];
 const TYPE_HASH_OFFSET: u64 = 16;
 

@@ -2,7 +2,7 @@
 
 mod chacha8;
 mod method_tables;
-mod pcg_variables;
+mod pcg_uses;
 mod program;
 mod read_buffers;
 mod sources;
@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use self::method_tables::{PCG_METHOD, SourceType, find_source_tables};
+use self::method_tables::find_source_tables;
 use self::program::Program;
 pub(in crate::dump) use self::program::is_supported_program;
 use super::Generator;
@@ -53,22 +53,9 @@ pub(super) fn find_generators(
         generators.extend(sources::find_generators(
             memory, modules, mappings, program, &tables,
         )?);
-        let pcg_addresses: Vec<_> = (tables.into_iter())
-            .filter_map(|(address, source_type)| {
-                (source_type == SourceType::Pcg).then_some(address)
-            })
-            .chain(
-                program
-                    .find_function(memory, PCG_METHOD)
-                    .map(|code| code.start),
-            )
-            .collect();
-        refusals.extend(pcg_variables::find_refusals(
-            memory,
-            modules,
-            program,
-            &pcg_addresses,
-        ));
+        generators.extend(pcg_uses::find_refusal(
+            memory, modules, mappings, program, &tables,
+        )?);
         refusals.extend(read_buffers::find_refusals(memory, mappings, program)?);
     }
     for range in generators

@@ -17,6 +17,8 @@ const VERSION_OFFSET: usize = 33;
 /// The start of `pcHeader` on x86-64.
 const TABLE_HEADER: u64 = 0x0801_0000_ffff_fff1;
 const MAX_TABLE_LENGTH: u64 = 256 << 20;
+const MAX_FUNCTION_COUNT: u64 = 1 << 20;
+const MAX_NAME_LENGTH: usize = 256;
 const FORCED_COLLECTION_PERIOD_NS: u64 = 120_000_000_000;
 
 pub(in crate::dump) fn is_supported_program(modules: &Modules, module: ModuleIndex) -> bool {
@@ -37,6 +39,7 @@ pub(super) struct Program {
     pub code: Range<u64>,
     /// The code and the constants, among them the method tables.
     pub constants: Range<u64>,
+    pub read_only_data: Range<u64>,
     /// The package-level variables that have pointers, with and without an initial value.
     pub pointer_variables: [Range<u64>; 2],
 }
@@ -44,7 +47,7 @@ pub(super) struct Program {
 impl Program {
     pub fn find_in_module(memory: &File, modules: &Modules, module: ModuleIndex) -> Option<Self> {
         let mut program = None;
-        let visit = |_, words: [u64; 30]| {
+        let visit = |_, words: [u64; 39]| {
             // The header's address is followed by six slices whose capacity is their length.
             let is_slice = |slice: &[u64]| slice[0] > words[0] && slice[1] == slice[2];
             if words[1..19].chunks(3).all(is_slice)
@@ -54,9 +57,11 @@ impl Program {
                 program = Some(Self {
                     function_names: words[1]..words[1].saturating_add(words[2]),
                     function_table: words[13]..words[13].saturating_add(words[14]),
-                    function_count: words[17],
+                    // The last pair only marks the end of the code.
+                    function_count: words[17].saturating_sub(1),
                     code: words[22]..words[23],
                     constants: modules.get_first_area(module).start..words[24],
+                    read_only_data: align_range(words[37], words[38]),
                     pointer_variables: [26, 28]
                         .map(|index| align_range(words[index], words[index + 1])),
                 });
@@ -68,7 +73,7 @@ impl Program {
 
     /// Returns the address of `runtime.forcegcperiod`, from the instruction that compares with it.
     pub fn find_forced_collection_period(&self, memory: &File) -> Option<u64> {
-        let code_range = self.find_function(memory, b"runtime.gcTrigger.test\0")?;
+        let code_range = self.find_function(memory, "runtime.gcTrigger.test")?;
         let code = read_bytes(memory, &code_range)?;
         let mut operands = code.array_windows().zip(code_range.start + 4..);
         operands.find_map(|(displacement, instruction_end)| {
@@ -78,19 +83,28 @@ impl Program {
         })
     }
 
-    pub fn find_function(&self, memory: &File, name: &[u8]) -> Option<Range<u64>> {
+    pub fn find_function(&self, memory: &File, name: &str) -> Option<Range<u64>> {
+        let mut functions = self.list_functions(memory)?.into_iter();
+        functions.find_map(|(function_name, code)| (function_name == name).then_some(code))
+    }
+
+    /// Returns the name and the code of each function.
+    pub fn list_functions(&self, memory: &File) -> Option<Vec<(String, Range<u64>)>> {
         let names = read_bytes(memory, &self.function_names)?;
         let table = read_bytes(memory, &self.function_table)?;
         let read_field =
             |offset: usize| Some(u32::from_le_bytes(*table.get(offset..)?.first_chunk()?) as usize);
         let read_address = |offset| self.code.start.checked_add(read_field(offset)? as u64);
-        for index in 0..usize::try_from(self.function_count).ok()? {
-            let name_offset = read_field(read_field(8 * index + 4)? + 4)?;
-            if names.get(name_offset..)?.starts_with(name) {
-                return Some(read_address(8 * index)?..read_address(8 * index + 8)?);
-            }
+        let mut functions = Vec::new();
+        for index in 0..usize::try_from(self.function_count.min(MAX_FUNCTION_COUNT)).ok()? {
+            let code = read_address(8 * index)?..read_address(8 * index + 8)?;
+            let name = names.get(read_field(read_field(8 * index + 4)? + 4)?..)?;
+            let name = name[..name.len().min(MAX_NAME_LENGTH)]
+                .split(|byte| *byte == 0)
+                .next()?;
+            functions.push((String::from_utf8_lossy(name).into_owned(), code));
         }
-        None
+        Some(functions)
     }
 }
 
