@@ -1,0 +1,1 @@
+-- Loads the changed routines of commits and messages.
