@@ -45,7 +45,7 @@ mod tls;
 
 pub use audit::OrphanEntries;
 pub use catalog::{StoredVersion, TrafficOutcome};
-pub use catalog_copy::CatalogExport;
+pub use catalog_copy::{CatalogExport, MergeStatus};
 pub use cells::{CellError, check_layout, form_cells};
 pub use credentials::MAX_CREDENTIAL_COUNT;
 pub use error::DatabaseError;

@@ -1,7 +1,8 @@
 //! Finds the cell of a request in a cluster with several. Buckets and placements never change, so the
-//! copy in any cell is valid, and routing needs no particular cell.
+//! copy in any cell is valid, and routing needs no particular cell. Every cell lists the exceptions, which
+//! release 0.3.0 has placed twice.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub struct CellDirectory {
 
 struct Placements {
     by_function: HashMap<String, Placement>,
+    /// Each cell's functions with conflicting placements.
+    conflicts: Vec<HashSet<String>>,
     /// When the last successful poll of each cell started.
     poll_times: Vec<Option<Instant>>,
 }
@@ -36,6 +39,7 @@ impl CellDirectory {
             layout: SetOnce::new(),
             placements: watch::Sender::new(Placements {
                 by_function: HashMap::new(),
+                conflicts: vec![HashSet::new(); cell_count],
                 poll_times: vec![None; cell_count],
             }),
             poll_requests: watch::Sender::default(),
@@ -81,14 +85,17 @@ impl CellDirectory {
     ) -> Infallible {
         let mut poll_requests = self.poll_requests.subscribe();
         // A placement is kept for good, so it must be one that no failover loses.
-        let database = database.with_barrier().without_marker_sync();
+        let confirmed_database = database.with_barrier().without_marker_sync();
         loop {
             poll_requests.mark_unchanged();
             let start_time = Instant::now();
             // The routing table's poll reports an outage.
-            if let Ok(loaded) = database.load_placements().await {
+            if let Ok(loaded) = confirmed_database.load_placements().await
+                && let Ok(conflicts) = database.load_placement_conflicts().await
+            {
                 self.placements.send_modify(|placements| {
                     placements.by_function.extend(loaded);
+                    placements.conflicts[cell_index] = conflicts;
                     placements.poll_times[cell_index] = Some(start_time);
                 });
             }
@@ -105,6 +112,20 @@ impl CellDirectory {
         let mut names = Vec::from_iter(own.map(|(name, _)| name.clone()));
         names.sort();
         names
+    }
+
+    pub fn list_conflicts(&self) -> HashSet<String> {
+        self.placements
+            .borrow()
+            .conflicts
+            .iter()
+            .flatten()
+            .cloned()
+            .collect()
+    }
+
+    pub(crate) fn has_conflict(&self, function_name: &str) -> bool {
+        (self.placements.borrow().conflicts.iter()).any(|names| names.contains(function_name))
     }
 
     pub(crate) fn get_placement(&self, function_name: &str) -> Option<Placement> {

@@ -31,6 +31,10 @@ impl InvokePath {
             qualifier,
             payload,
         } = message;
+        if self.cell_directory.has_conflict(&key.function_name) {
+            let cause = "the function has conflicting placements";
+            return Err(ApiError::Unavailable(cause.to_owned()));
+        }
         let route = match find_destination(self, cell, get_target(&key, qualifier)).await? {
             Destination::Route(route) => route,
             Destination::ReplayOnly(error) => return Err(error),
@@ -111,7 +115,7 @@ impl Gateway for InvokePath {
     async fn find_cell_index(&self, key: &RequestKey) -> Result<usize, MessageError> {
         let name = &key.function_name;
         let placement = match self.find_placement(name).await? {
-            Some(placement) => placement,
+            Some(_) => return Ok(self.find_cell(name, &key.request_id).await?.index),
             // No message ever moves, and only a single cell suits a function that turns out to have `[sql]`.
             None => {
                 let database = self.get_catalog_cell().get_database()?;
@@ -133,7 +137,10 @@ impl Gateway for InvokePath {
             return Ok(Some(Placement::OneCell(0)));
         }
         // It waits for a placement that this gateway has yet to load.
-        self.find_cell(function_name, "").await?;
+        self.find_placed_cell(function_name, "").await?;
+        if self.cell_directory.has_conflict(function_name) {
+            return Ok(Some(Placement::AllCells));
+        }
         Ok(self.cell_directory.get_placement(function_name))
     }
 

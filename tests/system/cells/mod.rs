@@ -6,6 +6,7 @@ mod formation;
 mod http_routes;
 mod outages;
 mod requests;
+mod restores;
 
 use std::path::PathBuf;
 

@@ -1,5 +1,6 @@
 //! Keeps each cell's copy of the catalog current. A command copies its own change before it returns, and a
-//! poll covers a cell that was down and a gateway that stopped in between.
+//! poll covers a cell that was down and a gateway that stopped in between. The poll also merges each cell's
+//! state into a restored catalog. See journal/decisions/restored-cells.md.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -66,7 +67,19 @@ pub async fn has_current_copy(catalog_cell: &Cell, cell: &Cell) -> Result<bool, 
 }
 
 async fn update_copy(catalog_cell: &Cell, cell: &Cell) -> Result<(), ApiError> {
-    if has_current_copy(catalog_cell, cell).await? || is_injected("skip_catalog_poll") {
+    if is_injected("skip_catalog_poll") {
+        return Ok(());
+    }
+    let (catalog, database) = (
+        catalog_cell.database.wait().await,
+        cell.database.wait().await,
+    );
+    let imported_digest = database.get_imported_digest().await?;
+    let status = catalog.load_merge_status().await?;
+    if imported_digest.is_none() || status.unmerged_cells.contains(&cell.index) {
+        catalog.merge_cell(&status, database).await?;
+    }
+    if imported_digest == Some(catalog.compute_catalog_digest().await?) {
         return Ok(());
     }
     let export = catalog_cell.get_database()?.export_catalog().await?;

@@ -3,6 +3,9 @@
 CREATE OR REPLACE PROCEDURE clonesafe.export_catalog(INOUT marker bigint[], INOUT document text DEFAULT NULL)
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF clonesafe.is_cell_outdated() THEN
+        RAISE 'cell 0 was restored, and waits for the state of the cells %', ARRAY(TABLE clonesafe.unmerged_cells);
+    END IF;
     UPDATE clonesafe.cell SET catalog_revision = ARRAY[restored_at_us, catalog_revision[2] + 1]
     FROM clonesafe.history;
     SELECT json_build_object(
@@ -10,6 +13,8 @@ BEGIN
         'revision', catalog_revision::text,
         'digest', clonesafe.compute_catalog_digest(),
         'placements', ARRAY(SELECT stored FROM clonesafe.placements AS stored),
+        'placement_conflicts', ARRAY(SELECT function_name FROM clonesafe.placement_conflicts WHERE is_confirmed),
+        'feeds', ARRAY(SELECT function_name FROM clonesafe.feeds),
         'functions', ARRAY(SELECT stored FROM clonesafe.functions AS stored),
         'versions', ARRAY(SELECT stored FROM clonesafe.function_versions AS stored),
         'secrets', ARRAY(SELECT stored FROM clonesafe.secrets AS stored WHERE encrypted_value IS NOT NULL),

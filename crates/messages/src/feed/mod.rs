@@ -34,7 +34,8 @@ const POLL_SQL: &str = "
 impl Messages {
     /// Every entry of the function that commits after this has returned is in its feed.
     pub async fn enable_feed(&self, function_name: &str) -> Result<(), MessageError> {
-        for cell_index in self.list_function_cells(function_name).await? {
+        // Every cell stores it, so that it outlasts the restore of any.
+        for cell_index in 0..self.gateway.count_cells() {
             let store = self.open_store(cell_index).await?;
             let parameters = parameters![function_name.to_owned()];
             store

@@ -1,0 +1,7 @@
+-- Records that this cell has lost its latest reservations and, if it is cell 0, changes that the others have.
+CREATE OR REPLACE PROCEDURE clonesafe.record_cell_restore() LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE clonesafe.cell SET restored_tick = clonesafe.get_retention_tick() + 1, imported_restore_us = NULL;
+    INSERT INTO clonesafe.unmerged_cells
+    SELECT generate_series(1, cell_count - 1) FROM clonesafe.cell WHERE cell_index = 0 ON CONFLICT DO NOTHING;
+END $$;
