@@ -2,7 +2,10 @@
 
 use serde_json::{Value, json};
 
-use super::{commit_requests, create_builder, create_request_ids, deploy_function, run_client};
+use super::{
+    commit_requests, create_builder, create_request_ids, deploy_function, run_client,
+    write_function,
+};
 use crate::harness::{Client, Cluster, Pause, wait_until};
 
 fn pause_database(cluster: &Cluster, name: &str) -> Pause {
@@ -84,4 +87,69 @@ async fn command_fails_while_a_cell_is_down_and_reaches_it_afterwards() {
     .await;
     let keys: Vec<Value> = cluster.run_json_command("keys list").await;
     assert!(keys.iter().all(|key| key["version"] == 1));
+}
+
+/// Deploys two versions, whose responses have their numbers as labels.
+async fn deploy_two_versions(cluster: &Cluster, name: &str, settings: &str) {
+    let directory = write_function(cluster, name, settings);
+    for label in ["LABEL=1", "LABEL=2"] {
+        cluster
+            .deploy_directory(&directory, &["--env", label])
+            .await;
+    }
+}
+
+async fn wait_for_first_version(cluster: &Cluster, name: &str, cell_index: usize) {
+    wait_until("version 1 serves", async || {
+        let request_ids = create_request_ids::<2>(name, &fastrand::u64(..).to_string());
+        let responses =
+            commit_requests(cluster.get_client(), name, &request_ids[cell_index..][..1]);
+        responses.await[0].parse_json()["label"] == "1"
+    })
+    .await;
+}
+
+async fn wait_for_silence(cluster: &Cluster) {
+    wait_until("the gateway has noticed the outage", async || {
+        let output = run_client(cluster, "status").await;
+        output
+            .stdout
+            .contains("Cell 1: The database does not answer")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rollback_is_stored_while_the_only_cell_of_its_function_is_down() {
+    let cluster = create_builder(2).start_cluster().await;
+    // The name selects cell 1.
+    deploy_two_versions(&cluster, "refunds", "[sql]").await;
+    let gateway_pid = cluster.get_node("gateway-0").pid;
+    let pause = pause_database(&cluster, "cell-1-database-0");
+    wait_for_silence(&cluster).await;
+    run_client(&cluster, "rollback refunds")
+        .await
+        .assert_failure("cell 1");
+    drop(pause);
+    wait_for_first_version(&cluster, "refunds", 1).await;
+    assert_eq!(cluster.get_node("gateway-0").pid, gateway_pid);
+}
+
+#[tokio::test]
+async fn rollback_applies_while_another_cell_has_no_host() {
+    let cluster = create_builder(2).start_cluster().await;
+    deploy_two_versions(&cluster, "pay", "").await;
+    run_client(&cluster, "hosts drain host-1")
+        .await
+        .assert_success();
+    wait_until("cell 1 has no host", async || {
+        run_client(&cluster, "status")
+            .await
+            .stdout
+            .contains("Cell 1: No host is live")
+    })
+    .await;
+    let output = run_client(&cluster, "rollback pay").await;
+    output.assert_failure("the traffic has moved, but cell 1");
+    wait_for_first_version(&cluster, "pay", 0).await;
 }

@@ -1,6 +1,7 @@
 //! A deployment: build the image on one host, publish the version, load it and move traffic to it.
 
 mod build;
+mod cell_rollouts;
 mod readiness;
 mod reload;
 mod rollout;
@@ -72,6 +73,15 @@ enum DeployError {
     SwitchIncomplete(ApiError),
     #[error("the credential has expired or is revoked, so the traffic is unchanged")]
     NotPermitted,
+}
+
+impl DeployError {
+    fn from_discarded(version: &FunctionVersion) -> Self {
+        Self::Discarded {
+            name: version.function_name.clone(),
+            number: version.number,
+        }
+    }
 }
 
 /// The client's view of a deployment. Sending fails only after the client has disconnected.
