@@ -153,3 +153,18 @@ async fn rollback_applies_while_another_cell_has_no_host() {
     output.assert_failure("the traffic has moved, but cell 1");
     wait_for_first_version(&cluster, "pay", 0).await;
 }
+
+#[tokio::test]
+async fn rollback_that_has_skipped_a_cell_fails_although_the_cell_returns() {
+    let cluster = create_builder(2).start_cluster().await;
+    deploy_two_versions(&cluster, "pay", "").await;
+    let pause = pause_database(&cluster, "cell-1-database-0");
+    wait_for_silence(&cluster).await;
+    let end_outage = async {
+        wait_for_first_version(&cluster, "pay", 0).await;
+        drop(pause);
+    };
+    let (output, ()) = tokio::join!(run_client(&cluster, "rollback pay"), end_outage);
+    output.assert_failure("cell 1");
+    wait_for_first_version(&cluster, "pay", 1).await;
+}

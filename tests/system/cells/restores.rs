@@ -84,7 +84,7 @@ async fn restored_catalog_waits_for_every_cell_and_merges_their_state() {
     execute_script(&cluster, 2, BLOCK_MERGE_SQL).await;
     restore_cell(&mut cluster, "data").await;
 
-    wait_for_problem(&cluster, "It was restored, and waits for these cells: 2\n").await;
+    wait_for_problem(&cluster, "It was restored, and waits for these cells: 2.").await;
     let (client, mut request_ids) = (
         cluster.get_client(),
         create_request_ids::<3>("pay", "order"),

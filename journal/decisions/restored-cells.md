@@ -1,0 +1,38 @@
+# Restored cells
+
+## Problem
+
+Backups of cells are not simultaneous, and one cell can be restored alone. Release 0.3.0 only copied the restored catalog over the other cells' copies.
+So one cell's restore undid state in cells that had lost nothing, and the restored cell served without state that the others still had.
+
+## Rule
+
+A restored cell is *outdated*: it has no row in `current_cell`, commits nothing and expires nothing. Another cell becomes current with its next import of the catalog.
+Cell 0 becomes current once `merge_cell` has applied the state of every other cell, and until then it exports no catalog and places no function.
+The other cells keep serving with the copy that they have, as while cell 0 is down.
+
+## Shared state
+
+| State | Cell 0 is restored | Another cell is restored |
+|---|---|---|
+| Layout and buckets | Never change. A backup from before the cells is formed again, and is then outdated. | A backup from before the cells is refused. |
+| Placements | The union. A difference is a conflict: the function only replays, in every cell. | The same |
+| Feeds | The union. Every cell stores every feed. | Imported before the first commit |
+| Retention period | The longest, among the cells whose copy is later than the backup | Imported before the first expiry |
+| Revoked versions and credentials | The union. `lost_versions` keeps a version that an earlier restore had only lost from counting as revoked. | Imported |
+| Pauses | A pause with a later ticket applies. | Imported |
+| Versions, traffic, deletions, secrets, new credentials | The backup's, as documented: their images or ciphertexts can be gone. Lost versions are revoked everywhere, and every cell suspends its pending messages. | Imported |
+| Reservations of unique values | Each value is taken over for one retention period. | The same |
+| Generations, version IDs, tickets | Continue from the clock. | Generations do; cell 0 issues the others. |
+| Feed cursors | Each cell's part is checked against that cell's history. | The same |
+| Key rings, hosts, join tokens, functions' tables | Not shared | Not shared |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Cell 0 serves at once, and merges each cell when it answers | Rejected. Its commits would miss a feed, and it would accept a revoked credential and expire request IDs. |
+| Cell 0 waits for one other cell | Rejected. Only its own cell needs to have the placement of a function with `[sql]`, and a command that failed can be in any subset of the cells. |
+| Each caller asks all cells before it places a function | That was the deploy's rule, and the relay lacked it. `place_function` now enforces it, also for gateways of release 0.3.0. |
+| A conflict is resolved for one placement | Not built. Both cells have request IDs and unreserved unique values, so it is a bucket move, which gateways of release 0.3.0 would ignore. |
+| The migration makes cell 0 outdated, to find earlier conflicts | Rejected: a rolling upgrade would stop cell 0 until its first new gateway. It only marks the functions that can have a conflict, and new gateways hold those until the cells are compared. |
