@@ -29,6 +29,7 @@ mod pool;
 mod primary;
 mod primary_view;
 mod read_confirmation;
+mod reloads;
 mod replication_wait;
 mod request_history;
 mod restore;

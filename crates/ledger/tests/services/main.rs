@@ -5,6 +5,7 @@
 mod attempts;
 mod backfill;
 mod credentials;
+mod deposed_primary;
 mod exactly_once;
 mod failover;
 mod fairness;

@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::harness::{Members, Sql, TIMEOUT, wait_until};
-use crate::replication_wait::set_standby_names;
+use crate::replication_wait::{clear_standby_names_briefly, set_standby_names};
 
 #[tokio::test]
 async fn commit_whose_wait_ends_with_the_standby_list_is_not_acknowledged() {
@@ -36,6 +36,30 @@ async fn commit_whose_wait_ends_with_the_standby_list_is_not_acknowledged() {
     })
     .await;
     assert!(!commit.is_finished(), "unreplicated commit acknowledged");
+    members.standby.start_server().await;
+    commit.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn commit_after_a_brief_clearing_of_the_standby_list_is_not_acknowledged() {
+    let (mut members, sql) = Members::start_servers("").await;
+    let database = Database::connect_pool(&members.get_url(), 1).await.unwrap();
+    members.standby.shut_down_server();
+    let checkpointer = clear_standby_names_briefly(&sql).await;
+    // A backend has a new PID for each probe, and stores it modulo 256.
+    let probe_markers = "clonesafe.commit_markers WHERE writer_id = 0";
+    sql.execute_script(&format!("DELETE FROM {probe_markers}"))
+        .await;
+    let commit = tokio::spawn(async move {
+        (database.call_procedure("clonesafe.prune_markers", parameters![], TIMEOUT)).await
+    });
+    wait_until("the commit or the second probe", async || {
+        commit.is_finished() || sql.count_rows(probe_markers).await >= 2
+    })
+    .await;
+    assert!(!commit.is_finished(), "unreplicated commit acknowledged");
+
+    drop(checkpointer);
     members.standby.start_server().await;
     commit.await.unwrap().unwrap();
 }
