@@ -84,7 +84,7 @@ impl<'a> ProbedClone<'a> {
             };
         }
         match result {
-            Ok(()) | Err(BuildError::Function(_)) => Ok(self.outputs),
+            Ok(()) | Err(BuildError::Function(_) | BuildError::Timeout(_)) => Ok(self.outputs),
             Err(error) => Err(error),
         }
     }

@@ -1,0 +1,11 @@
+# One stalled clone refused a correct function
+
+**Found by** the project's tests on a starved machine, and by several model testers: `deploy` refused `examples/tokenize-python` in 2 of 60 tries, because one restore exceeded `hook_timeout`.
+
+**Cause.** The clone check starts about 100 workers, and any timeout among them was final.
+
+**Fix.** A clone that times out in its restore, its hooks or a probe is replaced by a new one, which starts at the first probe. Three timeouts in a row refuse the function, so one that always hangs on a stale socket is still refused.
+
+**Open.** At a load average of 200 to 300, a gateway also answered 6 attempts after 8 s. The known issues have that case.
+
+**Test.** `clone_that_times_out_once_is_replaced`. **Cost.** The refusal of a function that hangs takes three timeouts instead of one.
