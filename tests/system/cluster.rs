@@ -194,6 +194,7 @@ async fn locked_directory_and_occupied_port_are_refused() {
 async fn picked_port_that_another_process_takes_is_replaced() {
     let mut cluster = Cluster::start_default().await;
     cluster.stop_nodes();
+    cluster.allow_error("Address already in use");
     let directory = cluster.get_data_directory();
     let [ports_path, log_path] = ["ports.json", "logs/lease-0.log"].map(|p| directory.join(p));
     fs::remove_file(&ports_path).unwrap();
