@@ -30,6 +30,15 @@ pub struct MergeStatus {
 }
 
 impl CatalogExport {
+    pub fn has_digest(&self, digest: &str) -> bool {
+        self.0["digest"] == digest
+    }
+
+    /// Marks it for an import at any later time, which an outdated cell ignores.
+    pub fn mark_as_retained(&mut self) {
+        self.0["is_retained"] = true.into();
+    }
+
     /// Each cell has a key ring of its own.
     fn reencrypt_document(&self, source: &KeyRing, target: &KeyRing) -> Result<Value, KeyError> {
         let mut document = self.0.clone();

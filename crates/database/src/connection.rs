@@ -20,7 +20,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// value across configuration reloads. Plans are made once and use indexes, although the tables may
 /// be empty at that time. Keepalives free the backends of a node that was cut off. The largest
 /// response fits into `work_mem`, and so does not pass through a temporary file. The schema's triggers
-/// do not fire in a replica's session, and only a privileged role can change that.
+/// do not fire in a replica's session, and only a privileged role can change that. The routines also
+/// depend on the default syntax of literals and of values as text.
 const SESSION_SETTINGS: &str = "
     SET client_min_messages = warning;
     SET statement_timeout = 0;
@@ -32,6 +33,14 @@ const SESSION_SETTINGS: &str = "
     SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false);
     SELECT set_config('session_replication_role', 'origin', false)
         WHERE has_parameter_privilege('session_replication_role', 'SET');
+    SET standard_conforming_strings = on;
+    SET quote_all_identifiers = off;
+    SET array_nulls = on;
+    SET transform_null_equals = off;
+    SET bytea_output = hex;
+    SET extra_float_digits = 1;
+    SET DateStyle = ISO;
+    SET IntervalStyle = postgres;
     SET plan_cache_mode = force_generic_plan;
     SET enable_seqscan = off;
     SET enable_bitmapscan = off;

@@ -1,6 +1,7 @@
 //! Clusters with several cells.
 
 mod backups;
+mod catalog_copies;
 mod commands;
 mod formation;
 mod http_routes;

@@ -14,7 +14,9 @@ use clonesafe_transport::ReplicaSet;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-pub(crate) use self::catalog_copy::{copy_catalog, follow_catalog, has_current_copy};
+pub(crate) use self::catalog_copy::{
+    RetainedExport, copy_catalog, follow_catalog, has_current_copy,
+};
 pub(crate) use self::placement::{choose_placement, place_function};
 pub(crate) use self::reservations::ReservationRelay;
 

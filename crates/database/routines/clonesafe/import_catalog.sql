@@ -1,5 +1,7 @@
 -- Applies a result of export_catalog, unless this cell has a later one. The caller must then fence the workers
 -- of version_ids.
+--
+-- A document with is_retained can precede acknowledged changes, so it does not make an outdated cell current.
 CREATE OR REPLACE PROCEDURE clonesafe.import_catalog(
     INOUT marker bigint[], document text, INOUT version_ids bigint[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
@@ -15,7 +17,9 @@ BEGIN
     CALL clonesafe.merge_feeds(catalog);
     PERFORM clonesafe.lock_catalog();
     SELECT * INTO own FROM clonesafe.cell;
-    IF new_revision[1] < (SELECT catalog_revision[1] FROM clonesafe.current_cell) THEN
+    IF catalog ? 'is_retained' AND (clonesafe.is_cell_outdated() OR new_revision <= own.catalog_revision) THEN
+        NULL;
+    ELSIF new_revision[1] < (SELECT catalog_revision[1] FROM clonesafe.current_cell) THEN
         RAISE 'this cell follows a later restore of cell 0; run `clonesafe restore` for cell 0';
     ELSIF new_revision[1] <> own.catalog_revision[1] OR new_revision > own.catalog_revision
         OR NOT EXISTS (SELECT FROM clonesafe.current_cell)
