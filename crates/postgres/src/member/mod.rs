@@ -6,6 +6,7 @@ mod context;
 pub(crate) mod control_data;
 mod data;
 mod disk;
+mod diverged_wal;
 mod fence;
 mod flush_record;
 mod fork_segment;

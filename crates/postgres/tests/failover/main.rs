@@ -31,6 +31,7 @@ mod temporary_files;
 mod unrecognized_data;
 mod voted_wal;
 mod wal_gaps;
+mod wal_holes;
 mod wal_retention;
 mod write_errors;
 mod writer;

@@ -8,10 +8,13 @@ use tokio::time::sleep;
 use super::condition::DataCondition;
 use super::step_timer::StepTimer;
 use super::{Agent, STEP_INTERVAL};
-use crate::election::{Action, Incarnation, MEMBER_COUNT, Role, ServerState, WalEnd};
+use crate::election::{
+    Action, Incarnation, MEMBER_COUNT, Role, ServerState, Status, WalEnd, list_truncation_points,
+};
 use crate::error::Result;
 use crate::files::remove_path;
 use crate::member::context::{DATA_DIRECTORY, SEED_MARKER};
+use crate::member::diverged_wal::truncate_diverged_wal;
 use crate::member::fence;
 use crate::member::flush_record::record_flushed_lsn;
 use crate::member::fork_segment::PendingUpstream;
@@ -142,6 +145,11 @@ impl Agent<'_> {
                 }
                 Some(Action::Follow { .. }) if !is_hot_standby => break,
                 Some(Action::Follow { primary_index }) => {
+                    if let Some(action) =
+                        self.truncate_wal(&state, primary_index, wal_files).await?
+                    {
+                        return Ok(action);
+                    }
                     probe.discard_position();
                     has_followed = true;
                     remove_path(&self.context.get_path(SEED_MARKER))?;
@@ -242,6 +250,33 @@ impl Agent<'_> {
             Action::Rewind { source, .. } => Some(source),
             _ => None,
         }
+    }
+
+    /// Removes the WAL that the history of the primary `primary_index` lacks, and returns the action that
+    /// must then precede streaming. Rewound data has no position, and its WAL is that primary's.
+    async fn truncate_wal(
+        &self,
+        state: &ServerState,
+        primary_index: usize,
+        wal_files: &WalFiles,
+    ) -> Result<Option<Action>> {
+        let position = state
+            .get_position()
+            .filter(|_| !is_injected("keep_wal_beyond_fork"));
+        let (
+            Some(position),
+            Some(Status {
+                role: Role::Primary { history, .. },
+                incarnation,
+                ..
+            }),
+        ) = (position, &self.peers[primary_index])
+        else {
+            return Ok(None);
+        };
+        let points =
+            list_truncation_points(position, self.elector.get_status().is_trusted, history);
+        truncate_diverged_wal(self.context, wal_files, position, points, *incarnation).await
     }
 
     fn describe_upstream(
