@@ -21,6 +21,7 @@ mod postmaster;
 mod probe;
 mod process_group;
 mod promotion;
+mod proposal;
 mod replacement;
 mod replay_stall;
 mod retained_wal;

@@ -105,6 +105,7 @@ impl<'a> Agent<'a> {
                 etcd_epoch: 0,
                 generations,
                 zone: zones.zone.clone(),
+                reachable_members: Default::default(),
             }),
             elector,
             postmaster: None,
