@@ -17,7 +17,7 @@ use crate::error::{PostgresError, Result};
 use crate::files::write_private_file;
 
 /// In a member's directory. A member that loses it learns the same from its peers.
-const RECORD_FILE: &str = "members.json";
+pub(super) const RECORD_FILE: &str = "members.json";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);

@@ -12,9 +12,19 @@ use crate::damaged_files::{locate_lsn, query_text};
 use crate::writer::start_writing;
 
 const PAGE_BYTES: u64 = 8192;
-/// A new table, and more than a segment of WAL that changes no page.
-const UNREPLICATED_SQL: &str = "SET synchronous_commit = local; CREATE TABLE unreplicated ();
-    SELECT pg_logical_emit_message(true, '', repeat('x', 1000)) FROM generate_series(1, 3000)";
+
+/// Commits a new table and then about `record_count` KB of WAL that changes no page, without a standby.
+async fn write_unreplicated_wal(client: &Client, record_count: usize) {
+    for statement in [
+        "SET synchronous_commit = local",
+        "CREATE TABLE unreplicated ()",
+        &format!(
+            "SELECT pg_logical_emit_message(true, '', repeat('x', 1000)) FROM generate_series(1, {record_count})"
+        ),
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+}
 
 /// Commits a record of several pages at the start of a segment. Returns the file and the offset of one
 /// page, which a stopped startup process has not read.
@@ -35,17 +45,14 @@ fn zero_page(cluster: &Cluster, index: usize, (path, offset): (PathBuf, u64)) {
 }
 
 /// Returns whether the standby with the hole has replayed a commit that its primary lacks.
-async fn follow_with_hole(fault_names: &'static str) -> bool {
+async fn follow_with_hole(fault_names: &'static str, record_count: usize) -> bool {
     let (mut cluster, writer, [primary, damaged, successor]) = start_writing(fault_names).await;
     writer.set_paused(true);
     let client = cluster.connect_member(primary).await;
     cluster.signal_child(damaged, "startup", Signal::STOP);
     let page = write_replicated_pages(&client).await;
     cluster.isolate_standby(successor, primary).await;
-    // The first of these commits is in the fork's segment.
-    for statement in UNREPLICATED_SQL.split(';') {
-        client.batch_execute(statement).await.unwrap();
-    }
+    write_unreplicated_wal(&client, record_count).await;
     let flushed_lsn = query_text(&client, "SELECT pg_current_wal_flush_lsn()::text").await;
     let query = format!("SELECT (pg_last_wal_receive_lsn() >= '{flushed_lsn}')::text");
     let observer = cluster.connect_member(damaged).await;
@@ -88,12 +95,15 @@ async fn follow_with_hole(fault_names: &'static str) -> bool {
 
 #[tokio::test]
 async fn standby_with_a_hole_replays_nothing_beyond_the_fork() {
-    assert!(!follow_with_hole("").await);
+    // The WAL ends in the fork's segment, and then in the next one.
+    for record_count in [1000, 3000] {
+        assert!(!follow_with_hole("", record_count).await);
+    }
 }
 
 #[tokio::test]
 async fn standby_with_a_hole_replays_beyond_the_fork_without_the_truncation() {
-    assert!(follow_with_hole("keep_wal_beyond_fork").await);
+    assert!(follow_with_hole("keep_wal_beyond_fork", 1000).await);
 }
 
 #[tokio::test]
@@ -104,7 +114,7 @@ async fn former_primary_with_a_hole_before_the_fork_is_copied_before_it_streams(
     let page = write_replicated_pages(&client).await;
     cluster.isolate_standby(first, former).await;
     cluster.isolate_standby(second, former).await;
-    client.batch_execute(UNREPLICATED_SQL).await.unwrap();
+    write_unreplicated_wal(&client, 1000).await;
     cluster.kill_member(former);
     zero_page(&cluster, former, page);
     // The record of the flushed LSN can be older than the hole.
