@@ -48,6 +48,24 @@ async fn entry_without_a_request_is_an_orphan() {
 }
 
 #[tokio::test]
+async fn text_formats_do_not_depend_on_the_server() {
+    let server = TemporaryServer::start().await.unwrap();
+    let options = [
+        "standard_conforming_strings=off",
+        "quote_all_identifiers=on",
+        "bytea_output=escape",
+        "DateStyle=German",
+    ];
+    let options = options.join("%20-c").replace('=', "%3D");
+    let url = format!("{}?options=-c{options}", server.get_url());
+    let database = Database::connect(&url).await.unwrap();
+    let sql = r"SELECT format('%s %I %s %s', $$a$$::bytea, 'b', date '2027-01-02',
+        current_setting('standard_conforming_strings'))";
+    let rows = database.query_rows(sql, parameters![], TIMEOUT).await;
+    assert_eq!(rows.unwrap()[0].get::<_, &str>(0), r"\x61 b 2027-01-02 on");
+}
+
+#[tokio::test]
 async fn unsafe_setting_is_refused_by_name() {
     let mut server = TemporaryServer::start().await.unwrap();
     let administrator = Database::connect(server.get_url()).await.unwrap();
