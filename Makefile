@@ -102,7 +102,7 @@ install-packages:
 install-test-packages: install-packages
 	scripts/install-packages.sh iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver) \
 		$(if $(shell command -v javac),,$(JDK_PACKAGE)) checkstyle libbcprov-java libhikaricp-java libpostgresql-jdbc-java \
-		$(if $(shell command -v npm),,npm)
+		libjackson2-databind-java $(if $(shell command -v npm),,npm)
 
 # These two download packages, so they must not run while apt-get replaces its lists.
 install-released-tools install-monitoring-tools: install-test-packages

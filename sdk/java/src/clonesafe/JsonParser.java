@@ -133,7 +133,7 @@ final class JsonParser {
             throw createError("a number of at most " + MAX_NUMBER_LENGTH + " characters");
         }
         try {
-            return new BigDecimal(text.substring(start, index));
+            return new JsonNumber(text.substring(start, index));
         } catch (NumberFormatException error) {
             throw createError("a 32-bit exponent");
         }
