@@ -9,6 +9,7 @@ const { setImmediate: waitForImmediate } = require("node:timers/promises");
 const { trackBackgroundWork } = require("./background_work.js");
 const { Connection } = require("./connection.js");
 const { HostRefusedError } = require("./errors.js");
+const { isOwnedByLatestExecution, trackExecutions } = require("./executions.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { CREDENTIAL_PATH, runtimeState } = require("./host_calls.js");
@@ -38,7 +39,12 @@ let backgroundReport = "";
 async function runFunction(handlerName) {
   const connection = await Connection.openConnection();
   runtimeState.connection = connection;
-  process.on("uncaughtException", (error) => exitWithError(connection, error));
+  trackExecutions();
+  process.on("uncaughtException", (error) => {
+    // The error may quote another request. After the exit, the gateway runs this one again.
+    if (!phase?.errorType && !isOwnedByLatestExecution()) phase = undefined;
+    exitWithError(connection, error);
+  });
   try {
     phase = { resource: "init", errorType: "Runtime.InitError" };
     if (backgroundWork) forbidIdempotency();

@@ -4,6 +4,7 @@
 const { statSync } = require("node:fs");
 const path = require("node:path");
 const { pathToFileURL } = require("node:url");
+const { runInExecution } = require("./executions.js");
 
 /** @typedef {import("./types").Handler} Handler */
 
@@ -99,7 +100,8 @@ function callHandler(handler, { headers, body }) {
     const finishWithoutResult = () =>
       isPromise() ? reject(new Error("the handler's promise can never settle")) : resolve(null);
     handleEmptyEventLoop = finishWithoutResult;
-    returnValue = handler(JSON.parse(body.toString() || "{}"), context, callback);
+    const event = JSON.parse(body.toString() || "{}");
+    returnValue = runInExecution(context.awsRequestId, () => handler(event, context, callback));
     if (isPromise()) Promise.resolve(returnValue).then(resolve, reject);
     else if (returnValue !== undefined && handler.length < 3) resolve(returnValue);
   });

@@ -4,6 +4,7 @@ mod go;
 mod java;
 mod node;
 mod node_generators;
+mod node_late_work;
 mod outcomes;
 mod refusals;
 

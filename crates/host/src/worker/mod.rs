@@ -335,6 +335,12 @@ impl Worker {
         })
     }
 
+    /// Work that a read has left behind could write during a later request, so a worker that has
+    /// served a read serves only reads.
+    pub fn is_reader(&self) -> bool {
+        self.route_mode == Some(RouteMode::Read) && !is_injected("give_writes_to_readers")
+    }
+
     fn start_guest(&mut self, pending_call: ConnectionId) -> Result<(), WorkerError> {
         self.check_lease()?;
         self.apply_input(Input::Started)?;
