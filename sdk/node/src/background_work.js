@@ -1,7 +1,9 @@
 "use strict";
-// Finds the timers and I/O that outlive a handler, whose SQL would join the next request.
+// Finds the timers and I/O that outlive a handler. They can still deliver its result, and their SQL
+// would join the next request.
 
 const { createHook } = require("node:async_hooks");
+const { Socket } = require("node:net");
 const { setImmediate: waitForImmediate, setTimeout: sleep } = require("node:timers/promises");
 
 const COMPLETION_TIMEOUT_SECONDS = 1;
@@ -46,17 +48,22 @@ function recordResource(id, type, _triggerId, resource) {
   resources.set(id, { resource, origin });
 }
 
+/** @typedef {{ remotePort?: number, bytesWritten?: number, _httpMessage?: object }} Handle */
+
+/** @returns {Handle[]} */
+function listReferencedHandles() {
+  return Reflect.get(process, "_getActiveHandles")();
+}
+
 /** Returns the requests and the referenced handles, apart from connections for SQL. */
 function listPendingIo() {
-  /** @type {{ remotePort?: number }[]} */
-  const handles = Reflect.get(process, "_getActiveHandles")();
   // The host itself sees whether those have a statement in progress.
-  const otherHandles = handles.filter((handle) => handle.remotePort !== SQL_PORT);
+  const otherHandles = listReferencedHandles().filter((handle) => handle.remotePort !== SQL_PORT);
   return [...Reflect.get(process, "_getActiveRequests")(), ...otherHandles];
 }
 
 /** Returns a key for each piece of unfinished work. */
-function listWork() {
+function listWork(includesUnreferenced = true) {
   pruneResources();
   const work = new Set(listPendingIo());
   const timerCounts = new Map();
@@ -67,7 +74,8 @@ function listWork() {
     }
     const frames = String(origin.stack).split("\n");
     const caller = frames[frames.findLastIndex((frame) => frame.includes("node:timers")) + 1];
-    if (resource.hasRef?.() ? !POOL_PATH.test(caller) : OWN_PATH.test(caller)) {
+    const isReferenced = resource.hasRef?.();
+    if (isReferenced ? !POOL_PATH.test(caller) : includesUnreferenced && OWN_PATH.test(caller)) {
       // A periodic callback can have a new timer for each period.
       timerCounts.set(caller, (timerCounts.get(caller) ?? 0) + 1);
       work.add(`timer ${timerCounts.get(caller)} ${caller?.trim()}`);
@@ -76,7 +84,16 @@ function listWork() {
   return work;
 }
 
-/** Records each timer and cryptographic job from now on. */
+let earlierWork = new Set();
+/** @type {Map<Handle, number | undefined>} */
+let earlierWriteCounts = new Map();
+/**
+ * The number of bytes that each socket had written when it last received data.
+ * @type {WeakMap<object, number | undefined>}
+ */
+const answeredWriteCounts = new WeakMap();
+
+/** Records each timer, cryptographic job and read from now on. */
 function trackBackgroundWork() {
   createHook({
     init: recordResource,
@@ -84,28 +101,65 @@ function trackBackgroundWork() {
       if (resources.get(id)?.resource.ondone) resources.delete(id);
     },
   }).enable();
-  let earlierWork = new Set();
-  return {
-    recordEarlierWork() {
-      earlierWork = listWork();
-    },
-    /** Returns whether all later work has finished. Its SQL is read-only meanwhile. */
-    async waitForNewWork() {
-      const deadline = process.uptime() + COMPLETION_TIMEOUT_SECONDS;
-      // Pending microtasks can still start work.
-      await waitForImmediate();
-      for (;;) {
-        const key = [...listWork()].find((key) => !earlierWork.has(key));
-        if (!key) return true;
-        if (process.uptime() > deadline) {
-          const name = typeof key === "string" ? key : key.constructor.name;
-          console.error(`The worker terminates, because this has outlived its handler: ${name}`);
-          return false;
-        }
-        await sleep(POLL_INTERVAL_MS);
-      }
-    },
+  const pushData = Socket.prototype.push;
+  Socket.prototype.push = function recordRead(...parameters) {
+    answeredWriteCounts.set(this, this.bytesWritten);
+    return pushData.apply(this, parameters);
   };
 }
 
-module.exports = { trackBackgroundWork };
+function recordEarlierWork() {
+  earlierWork = listWork();
+  earlierWriteCounts = new Map(listReferencedHandles().map((item) => [item, item.bytesWritten]));
+}
+
+/** Returns whether all later work has finished. Its SQL is read-only meanwhile. */
+async function waitForNewWork() {
+  const deadline = process.uptime() + COMPLETION_TIMEOUT_SECONDS;
+  // Pending microtasks can still start work.
+  await waitForImmediate();
+  for (;;) {
+    const key = [...listWork()].find((key) => !earlierWork.has(key));
+    if (!key) return true;
+    if (process.uptime() > deadline) {
+      const name = typeof key === "string" ? key : key.constructor.name;
+      console.error(`The worker terminates, because this has outlived its handler: ${name}`);
+      return false;
+    }
+    await sleep(POLL_INTERVAL_MS);
+  }
+}
+
+/**
+ * Returns whether work that has started since `recordEarlierWork` can still run a callback.
+ * @param {boolean} ignoresAnsweredSockets Whether a socket is idle once it has received a reply.
+ */
+function hasPendingCallback(ignoresAnsweredSockets) {
+  const work = new Set([...listWork(false)].filter((key) => !earlierWork.has(key)));
+  for (const handle of listReferencedHandles()) {
+    if (!earlierWriteCounts.has(handle) || earlierWriteCounts.get(handle) !== handle.bytesWritten) {
+      work.add(handle);
+    }
+    const isAnswered = (answeredWriteCounts.get(handle) ?? -1) === handle.bytesWritten;
+    if (ignoresAnsweredSockets && isAnswered && !handle._httpMessage) work.delete(handle);
+  }
+  work.delete(process.stdout);
+  work.delete(process.stderr);
+  return work.size > 0;
+}
+
+/**
+ * Resolves once `hasPendingCallback` is false, or `isFinished` is true.
+ * @param {boolean} ignoresAnsweredSockets
+ * @param {() => boolean} isFinished
+ */
+async function waitForCallbacks(ignoresAnsweredSockets, isFinished) {
+  await waitForImmediate();
+  while (!isFinished() && hasPendingCallback(ignoresAnsweredSockets)) {
+    await sleep(POLL_INTERVAL_MS, undefined, { ref: false });
+    // A socket is absent from the lists between its last read and its `close` event.
+    await waitForImmediate();
+  }
+}
+
+module.exports = { recordEarlierWork, trackBackgroundWork, waitForCallbacks, waitForNewWork };

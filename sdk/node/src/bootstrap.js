@@ -6,7 +6,7 @@ process.execArgv = [];
 require("./prepare_thread.js");
 
 const { setImmediate: waitForImmediate } = require("node:timers/promises");
-const { trackBackgroundWork } = require("./background_work.js");
+const backgroundWork = require("./background_work.js");
 const { Connection } = require("./connection.js");
 const { HostRefusedError } = require("./errors.js");
 const { isOwnedByLatestExecution, trackExecutions } = require("./executions.js");
@@ -31,7 +31,7 @@ const WARM_UP_COUNT = 20;
  * @type {{ resource: string, errorType?: string } | undefined}
  */
 let phase;
-const backgroundWork = process.env._CLONESAFE_SQL ? trackBackgroundWork() : undefined;
+const hasSql = Boolean(process.env._CLONESAFE_SQL);
 /** The headers for the next call of `invocation/next`. */
 let backgroundReport = "";
 
@@ -40,6 +40,7 @@ async function runFunction(handlerName) {
   const connection = await Connection.openConnection();
   runtimeState.connection = connection;
   trackExecutions();
+  backgroundWork.trackBackgroundWork();
   process.on("uncaughtException", (error) => {
     // The error may quote another request. After the exit, the gateway runs this one again.
     if (!phase?.errorType && !isOwnedByLatestExecution()) phase = undefined;
@@ -47,7 +48,7 @@ async function runFunction(handlerName) {
   });
   try {
     phase = { resource: "init", errorType: "Runtime.InitError" };
-    if (backgroundWork) forbidIdempotency();
+    if (hasSql) forbidIdempotency();
     await warmUpRuntime(connection);
     const handler = await loadHandler(handlerName);
     phase = { resource: "init", errorType: "Runtime.BeforeSnapshotError" };
@@ -79,7 +80,6 @@ async function warmUpRuntime(connection) {
       identity.getIdentity().workerId,
       Math.random(),
     ];
-    backgroundWork?.recordEarlierWork();
     encodeResponse(await callHandler(generateValues, await connection.callHost(CREDENTIAL_PATH)));
     await waitForImmediate();
   }
@@ -127,7 +127,6 @@ async function serveInvocation(connection, handler) {
   const resource = `invocation/${request.headers.get("lambda-runtime-aws-request-id")}`;
   phase = { resource };
   await hooks.waitForLateHooks();
-  backgroundWork?.recordEarlierWork();
   const result = callHandler(handler, request);
   await Promise.allSettled([result]);
   await hooks.waitForLateHooks();
@@ -136,7 +135,7 @@ async function serveInvocation(connection, handler) {
     (error) => reportError(connection, error),
   );
   phase = undefined;
-  if (backgroundWork && !(await backgroundWork.waitForNewWork())) {
+  if (hasSql && !(await backgroundWork.waitForNewWork())) {
     backgroundReport = "Clonesafe-Background-Work: running\r\n";
   }
 }

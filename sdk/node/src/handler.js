@@ -3,7 +3,9 @@
 
 const { statSync } = require("node:fs");
 const path = require("node:path");
+const { Stream } = require("node:stream");
 const { pathToFileURL } = require("node:url");
+const { recordEarlierWork, waitForCallbacks } = require("./background_work.js");
 const { runInExecution } = require("./executions.js");
 
 /** @typedef {import("./types").Handler} Handler */
@@ -54,6 +56,27 @@ async function loadHandler(handlerName) {
 }
 
 /**
+ * Returns whether `handler` has a third parameter that it may use.
+ * @param {Handler} handler
+ */
+function usesCallback(handler) {
+  if (handler.length < 3) return false;
+  const source = Function.prototype.toString.call(handler);
+  const name = source.match(/^[\w\s$]*\([^,()]+,\s*[\w$]+,\s*(\w+),?\s*\)/)?.[1];
+  return !name || source.split(new RegExp(`\\b(?:${name}|arguments)\\b`)).length > 2;
+}
+
+/**
+ * Returns whether `value` is a server, a request or a timer, which a handler returns by accident.
+ * @param {unknown} value
+ */
+function isHandle(value) {
+  return value instanceof Stream || typeof Object(value).unref === "function";
+}
+
+/**
+ * The first result wins, whether it comes from the callback, the context or the promise. A return
+ * value is the result only if no pending work can still deliver another one.
  * @param {Handler} handler
  * @param {import("./connection.js").Response} request
  * @returns {Promise<unknown>}
@@ -63,7 +86,19 @@ function callHandler(handler, { headers, body }) {
   if (traceHeader) process.env._X_AMZN_TRACE_ID = traceHeader;
   else if (hasTraceHeader) delete process.env._X_AMZN_TRACE_ID;
   hasTraceHeader = Boolean(traceHeader);
+  recordEarlierWork();
   return new Promise((resolve, reject) => {
+    let hasResult = false;
+    /** @param {unknown} result */
+    const succeed = (result) => {
+      if (!hasResult) resolve(result);
+      hasResult = true;
+    };
+    /** @param {unknown} error */
+    const fail = (error) => {
+      hasResult = true;
+      reject(error);
+    };
     const deadline = Number(headers.get("lambda-runtime-deadline-ms"));
     /** @type {import("./types").Context} */
     const context = {
@@ -78,32 +113,49 @@ function callHandler(handler, { headers, body }) {
       memoryLimitInMB,
       callbackWaitsForEmptyEventLoop: true,
       getRemainingTimeInMillis: () => Math.max(0, deadline - Date.now()),
-      done: (error, result) => (error == null ? resolve(result) : reject(error)),
-      succeed: resolve,
-      fail: reject,
+      done: (error, result) => (error == null ? succeed(result) : fail(error)),
+      succeed,
+      fail,
     };
-    let hasCalledBack = false;
     /** @type {import("./types").Callback} */
     const callback = (error, result) => {
-      if (hasCalledBack) return;
-      hasCalledBack = true;
-      const isCurrent = handleEmptyEventLoop === finishWithoutResult;
-      if (isCurrent && error == null && context.callbackWaitsForEmptyEventLoop) {
+      if (!hasResult && error == null && context.callbackWaitsForEmptyEventLoop) {
+        hasResult = true;
         handleEmptyEventLoop = () => resolve(result);
       } else {
         context.done(error, result);
       }
     };
+    /** @type {(result: unknown, isFromPromise: boolean) => Promise<void>} */
+    const succeedAfterCallbacks = (result, isFromPromise) =>
+      waitForCallbacks(isFromPromise, () => hasResult).then(() => succeed(result), fail);
     /** @type {unknown} */
     let returnValue;
-    const isPromise = () => typeof Object(returnValue).then === "function";
-    const finishWithoutResult = () =>
-      isPromise() ? reject(new Error("the handler's promise can never settle")) : resolve(null);
-    handleEmptyEventLoop = finishWithoutResult;
-    const event = JSON.parse(body.toString() || "{}");
-    returnValue = runInExecution(context.awsRequestId, () => handler(event, context, callback));
-    if (isPromise()) Promise.resolve(returnValue).then(resolve, reject);
-    else if (returnValue !== undefined && handler.length < 3) resolve(returnValue);
+    let isPromisePending = false;
+    handleEmptyEventLoop = () => {
+      if (isPromisePending) fail(new Error("the handler's promise can never settle"));
+      else succeed(returnValue);
+    };
+    try {
+      const event = JSON.parse(body.toString() || "{}");
+      const value = runInExecution(context.awsRequestId, () => handler(event, context, callback));
+      isPromisePending = typeof Object(value).then === "function";
+      if (isPromisePending) {
+        Promise.resolve(value).then((result) => {
+          isPromisePending = false;
+          if (isHandle(result)) return;
+          if (result === undefined && usesCallback(handler)) succeedAfterCallbacks(null, true);
+          else succeed(result);
+        }, fail);
+      } else if (value !== undefined && !isHandle(value)) {
+        returnValue = value;
+        // A handler with one parameter has neither the context nor the callback.
+        if (handler.length === 1) succeed(value);
+        else if (handler.length < 3) succeedAfterCallbacks(value, false);
+      }
+    } catch (error) {
+      fail(error);
+    }
   });
 }
 

@@ -3,6 +3,7 @@
 
 const { randomUUID } = require("node:crypto");
 const { isDeepStrictEqual } = require("node:util");
+const { trackBackgroundWork } = require("./background_work.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { encodeResponse } = require("./json.js");
@@ -17,6 +18,8 @@ const HANDLER_TIMEOUT_MS = 5000;
 
 /** @type {Promise<unknown>} */
 let lastOperation = Promise.resolve();
+
+trackBackgroundWork();
 
 /**
  * A process has one generation, so one worker runs at a time.

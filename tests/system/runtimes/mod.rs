@@ -5,6 +5,7 @@ mod java;
 mod node;
 mod node_generators;
 mod node_late_work;
+mod node_results;
 mod outcomes;
 mod refusals;
 

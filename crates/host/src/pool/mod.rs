@@ -155,7 +155,12 @@ impl Pool {
     }
 
     /// Returns the ticket if the worker became idle.
-    fn offer_worker(self: &Arc<Self>, worker: IdleWorker, slot_index: u32, is_reader: bool) -> Option<Ticket> {
+    fn offer_worker(
+        self: &Arc<Self>,
+        worker: IdleWorker,
+        slot_index: u32,
+        is_reader: bool,
+    ) -> Option<Ticket> {
         let is_read = |invocation: &Invocation| invocation.request.options.is_read_only();
         let placement = self.update_scheduler(|scheduler| match is_reader {
             true => scheduler.offer_reader(worker, slot_index, is_read),

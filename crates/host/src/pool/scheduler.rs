@@ -376,14 +376,18 @@ impl<Request, Worker> Scheduler<Request, Worker> {
 
     fn evict_oldest_idle_worker(&mut self) -> Option<()> {
         let idle_sets = (self.versions.values_mut())
-.flat_map(|version| [&mut version.idle, &mut version.idle_readers]);
+            .flat_map(|version| [&mut version.idle, &mut version.idle_readers]);
         let oldest_entries = idle_sets.filter_map(BTreeMap::first_entry);
         let (_, slot_index) = oldest_entries.min_by_key(|entry| *entry.key())?.remove();
         self.uncount_slot(slot_index);
         Some(())
     }
 
-    fn take_oldest_request(&mut self, version_id: u64, can_serve: impl Fn(&Request) -> bool) -> Option<Request> {
+    fn take_oldest_request(
+        &mut self,
+        version_id: u64,
+        can_serve: impl Fn(&Request) -> bool,
+    ) -> Option<Request> {
         let version = self.versions.get_mut(&version_id)?;
         let mut requests = version.queue.iter();
         let ticket = *requests.find(|(_, (request, _))| can_serve(request))?.0;

@@ -118,7 +118,10 @@ fn reader_gets_reads_first_and_never_a_write() {
     submit_read(&mut scheduler);
     let placement = offer_reader(&mut scheduler, 1);
     assert!(matches!(placement, Placement::Assigned((1, 1), 1)));
-    assert!(matches!(offer_reader(&mut scheduler, 2), Placement::Idle(_)));
+    assert!(matches!(
+        offer_reader(&mut scheduler, 2),
+        Placement::Idle(_)
+    ));
 }
 
 #[test]
@@ -126,7 +129,10 @@ fn reader_on_a_full_host_yields_its_slot_to_an_older_write() {
     let mut scheduler = create_full_scheduler(&[]);
     submit_requests(&mut scheduler, 1, 1);
     submit_read(&mut scheduler);
-    assert!(matches!(offer_reader(&mut scheduler, 0), Placement::Evicted));
+    assert!(matches!(
+        offer_reader(&mut scheduler, 0),
+        Placement::Evicted
+    ));
     assert_eq!(scheduler.take_start().unwrap().0, (1, 0));
 }
 
