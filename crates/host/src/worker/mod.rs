@@ -21,6 +21,8 @@ use clonesafe_protocol::lambda::is_valid_trace_header;
 use clonesafe_protocol::rpc::{RouteMode, StagedMessage};
 use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
+use http_status::Effects;
+pub use http_status::StatusRule;
 pub use lifecycle::LifecycleLimits;
 use lifecycle::{Input, Lifecycle, State, Termination};
 pub use outbox::describe_calls;
@@ -489,18 +491,21 @@ impl Worker {
         {
             output.result = HandlerResult::Error(document);
         }
-        // A read has nothing to discard, so its 4xx need not cost a worker.
-        let config =
-            (self.version.http.as_ref()).filter(|_| self.route_mode != Some(RouteMode::Read));
+        let has_writes = !output.entries.is_empty()
+            || !output.messages.is_empty()
+            || output.transaction.is_some();
+        let effects = match self.route_mode {
+            Some(RouteMode::Read) => Effects::ReadOnly,
+            _ if has_writes => Effects::Writes,
+            _ => Effects::Empty,
+        };
         let event = std::mem::take(&mut self.event);
         if let HandlerResult::Response(body) = &output.result
-            && let Some(status) = http_status::find_error_status(config, &event, body)
+            && let Some(status) =
+                (self.version.status_rule).find_error_status(effects, &event, body)
             && !is_injected("ignore_http_status")
         {
-            if !output.entries.is_empty()
-                || !output.messages.is_empty()
-                || output.transaction.is_some()
-            {
+            if has_writes {
                 let generation = self.get_grant().claims.generation;
                 let text = format!("HTTP status {status} discarded a handler's entries and SQL");
                 self.version.log.report_failure(Some(generation), text);
