@@ -5,6 +5,7 @@ import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ final class Reseeder {
      * instances, is overwritten without being listed.
      */
     private static final Map<String, String> STATE_FIELDS = new HashMap<>();
+
+    private static final Set<Class<?>> STATE_TYPES =
+            Set.of(Long.class, Integer.class, Boolean.class, AtomicLong.class, byte[].class, long[].class);
 
     private static final Set<Object> EXEMPT_OBJECTS = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -65,6 +69,19 @@ final class Reseeder {
     /** {@code owner} is null for a static field. */
     private record Target(Object owner, Field field) {}
 
+    /** Has a field of each type that holds state. */
+    private static final class Sample {
+        private long longState;
+        private int intState;
+        private boolean flag;
+        private final AtomicLong atomicState = new AtomicLong();
+        private final byte[] bytes = new byte[32];
+        private final long[] words = new long[4];
+    }
+
+    private final Target[] sampleTargets = Arrays.stream(Sample.class.getDeclaredFields())
+            .map(field -> new Target(new Sample(), field))
+            .toArray(Target[]::new);
     private final Map<Class<?>, List<Field>> instanceFields = new HashMap<>();
     private final List<Target> staticTargets = new ArrayList<>();
     private Target[] targets = {};
@@ -132,7 +149,25 @@ final class Reseeder {
         targets = found.toArray(new Target[0]);
     }
 
+    /**
+     * Runs the code of {@link #reseedGenerators} without changing a generator, because a thread of the
+     * initialization may be using one. Fails if a generator cannot be reseeded.
+     */
+    void warmUp() throws IllegalAccessException {
+        for (Target target : targets) {
+            Object state = target.field.get(target.owner);
+            if (state != null && !STATE_TYPES.contains(state.getClass())) {
+                throw new IllegalStateException("cannot reseed " + target.field);
+            }
+        }
+        overwriteTargets(sampleTargets);
+    }
+
     void reseedGenerators() throws IllegalAccessException {
+        overwriteTargets(targets);
+    }
+
+    private static void overwriteTargets(Target[] targets) throws IllegalAccessException {
         ByteBuffer seeds = ByteBuffer.wrap(Clonesafe.generateBytes(Long.BYTES * targets.length));
         for (Target target : targets) {
             overwriteField(target.owner, target.field, seeds.getLong());
