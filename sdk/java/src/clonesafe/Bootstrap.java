@@ -19,6 +19,7 @@ final class Bootstrap {
         BackgroundWork backgroundWork = null;
         try {
             GenerationPage.mapPage(Path.of("/dev/sysgenid"));
+            Hooks.declareRuntime();
             JvmTuning tuning = new JvmTuning();
             if (System.getenv("_CLONESAFE_SQL") != null) {
                 Powertools.forbidIdempotency();
