@@ -102,9 +102,10 @@ function trackBackgroundWork() {
     },
   }).enable();
   const pushData = Socket.prototype.push;
-  Socket.prototype.push = function recordRead(...parameters) {
+  /** @type {typeof pushData} */
+  Socket.prototype.push = function recordRead(chunk, encoding) {
     answeredWriteCounts.set(this, this.bytesWritten);
-    return pushData.apply(this, parameters);
+    return pushData.call(this, chunk, encoding);
   };
 }
 

@@ -42,18 +42,22 @@ function trackExecutions() {
       resource[OWNER] = SHARED_TYPES.has(type) ? SHARED : getOwnerId();
     },
   }).enable();
-  for (const name of ["_write", "_writev"]) {
-    const writeData = Reflect.get(net.Socket.prototype, name);
-    /**
-     * @this {{ _handle?: Resource }}
-     * @param {unknown[]} parameters
-     */
-    function writeAsOwner(...parameters) {
-      if (this._handle) this._handle[OWNER] = getOwnerId() ?? SHARED;
-      return writeData.apply(this, parameters);
-    }
-    Reflect.set(net.Socket.prototype, name, writeAsOwner);
+  interceptWrites("_write");
+  interceptWrites("_writev");
+}
+
+/** @param {string} methodName */
+function interceptWrites(methodName) {
+  const writeData = Reflect.get(net.Socket.prototype, methodName);
+  /**
+   * @this {{ _handle?: Resource }}
+   * @param {unknown[]} parameters
+   */
+  function writeAsOwner(...parameters) {
+    if (this._handle) this._handle[OWNER] = getOwnerId() ?? SHARED;
+    return writeData.apply(this, parameters);
   }
+  Reflect.set(net.Socket.prototype, methodName, writeAsOwner);
 }
 
 /**
