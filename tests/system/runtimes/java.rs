@@ -80,6 +80,7 @@ async fn hooks_run_in_order_and_a_default_pool_commits_only_successes() {
             "function_name": name,
             "has_time_left": true,
             "secret": "key-1",
+            "pool_size": 10,
             "row_count": 1,
             "text": text,
         });
