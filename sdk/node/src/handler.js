@@ -7,6 +7,7 @@ const { Stream } = require("node:stream");
 const { pathToFileURL } = require("node:url");
 const { recordEarlierWork, waitForCallbacks } = require("./background_work.js");
 const { runInExecution } = require("./executions.js");
+const { parsePayload } = require("./payload.js");
 
 /** @typedef {import("./types").Handler} Handler */
 
@@ -137,7 +138,7 @@ function callHandler(handler, { headers, body }) {
       else succeed(returnValue);
     };
     try {
-      const event = JSON.parse(body.toString() || "{}");
+      const event = parsePayload(body);
       const value = runInExecution(context.awsRequestId, () => handler(event, context, callback));
       isPromisePending = typeof Object(value).then === "function";
       if (isPromisePending) {

@@ -6,7 +6,7 @@ const { isDeepStrictEqual } = require("node:util");
 const { trackBackgroundWork } = require("./background_work.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
-const { encodeResponse } = require("./json.js");
+const { encodeJson, encodeResponse } = require("./json.js");
 const { TestHost, isValidRequestId } = require("./test_host.js");
 
 /** @typedef {import("./testing_types").AttemptOptions} AttemptOptions */
@@ -37,7 +37,7 @@ function runExclusively(operation) {
  * @param {unknown} value
  */
 function encodeBoundedJson(name, value) {
-  const json = encodeResponse(value);
+  const json = name === "response" ? encodeResponse(value) : encodeJson(value);
   if (Buffer.byteLength(json) > MAX_PAYLOAD_BYTES) {
     throw new RangeError(`the ${name} has more than ${MAX_PAYLOAD_BYTES} bytes`);
   }

@@ -159,3 +159,16 @@ fn concurrent_workers_keep_their_generations_and_secrets() -> Result<(), Error> 
     assert_ne!(first?, second?);
     Ok(())
 }
+
+/// `json!` has replaced the float with `null` before the SDK gets the entry.
+#[test]
+#[should_panic(expected = "NaN was committed")]
+fn known_issue_nan_in_the_json_macro_commits_nothing() {
+    let stage_rate = |state: &mut State, _: Value, context: &Context| {
+        Ok((state.ledger).stage_entries(context, &[json!({"rate": f64::NAN})])?)
+    };
+    let mut worker =
+        Worker::start_function(create_function, stage_rate, &[]).expect("the hooks succeed");
+    let result = (worker.invoke_handler(json!({}), Attempt::new("r"))).expect("the payload is JSON");
+    assert!(!result.is_committed, "NaN was committed: {result:?}");
+}

@@ -1,4 +1,5 @@
 """Calls and cancellations that take effect after the request's commit."""
+
 from __future__ import annotations
 
 from ._context import Context

@@ -108,7 +108,8 @@ def _warm_up_reseeding() -> None:
 
 
 def _list_numpy_subclasses(base_type: type) -> list[type]:
-    return [item for item in base_type.__subclasses__() if item.__module__.startswith("numpy.")]
+    subclasses: list[type] = base_type.__subclasses__()
+    return [item for item in subclasses if item.__module__.startswith("numpy.")]
 
 
 def _reseed_generators(generators: list[object]) -> None:

@@ -23,7 +23,7 @@ from urllib.parse import parse_qs
 
 from . import _connection, _generation_page, _hooks, bootstrap
 from ._context import Context
-from ._json import encode_json, encode_response
+from ._json import encode_json, encode_response, parse_payload
 from ._test_host import MAX_PAYLOAD_BYTES, Execution, TestHost, is_valid_request_id
 
 __all__ = ["ConflictError", "Result", "Worker"]
@@ -189,7 +189,7 @@ class Worker:
         headers["lambda-runtime-aws-request-id"] = execution.id
         headers["lambda-runtime-deadline-ms"] = str(time.time_ns() // 10**6 + _HANDLER_TIMEOUT_MS)
         try:
-            output = self._handler(json.loads(payload), Context(headers))
+            output = self._handler(parse_payload(payload), Context(headers))
             body = _check_size("response", encode_response(output))
         except (Exception, SystemExit) as error:
             return Result(error=error)
