@@ -212,3 +212,36 @@ async fn new_epoch_of_a_host_without_images_changes_its_route() {
         known_digests = vec![routes[0].digest];
     }
 }
+
+#[tokio::test]
+async fn cell_refuses_the_announcements_and_commits_of_release_0_2_0() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let statements = [
+        "CALL clonesafe.announce_service_with_keys(NULL, 1, 'address', 1, 1000, '{}')".to_owned(),
+        format!(
+            "CALL clonesafe.commit_requests_v2(NULL{})",
+            ", '{}'".repeat(19)
+        ),
+    ];
+    for statement in &statements {
+        database
+            .query_rows(statement, parameters![], TIMEOUT)
+            .await
+            .unwrap();
+    }
+    let formation = "CALL clonesafe.form_cell(NULL, 1, 0, 2)";
+    database
+        .query_rows(formation, parameters![], TIMEOUT)
+        .await
+        .unwrap();
+    for statement in &statements {
+        let result = database.query_rows(statement, parameters![], TIMEOUT).await;
+        assert!(
+            result
+                .unwrap_err()
+                .to_string()
+                .contains("has several cells")
+        );
+    }
+}

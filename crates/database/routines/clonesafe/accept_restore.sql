@@ -22,6 +22,8 @@ BEGIN
     COMMIT;
     PERFORM clonesafe.extend_host_certificates();
     COMMIT;
+    CALL clonesafe.delay_restored_collection();
+    COMMIT;
     CALL clonesafe.suspend_queues();
     DELETE FROM clonesafe.service_addresses;
     COMMIT;
