@@ -4,6 +4,7 @@
 
 mod attempts;
 mod backfill;
+mod batch_independence;
 mod credentials;
 mod exactly_once;
 mod failover;
