@@ -54,13 +54,19 @@ impl Commits {
         items: Vec<CommitItem>,
     ) -> Result<Vec<CommitResult>, Status> {
         let mut results = vec![build_result(CommitStatus::Unspecified); items.len()];
-        let mut pending = Vec::with_capacity(items.len());
+        let (mut pending, mut rejected) = (Vec::with_capacity(items.len()), Vec::new());
         let keys = self.keys.get_ring();
         for (index, item) in items.into_iter().enumerate() {
             match validate_item(&keys, host_id, item) {
-                Ok(commit) => pending.push((index, Arc::new(commit))),
+                Ok(commit) => match commit.check_entry_depths() {
+                    Ok(()) => pending.push((index, Arc::new(commit))),
+                    Err(outcome) => rejected.push((index, Arc::new(commit), outcome)),
+                },
                 Err(result) => results[index] = result,
             }
+        }
+        if !rejected.is_empty() {
+            self.decide_results(rejected, &mut results).await?;
         }
         if (pending.iter()).any(|(_, commit)| self.reserver.may_need_reservation(commit)) {
             pending = self.reserve_values(pending, &mut results).await?;
@@ -200,12 +206,6 @@ pub(crate) fn decide_result(
     record: Record,
 ) -> Option<CommitResult> {
     let status = match (outcome, record) {
-        (Outcome::InvalidEntry(message), _) => {
-            return Some(CommitResult {
-                message,
-                ..build_result(CommitStatus::InvalidEntry)
-            });
-        }
         (
             _,
             Record::Stored {
@@ -219,24 +219,35 @@ pub(crate) fn decide_result(
         | (Outcome::Duplicate, Record::Absent) => {
             return None;
         }
+        (Outcome::InvalidEntry(message), Record::Absent) => {
+            return Some(CommitResult {
+                message,
+                ..build_result(CommitStatus::InvalidEntry)
+            });
+        }
         (Outcome::RepeatedValue(index), Record::Absent) => {
             return Some(CommitResult {
                 message: commit.unique_values.get(index)?.pointer.clone(),
                 ..build_result(CommitStatus::RepeatedValue)
             });
         }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Stored { response, .. }) => {
+        (
+            Outcome::Duplicate | Outcome::InvalidEntry(_) | Outcome::RepeatedValue(_),
+            Record::Stored { response, .. },
+        ) => {
             return Some(CommitResult {
                 stored_response: Some(response),
                 ..build_result(CommitStatus::Duplicate)
             });
         }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Conflict) => {
-            CommitStatus::Conflict
-        }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::CallerConflict) => {
-            CommitStatus::CallerConflict
-        }
+        (
+            Outcome::Duplicate | Outcome::InvalidEntry(_) | Outcome::RepeatedValue(_),
+            Record::Conflict,
+        ) => CommitStatus::Conflict,
+        (
+            Outcome::Duplicate | Outcome::InvalidEntry(_) | Outcome::RepeatedValue(_),
+            Record::CallerConflict,
+        ) => CommitStatus::CallerConflict,
         // It is not final: after an import, a restored cell accepts another copy.
         (Outcome::WrongCell, _) => CommitStatus::Unspecified,
         (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,

@@ -30,7 +30,7 @@ use crate::commit_batch::{CommitRow, Outcome, build_parameters};
 use crate::fairness::commit_transaction_in_share;
 use crate::lookup::Record;
 use crate::sql_drain::SqlDrain;
-use crate::validation::{build_result, validate_item};
+use crate::validation::{ValidCommit, build_result, validate_item};
 
 type Call = (SqlRequest, oneshot::Sender<SqlResponse>);
 
@@ -213,6 +213,10 @@ impl SqlService {
             Ok(commit) => Arc::new(commit),
             Err(result) => return report_result(result),
         };
+        if let Err(outcome) = commit.check_entry_depths() {
+            drop(transaction);
+            return self.resolve_outcome(&commit, outcome).await;
+        }
         let row = CommitRow::build_row(&keys, commit.clone());
         let (function_name, byte_count) = (&commit.key.function_name, row.count_bytes());
         let primary = transaction.watch_primary();
@@ -258,8 +262,12 @@ impl SqlService {
                     .await;
             }
         };
+        self.resolve_outcome(&commit, outcome).await
+    }
+
+    async fn resolve_outcome(&self, commit: &ValidCommit, outcome: Outcome) -> SqlResponse {
         let record = self.find_record(commit.key.clone()).await;
-        let result = record.and_then(|record| decide_result(&commit, outcome, record));
+        let result = record.and_then(|record| decide_result(commit, outcome, record));
         report_result(result.unwrap_or_else(|| build_result(CommitStatus::Unspecified)))
     }
 

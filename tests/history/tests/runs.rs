@@ -313,7 +313,7 @@ fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
     let exempt_sql_function = |condition: &str, operator| {
         let replacement =
             format!("({condition} {operator} (function_names[index] = 'history-sql'))");
-        format_routine_mutation("commit_requests_v3", condition, &replacement)
+        format_routine_mutation("commit_requests_v4", condition, &replacement)
     };
     let script = [
         "ALTER TABLE fn_history_sql.executions SET UNLOGGED;".to_owned(),
