@@ -4,6 +4,7 @@
 //! and that commit deletes it. No lease or clock decides whether it commits twice.
 
 mod administration;
+mod cancellations;
 mod enqueue;
 mod error;
 mod feed;
@@ -15,6 +16,7 @@ mod queue;
 mod reencryption;
 mod relay;
 mod settlement;
+mod source_cells;
 mod store;
 
 pub use crate::enqueue::{Admission, MAX_PENDING_COUNT};

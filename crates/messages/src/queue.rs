@@ -149,6 +149,23 @@ impl Queue {
         }
     }
 
+    /// Returns whether a cell is down whose outbox can have a cancellation for this queue.
+    async fn has_unreachable_source(&self) -> Result<bool, MessageError> {
+        let search = (self.messages).find_other_source_cells(self.cell_index, &self.function_name);
+        let is_unreachable = |index| !self.messages.gateway.is_database_reachable(index);
+        Ok(search.await?.into_iter().any(is_unreachable))
+    }
+
+    async fn record_hold(&self) -> Result<(), MessageError> {
+        let store = self.messages.open_store(self.cell_index).await?;
+        let database = store.database.without_marker_sync();
+        let parameters = parameters![SystemTime::now(), self.function_name.clone()];
+        database
+            .call_procedure("clonesafe.record_queue_hold", parameters, CALL_TIMEOUT)
+            .await?;
+        Ok(())
+    }
+
     /// Returns `None` if another relay has the queue.
     async fn claim_messages(
         &self,
@@ -162,13 +179,17 @@ impl Queue {
         } else {
             0
         };
+        let max_count = match self.has_unreachable_source().await? {
+            true => self.record_hold().await.map(|()| 0)?,
+            false => running.count_free_capacity(policy.config),
+        };
         let parameters = parameters![
             SystemTime::now(),
             self.messages.gateway.get_relay(self.cell_index).id,
             self.function_name.clone(),
             running.message_ids.clone(),
             min_age_s.cast_signed(),
-            running.count_free_capacity(policy.config),
+            max_count,
             MAX_READ_BYTES,
         ];
         let database = store.database.without_marker_sync();
@@ -224,6 +245,18 @@ impl Queue {
 
     async fn deliver_and_settle(&self, message: DueMessage, config: MessageConfig) {
         let (key, progress) = (message.key.clone(), message.progress);
+        match (self.messages)
+            .apply_staged_cancellation(self.cell_index, &key)
+            .await
+        {
+            Ok(false) => {}
+            Ok(true) => return,
+            // The message stays due.
+            Err(_) => {
+                let _ = self.record_hold().await;
+                return sleep(ERROR_DELAY).await;
+            }
+        }
         let result = match progress.is_expired(config) {
             true => AttemptResult::Expired,
             false => (self.attempt_delivery(message).await)

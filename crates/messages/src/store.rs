@@ -9,9 +9,11 @@ use futures::TryFutureExt;
 use tokio::sync::Semaphore;
 
 use crate::MessageError;
+use crate::cancellations::search_cancellations;
 use crate::enqueue::{self, EpochCache, NewRow, StoredRow};
 use crate::outbox::{self, OutboxKey};
 use crate::settlement::{self, Settlement};
+use crate::source_cells::SourceCache;
 
 /// Shorter than the tolerance of `clonesafe.get_confirmed_time`, since a resent call keeps its time.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(7);
@@ -34,11 +36,16 @@ pub(crate) struct Store {
     pub database: Database,
     pub keys: Keys,
     pub epoch_cache: EpochCache,
+    pub source_cache: SourceCache,
     /// Bounds the statements of listings and feed reads.
     pub reader_permits: Semaphore,
     pub insertions: Batches<NewRow, Option<StoredRow>>,
     pub settlements: Batches<Settlement, ()>,
     pub cancellations: Batches<RequestKey, ()>,
+    /// For deliveries in other cells. They have a barrier, because a deposed primary lacks acknowledged rows.
+    pub source_searches: Batches<RequestKey, bool>,
+    /// For deliveries in this cell, whose commit fences a cancellation that the search has missed.
+    pub target_searches: Batches<RequestKey, bool>,
     pub outbox_deletions: Batches<OutboxKey, ()>,
 }
 
@@ -50,12 +57,18 @@ impl Store {
         Ok(Self {
             keys: keys.clone(),
             epoch_cache: EpochCache::default(),
+            source_cache: SourceCache::default(),
             reader_permits: Semaphore::new(MAX_READER_COUNT),
             insertions: Batches::new(&database, move |database, rows| {
                 enqueue::insert_rows(database, procedure.clone(), rows)
             }),
             settlements: Batches::new(&database, settlement::write_settlements),
             cancellations: Batches::new(&database, outbox::write_cancellations),
+            source_searches: Batches::new(
+                &database.with_barrier().without_marker_sync(),
+                search_cancellations,
+            ),
+            target_searches: Batches::new(&database, search_cancellations),
             outbox_deletions: Batches::new(&database, outbox::delete_rows),
             database,
         })

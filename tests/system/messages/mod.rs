@@ -1,5 +1,6 @@
 //! Events, staged calls and the ledger feed.
 
+mod cancellations;
 mod cells;
 mod events;
 mod feed;
@@ -100,10 +101,11 @@ async fn execute_script(cluster: &Cluster, script: &str) {
 }
 
 /// Keeps gateways from claiming staged messages.
-async fn hold_outbox(cluster: &Cluster) {
-    let script = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+const HOLD_OUTBOX_SQL: &str = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
         CREATE TRIGGER skip_claim BEFORE UPDATE ON clonesafe.outbox FOR EACH ROW EXECUTE FUNCTION skip_row()";
-    execute_script(cluster, script).await;
+
+async fn hold_outbox(cluster: &Cluster) {
+    execute_script(cluster, HOLD_OUTBOX_SQL).await;
 }
 
 async fn release_outbox(cluster: &Cluster) {

@@ -152,8 +152,10 @@ BEGIN
     END IF;
     IF cardinality(outbox_items) > 0 THEN
         INSERT INTO clonesafe.outbox (
-            staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload)
-        SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload
+            staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
+            source_request_id)
+        SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
+            request_ids[outbox_item]
         FROM unnest(outbox_items, outbox_rows) AS element (outbox_item, columns),
             jsonb_populate_record(NULL::clonesafe.outbox, columns::jsonb) AS staged
         WHERE outcomes[outbox_item] = 'committed';
