@@ -1,6 +1,18 @@
 -- The request that has staged the row.
 ALTER TABLE clonesafe.outbox ADD source_request_id text;
 
+-- The results of recent calls of redrive_messages, for their resent copies.
+CREATE TABLE clonesafe.redrives (
+    -- The call's gateway_time.
+    requested_at timestamptz,
+    function_name text COLLATE "C",
+    -- The call's first_id and last_id.
+    id_range text[],
+    redriven_count bigint,
+    max_redriven_id text,
+    PRIMARY KEY (requested_at, function_name, id_range)
+) WITH (vacuum_truncate = false);
+
 -- Each delivery first searches the outboxes for its cancellation.
 CREATE INDEX ON clonesafe.outbox (function_name, request_id) WHERE kind = 'cancellation';
 

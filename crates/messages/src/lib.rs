@@ -19,7 +19,7 @@ mod settlement;
 mod source_cells;
 mod store;
 
-pub use crate::enqueue::{Admission, MAX_PENDING_COUNT};
+pub use crate::enqueue::{Admission, MAX_PENDING_COUNT, Owner};
 pub use crate::error::MessageError;
 pub use crate::gateway::{Commit, Delivery, Gateway, Message, Messages, QueuePolicy};
 pub use crate::relay::Relay;

@@ -81,7 +81,10 @@ impl Messages {
                         Instant::now() + (duration * COUNT_INTERVAL_FACTOR).min(MAX_COUNT_INTERVAL);
                 }
                 let end_time = Instant::now() + INTERVAL;
-                while expire_rows(store).await? && Instant::now() < end_time {}
+                while expire_feed_batches(store).await? && Instant::now() < end_time {}
+                while self.expire_tombstones(cell_index, store).await? && Instant::now() < end_time
+                {
+                }
                 while reencryption.process_page(self, store).await? && Instant::now() < end_time {}
                 Ok::<_, MessageError>(())
             };
@@ -114,8 +117,8 @@ async fn count_messages(store: &Store) -> Result<(Vec<QueueStatus>, Duration), D
 }
 
 /// Returns whether expired rows remain.
-async fn expire_rows(store: &Store) -> Result<bool, DatabaseError> {
-    let sql = "CALL clonesafe.expire_messages($1)";
+async fn expire_feed_batches(store: &Store) -> Result<bool, DatabaseError> {
+    let sql = "CALL clonesafe.expire_feed_batches($1)";
     let call = store
         .database
         .query_rows(sql, parameters![MAX_EXPIRY_COUNT], CALL_TIMEOUT);

@@ -257,10 +257,12 @@ impl Queue {
                 return sleep(ERROR_DELAY).await;
             }
         }
-        let result = match progress.is_expired(config) {
-            true => AttemptResult::Expired,
-            false => (self.attempt_delivery(message).await)
-                .unwrap_or(AttemptResult::Finished(Delivery::Unavailable)),
+        let is_expired = progress.is_expired(config);
+        let result = match self.attempt_delivery(message, is_expired).await {
+            Ok(result) => result,
+            // A settlement would make it due at once.
+            Err(_) if is_expired => return sleep(Duration::from_secs(1)).await,
+            Err(_) => AttemptResult::Finished(Delivery::Unavailable),
         };
         let settlement = Settlement::decide_settlement(key, progress, config, &result);
         record_attempt(&result, settlement.as_ref());
@@ -277,7 +279,11 @@ impl Queue {
         }
     }
 
-    async fn attempt_delivery(&self, due: DueMessage) -> Result<AttemptResult, MessageError> {
+    async fn attempt_delivery(
+        &self,
+        due: DueMessage,
+        is_expired: bool,
+    ) -> Result<AttemptResult, MessageError> {
         let (gateway, key) = (&self.messages.gateway, due.key);
         let keys = self
             .messages
@@ -297,8 +303,18 @@ impl Queue {
             payload,
         };
         gateway.compute_digests(&mut message).await?;
-        Ok(AttemptResult::Finished(
-            gateway.deliver_message(self.cell_index, message).await,
-        ))
+        let key = message.key.clone();
+        let failure = match is_expired {
+            true => AttemptResult::Expired,
+            false => match gateway.deliver_message(self.cell_index, message).await {
+                Delivery::TargetNotFound => AttemptResult::Finished(Delivery::TargetNotFound),
+                delivery => return Ok(AttemptResult::Finished(delivery)),
+            },
+        };
+        // A dead letter would invite a second payment if another invocation has committed the request ID.
+        let commit = gateway.find_commit(self.cell_index, key).await?;
+        Ok(commit.map_or(failure, |commit| {
+            AttemptResult::Finished(Delivery::Committed(commit))
+        }))
     }
 }

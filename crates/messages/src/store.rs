@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use clonesafe_database::{Database, DatabaseError, Keys};
+use clonesafe_database::{Database, DatabaseError, Keys, Parameters, parameters};
 use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use futures::TryFutureExt;
@@ -40,6 +40,7 @@ pub(crate) struct Store {
     /// Bounds the statements of listings and feed reads.
     pub reader_permits: Semaphore,
     pub insertions: Batches<NewRow, Option<StoredRow>>,
+    pub lookups: Batches<RequestKey, Option<StoredRow>>,
     pub settlements: Batches<Settlement, ()>,
     pub cancellations: Batches<RequestKey, ()>,
     /// For deliveries in other cells. They have a barrier, because a deposed primary lacks acknowledged rows.
@@ -62,6 +63,7 @@ impl Store {
             insertions: Batches::new(&database, move |database, rows| {
                 enqueue::insert_rows(database, procedure.clone(), rows)
             }),
+            lookups: Batches::new(&database.with_barrier(), enqueue::look_up_rows),
             settlements: Batches::new(&database, settlement::write_settlements),
             cancellations: Batches::new(&database, outbox::write_cancellations),
             source_searches: Batches::new(
@@ -109,4 +111,12 @@ pub(crate) fn collect_column<Item, Value>(
     get_value: impl Fn(&Item) -> Value,
 ) -> Vec<Value> {
     items.iter().map(get_value).collect()
+}
+
+/// Returns the function names and the request IDs of `keys`.
+pub(crate) fn build_key_parameters(keys: &[RequestKey]) -> Parameters {
+    parameters![
+        collect_column(keys, |key| key.function_name.clone()),
+        collect_column(keys, |key| key.request_id.clone()),
+    ]
 }

@@ -234,6 +234,13 @@ pub struct CancellationRequest {
     pub request_id: String,
 }
 
+/// The response to a change that has no other result. A proxy can send an empty response too.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeConfirmation {
+    /// Always true.
+    pub is_applied: bool,
+}
+
 /// The stored messages of one function, as counted some seconds ago.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct QueueStatus {

@@ -13,14 +13,6 @@ async fn invoke_void(cluster: &Cluster, request_id: &str, payload: Value) {
         .await;
 }
 
-async fn wait_for_count(cluster: &Cluster, source: &str, expected_count: i64) {
-    let query = format!("SELECT count(*) FROM clonesafe.{source}");
-    wait_until(&format!("{source} has {expected_count} rows"), async || {
-        cluster.query_count(&query).await == expected_count
-    })
-    .await;
-}
-
 #[tokio::test]
 async fn cancellation_in_the_outbox_stops_a_due_message() {
     let settings = "calls = ['void']\nmessages.max_concurrency = 1";
@@ -80,4 +72,56 @@ async fn deliveries_wait_for_the_outbox_of_another_cell_without_aging() {
     assert_eq!(list_commits(&cluster).await, [held_id]);
     assert_eq!(count_entries(&cluster, "void").await, [1, 1]);
     assert_eq!(count_executions(&cluster, &voided_id).await, 0);
+}
+
+#[tokio::test]
+async fn cancelled_call_of_a_suspended_function_outlasts_no_tombstone() {
+    let cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    let source = cluster.connect_cell(1).await;
+    let script = "INSERT INTO clonesafe.suspended_queues VALUES ('void')";
+    source.batch_execute(script).await.unwrap();
+    let [listed_id, unlisted_id, kept_id] = ["listed", "unlisted", "kept"]
+        .map(|prefix| create_request_ids::<2>("void", prefix)[0].clone());
+    let calls = [&listed_id, &unlisted_id, &kept_id]
+        .map(|id| json!({"function_name": "void", "payload": {}, "request_id": id}));
+    let [_, order_id] = create_request_ids("void", "order");
+    invoke_void(&cluster, &order_id, json!({"calls": calls})).await;
+    assert_eq!(cancel_message(&cluster, &listed_id).await, 200);
+    let statuses = list_messages(&cluster, "void").await;
+    let listed_ids = Vec::from_iter(statuses.iter().map(|status| &status.request_id));
+    assert_eq!(listed_ids, [&kept_id, &unlisted_id]);
+
+    assert_eq!(cancel_message(&cluster, &unlisted_id).await, 200);
+    pass_retention_period(&cluster).await;
+    wait_for_count(
+        &cluster,
+        &format!("messages WHERE request_id = '{listed_id}'"),
+        0,
+    )
+    .await;
+    cluster
+        .run_client(&["messages", "resume", "void"])
+        .await
+        .assert_success();
+    wait_until("the calls have left the outbox", async || {
+        let rows = source.query("SELECT FROM clonesafe.outbox", &[]).await;
+        rows.unwrap().is_empty()
+    })
+    .await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(list_commits(&cluster).await, [kept_id]);
+}
+
+#[tokio::test]
+async fn cancellation_of_a_conflict_cancels_a_later_message() {
+    let cluster = start_cluster(Cluster::create_builder(), "calls = ['void']").await;
+    invoke_void(&cluster, "payout", json!({"label": "first"})).await;
+    let call = json!({"function_name": "void", "payload": {}, "request_id": "payout"});
+    invoke_void(&cluster, "order", json!({"calls": [call]})).await;
+    wait_for_dead_letters(&cluster, "void", 1).await;
+    pass_retention_period(&cluster).await;
+    assert_eq!(cancel_message(&cluster, "payout").await, 200);
+    store_event(&cluster, "payout", 0, json!({})).await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(list_commits(&cluster).await, ["order", "payout"]);
 }

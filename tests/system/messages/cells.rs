@@ -31,7 +31,7 @@ impl Consumer {
 }
 
 #[tokio::test]
-async fn staged_messages_reach_their_cells_and_an_outage_delays_no_other_cell() {
+async fn staged_messages_reach_their_cells_and_an_outage_delays_no_other_cells_forwarding() {
     let cluster = start_cluster(create_builder(2), "calls = ['void']").await;
     cluster
         .run_client(&["feed", "enable", "void"])
@@ -54,12 +54,12 @@ async fn staged_messages_reach_their_cells_and_an_outage_delays_no_other_cell() 
     client
         .invoke_until_acknowledged("void", &capture_ids[0], payload)
         .await;
-    wait_until("the call commits", async || {
-        list_commits(&cluster).await.contains(&call_ids[0])
-    })
-    .await;
-    consumer.read_entries(&cluster, 4).await;
+    // Its delivery waits for cell 1, which can have a cancellation.
+    let stored_call = format!("messages WHERE request_id = '{}'", call_ids[0]);
+    wait_for_count(&cluster, &stored_call, 1).await;
+    consumer.read_entries(&cluster, 3).await;
     assert_eq!(consumer.unavailable_cells, [1]);
+    assert!(!list_commits(&cluster).await.contains(&call_ids[0]));
     drop(pause);
 
     consumer.read_entries(&cluster, 5).await;
@@ -138,4 +138,43 @@ async fn messages_and_cursors_survive_the_addition_of_a_cell() {
         .await;
     wait_until_delivered(&cluster).await;
     assert_eq!(count_entries(&cluster, "last").await, [1, 0]);
+}
+
+#[tokio::test]
+async fn first_cursor_of_a_cells_outage_skips_no_entry() {
+    let cluster = start_cluster(create_builder(2), "").await;
+    cluster
+        .run_client(&["feed", "enable", "void"])
+        .await
+        .assert_success();
+    let pause = Pause::stop_process_tree(cluster.get_node("cell-1-database-0").pid);
+    let page = feed::read_page(&cluster, "").await;
+    assert_eq!(page.unavailable_cells, [1]);
+    drop(pause);
+
+    let [_, request_id] = create_request_ids("void", "order");
+    (cluster.get_client())
+        .invoke_until_acknowledged("void", &request_id, json!({}))
+        .await;
+    let cell = cluster.connect_cell(1).await;
+    cell.batch_execute(RETENTION_SQL).await.unwrap();
+    wait_until("the entry expires", async || {
+        let sql = "SELECT FROM clonesafe.feed_batches WHERE entry_count = 0";
+        !cell.query(sql, &[]).await.unwrap().is_empty()
+    })
+    .await;
+    let query = format!("after={}", page.cursor);
+    let read_cell = async || {
+        wait_for_value("the cell answers", async || {
+            let response = feed::send_read(&cluster, &query).await;
+            (!response.body.contains(r#""unavailable_cells":[1]"#)).then_some(response.status)
+        })
+        .await
+    };
+    assert_eq!(read_cell().await, 410);
+
+    // An expiry before the cursor's issue has taken nothing from its consumer.
+    let script = "UPDATE clonesafe.feed_batches SET committed_at = now() - interval '1 h'";
+    cell.batch_execute(script).await.unwrap();
+    assert_eq!(read_cell().await, 200);
 }

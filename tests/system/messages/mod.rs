@@ -7,6 +7,7 @@ mod feed;
 mod operations;
 mod sdks;
 mod staging;
+mod verdicts;
 
 use clonesafe_protocol::messages::MessageStatus;
 use reqwest::Method;
@@ -112,6 +113,14 @@ async fn release_outbox(cluster: &Cluster) {
     execute_script(cluster, "DROP FUNCTION skip_row CASCADE").await;
 }
 
+async fn wait_for_count(cluster: &Cluster, source: &str, expected_count: i64) {
+    let query = format!("SELECT count(*) FROM clonesafe.{source}");
+    wait_until(&format!("{source} has {expected_count} rows"), async || {
+        cluster.query_count(&query).await == expected_count
+    })
+    .await;
+}
+
 async fn wait_until_outbox_is_empty(cluster: &Cluster) {
     let query = "SELECT count(*) FROM clonesafe.outbox";
     wait_until("the outbox is empty", async || {
@@ -169,11 +178,13 @@ fn release_handlers(cluster: &Cluster) {
     }
 }
 
+const RETENTION_SQL: &str =
+    "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
+        SELECT setval('clonesafe.retention_clock', clonesafe.get_retention_tick() + 8 * 86400)";
+
 /// Expires every stored request ID.
 async fn pass_retention_period(cluster: &Cluster) {
-    let script = "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
-        SELECT setval('clonesafe.retention_clock', clonesafe.get_retention_tick() + 8 * 86400)";
-    execute_script(cluster, script).await;
+    execute_script(cluster, RETENTION_SQL).await;
     wait_until("the requests expire", async || {
         cluster.count_committed_requests().await == 0
     })

@@ -11,7 +11,10 @@ BEGIN
         SELECT * INTO batch FROM clonesafe.feed_batches
         WHERE function_name = name AND last_position >= next_position ORDER BY last_position LIMIT 1;
         EXIT WHEN NOT FOUND;
-        IF batch.last_position > after_position THEN
+        -- Expired entries do not count toward max_count.
+        IF batch.entry_count = 0 THEN
+            after_position := batch.last_position;
+        ELSIF batch.last_position > after_position THEN
             max_bytes := max_bytes - pg_column_size(batch.entry_texts);
         END IF;
         RETURN NEXT batch;

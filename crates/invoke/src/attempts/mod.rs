@@ -61,6 +61,8 @@ struct CoalescingKey {
     /// A handler's result can depend on it.
     caller: String,
     payload_digest: Bytes,
+    /// The canonical encoding of one payload can be the bytes of another, which is not JSON.
+    is_digest_canonical: bool,
     qualifier: Option<u32>,
     /// A delivery fails if its message is cancelled.
     message_id: Option<u64>,
@@ -74,6 +76,7 @@ impl Invocation {
             request_id: self.key.request_id.clone(),
             caller: self.key.caller.clone(),
             payload_digest: digest.unwrap_or(&self.key.payload_digest).clone(),
+            is_digest_canonical: digest.is_some(),
             qualifier: self.qualifier,
             message_id: Some(self.key.attempt_id).filter(|id| is_message_id(*id)),
         }
