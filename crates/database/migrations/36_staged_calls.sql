@@ -1,5 +1,5 @@
--- The request that has staged the row.
-ALTER TABLE clonesafe.outbox ADD source_request_id text;
+-- The request that has staged the row, and the row's index among its staged messages.
+ALTER TABLE clonesafe.outbox ADD source_request_id text, ADD source_index integer;
 
 -- The results of recent calls of redrive_messages, for their resent copies.
 CREATE TABLE clonesafe.redrives (

@@ -141,7 +141,8 @@ impl CellDirectory {
         (self.layout.wait().await).get_bucket_cell(function_name, key.as_bytes())
     }
 
-    /// For an unknown function, it waits until the cell of the request's bucket has been asked.
+    /// For an unknown function, it waits until cell 0 and the cell of the request's bucket have been asked.
+    /// Another cell can lack a placement after its outage, and before its first import.
     pub(crate) async fn find_cell_index(&self, function_name: &str, request_id: &str) -> usize {
         let bucket_cell = self.find_bucket_cell(function_name, request_id).await;
         let get_placement =
@@ -152,7 +153,9 @@ impl CellDirectory {
             self.poll_requests.send_replace(());
             let is_decided = |placements: &Placements| {
                 get_placement(placements).is_some()
-                    || placements.poll_times[bucket_cell] >= arrival_time
+                    || [0, bucket_cell]
+                        .iter()
+                        .all(|index| placements.poll_times[*index] >= arrival_time)
             };
             let _ = self.placements.subscribe().wait_for(is_decided).await;
             placement = get_placement(&self.placements.borrow());

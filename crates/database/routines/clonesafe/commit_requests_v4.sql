@@ -153,10 +153,10 @@ BEGIN
     IF cardinality(outbox_items) > 0 THEN
         INSERT INTO clonesafe.outbox (
             staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
-            source_request_id)
+            source_request_id, source_index)
         SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
-            request_ids[outbox_item]
-        FROM unnest(outbox_items, outbox_rows) AS element (outbox_item, columns),
+            request_ids[outbox_item], ordinal - array_position(outbox_items, outbox_item)
+        FROM unnest(outbox_items, outbox_rows) WITH ORDINALITY AS element (outbox_item, columns, ordinal),
             jsonb_populate_record(NULL::clonesafe.outbox, columns::jsonb) AS staged
         WHERE outcomes[outbox_item] = 'committed';
     END IF;

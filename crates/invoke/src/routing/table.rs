@@ -201,9 +201,9 @@ impl RoutingTable {
 }
 
 async fn is_cell_outdated(database: &Database) -> Result<bool, DatabaseError> {
-    let sql = "SELECT WHERE NOT EXISTS (SELECT FROM clonesafe.current_cell)";
+    let sql = "SELECT clonesafe.is_cell_outdated()";
     let rows = database.query_rows(sql, parameters![], REFRESH_TIMEOUT);
-    Ok(!rows.await?.is_empty())
+    Ok(rows.await?[0].get(0))
 }
 
 fn connect_host(identity: &NodeIdentity, record: &HostRoute) -> Option<Arc<Host>> {

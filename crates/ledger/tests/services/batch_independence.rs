@@ -60,7 +60,8 @@ async fn list_stored_rows(sql: &Sql, series: &str) -> Vec<String> {
             SELECT concat_ws(' ', 'feed', unnest(request_ids), unnest(entry_indexes), unnest(entry_texts))
             FROM clonesafe.feed_batches
             UNION ALL
-            SELECT concat_ws(' ', kind, function_name, request_id, delay_s, caller) FROM clonesafe.outbox
+            SELECT concat_ws(' ', kind, function_name, request_id, delay_s, caller, source_request_id, source_index)
+            FROM clonesafe.outbox
         ) AS stored (text) WHERE text ~ '{series}' OR text ~ '^cancellation other' ORDER BY 1"
     ))
     .await
