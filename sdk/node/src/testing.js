@@ -3,9 +3,10 @@
 
 const { randomUUID } = require("node:crypto");
 const { isDeepStrictEqual } = require("node:util");
+const { trackBackgroundWork } = require("./background_work.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
-const { encodeResponse } = require("./json.js");
+const { encodeJson, encodeResponse } = require("./json.js");
 const { TestHost, isValidRequestId } = require("./test_host.js");
 
 /** @typedef {import("./testing_types").AttemptOptions} AttemptOptions */
@@ -17,6 +18,8 @@ const HANDLER_TIMEOUT_MS = 5000;
 
 /** @type {Promise<unknown>} */
 let lastOperation = Promise.resolve();
+
+trackBackgroundWork();
 
 /**
  * A process has one generation, so one worker runs at a time.
@@ -34,7 +37,7 @@ function runExclusively(operation) {
  * @param {unknown} value
  */
 function encodeBoundedJson(name, value) {
-  const json = encodeResponse(value);
+  const json = name === "response" ? encodeResponse(value) : encodeJson(value);
   if (Buffer.byteLength(json) > MAX_PAYLOAD_BYTES) {
     throw new RangeError(`the ${name} has more than ${MAX_PAYLOAD_BYTES} bytes`);
   }

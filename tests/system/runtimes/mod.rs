@@ -4,6 +4,8 @@ mod go;
 mod java;
 mod node;
 mod node_generators;
+mod node_late_work;
+mod node_results;
 mod outcomes;
 mod refusals;
 
