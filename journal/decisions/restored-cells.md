@@ -23,9 +23,24 @@ The other cells keep serving with the copy that they have, as while cell 0 is do
 | Pauses | A pause with a later ticket applies. | Imported |
 | Versions, traffic, deletions, secrets, new credentials | The backup's, as documented: their images or ciphertexts can be gone. Lost versions are revoked everywhere, and every cell suspends its pending messages. | Imported |
 | Reservations of unique values | Each value is taken over for one retention period. | The same |
+| Staged calls and cancellations | See below. | The same |
 | Generations, version IDs, tickets | Continue from the clock. | Generations do; cell 0 issues the others. |
 | Feed cursors | Each cell's part is checked against that cell's history. | The same |
 | Key rings, hosts, join tokens, functions' tables | Not shared | Not shared |
+
+## Messages between cells
+
+The target stores a *receipt* in the transaction that stores a call, and the source moves the row to `forwarded_messages`. That row expires by the target's retention clock,
+and the receipt only after it. So neither an outage nor a clock decides whether a row is applied twice.
+
+| Event | Result |
+|---|---|
+| The source still has the row after the request ID has expired | The receipt stops it. |
+| The target is restored | Rows without a receipt return to the outbox. Their functions are suspended first, because the lost history may have paid or cancelled them. `messages resume` finishes this search before it resumes. |
+| The source is restored, and a request executes again | For one retention period, each call is compared with the other cells' receipts by its staging request, its index and its function. A match that the source does not know is from the lost execution, so the new call is a dead letter, unless its request ID is a duplicate anyway. |
+
+A default request ID that derives from the staging request's was rejected: it needs a new deploy of every function, and drops a call when an expired request ID is used again.
+A dead letter for each row that is older than the retention period was rejected too, because a redrive of a delivered call would pay twice.
 
 ## Options
 

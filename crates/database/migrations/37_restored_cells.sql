@@ -35,3 +35,45 @@ SELECT * FROM clonesafe.cell WHERE imported_restore_us = (SELECT restored_at_us 
 
 -- It gains a parameter with a default.
 DROP PROCEDURE IF EXISTS clonesafe.form_cell(bigint[], bigint, integer, integer);
+
+-- The rows of the outbox that another cell has applied. Each stays for that cell's retention period, and returns
+-- to the outbox if a restore of that cell has lost it.
+CREATE TABLE clonesafe.forwarded_messages (
+    message_id bigint,
+    -- The target's restored_at_us when its receipt was last known to exist.
+    target_restore_us bigint NOT NULL,
+    due_at timestamptz NOT NULL,
+    target_cell integer NOT NULL,
+    -- Of the target's retention clock.
+    target_tick integer NOT NULL,
+    source_index integer,
+    kind text NOT NULL,
+    function_name text COLLATE "C",
+    request_id text COLLATE "C",
+    caller text NOT NULL,
+    source_request_id text,
+    encrypted_payload bytea NOT NULL,
+    PRIMARY KEY (function_name, request_id, message_id)
+) WITH (vacuum_truncate = false);
+ALTER TABLE clonesafe.forwarded_messages ALTER encrypted_payload SET STORAGE EXTERNAL;
+CREATE INDEX ON clonesafe.forwarded_messages (target_cell, target_restore_us, target_tick);
+
+-- The rows of other cells' outboxes that this cell has applied. Each stays for the retention period, and for as
+-- long as its source has the row.
+CREATE TABLE clonesafe.message_receipts (
+    message_id bigint,
+    source_cell integer NOT NULL,
+    retention_tick integer NOT NULL,
+    -- With caller and source_request_id, it names the same call in every execution of the staging request.
+    source_index integer,
+    function_name text COLLATE "C",
+    request_id text COLLATE "C",
+    caller text NOT NULL,
+    source_request_id text COLLATE "C",
+    PRIMARY KEY (function_name, request_id, message_id)
+) WITH (vacuum_truncate = false);
+CREATE INDEX ON clonesafe.message_receipts (source_cell, retention_tick);
+CREATE INDEX ON clonesafe.message_receipts (source_request_id, source_index);
+
+-- They gain parameters with defaults.
+DROP PROCEDURE IF EXISTS clonesafe.claim_outbox, clonesafe.enqueue_messages;

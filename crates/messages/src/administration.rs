@@ -108,6 +108,7 @@ impl Messages {
 
     /// Ends the suspension of a function's deliveries after a restore.
     pub async fn resume_messages(&self, function_name: &str) -> Result<(), MessageError> {
+        self.recover_messages(function_name).await?;
         for store in self.open_all_stores().await? {
             let parameters = parameters![function_name.to_owned()];
             let call = (store.database).call_procedure(

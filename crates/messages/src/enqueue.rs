@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use clonesafe_database::{Database, DatabaseError, Mutation, Row, parameters};
+use clonesafe_database::{Database, DatabaseError, Mutation, Parameters, Row, parameters};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::RequestKey;
@@ -10,6 +10,7 @@ use itertools::izip;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use crate::receipts::{Source, build_source_parameters};
 use crate::store::{CALL_TIMEOUT, Store, build_key_parameters, collect_column};
 use crate::{Commit, Message, MessageError, Messages};
 
@@ -43,12 +44,20 @@ pub enum Owner {
     Message,
 }
 
+/// What a staged call has in addition to an Event.
+#[derive(Clone, Default)]
+pub(crate) struct Staging {
+    pub source: Source,
+    pub dead_letter_cause: Option<&'static str>,
+}
+
 pub(crate) struct NewRow {
     key: RequestKey,
     qualifier: Option<u32>,
     delay_s: u32,
     /// It becomes a dead letter beside the owner of its request ID.
     is_conflict: bool,
+    staging: Staging,
     first_epoch: i64,
     fingerprints: [Vec<u8>; 2],
     encrypted_payload: Vec<u8>,
@@ -93,6 +102,16 @@ impl Messages {
         message: &Message,
         delay_s: u32,
     ) -> Result<Admission, MessageError> {
+        self.store_message(message, delay_s, &Staging::default())
+            .await
+    }
+
+    async fn store_message(
+        &self,
+        message: &Message,
+        delay_s: u32,
+        staging: &Staging,
+    ) -> Result<Admission, MessageError> {
         if is_injected("lose_messages") && fastrand::u8(..10) == 0 {
             return Ok(Admission::Stored);
         }
@@ -118,6 +137,7 @@ impl Messages {
             let row = NewRow {
                 delay_s,
                 first_epoch,
+                staging: staging.clone(),
                 ..NewRow::encrypt_message(&keys, message)
             };
             if let Some(stored) = store.insert_row(row).await? {
@@ -157,10 +177,10 @@ impl Messages {
         &self,
         message: &Message,
         delay_s: u32,
-    ) -> Result<(), MessageError> {
-        if let Admission::OtherPayload(_) | Admission::OtherCaller(_) =
-            self.enqueue_message(message, delay_s).await?
-        {
+        staging: &Staging,
+    ) -> Result<Admission, MessageError> {
+        let admission = self.store_message(message, delay_s, staging).await?;
+        if let Admission::OtherPayload(_) | Admission::OtherCaller(_) = admission {
             let store = self
                 .open_store(self.gateway.find_cell_index(&message.key).await?)
                 .await?;
@@ -170,7 +190,7 @@ impl Messages {
             };
             store.insert_row(row).await?;
         }
-        Ok(())
+        Ok(admission)
     }
 }
 
@@ -197,6 +217,7 @@ impl NewRow {
             qualifier: message.qualifier,
             delay_s: 0,
             is_conflict: false,
+            staging: Staging::default(),
             first_epoch: i64::MAX,
         }
     }
@@ -227,7 +248,9 @@ pub(crate) async fn insert_rows(
     rows: Vec<NewRow>,
 ) -> Result<Vec<Option<StoredRow>>, DatabaseError> {
     let get_message_id = |row: &NewRow| row.key.attempt_id.cast_signed();
-    let parameters = parameters![
+    let source_parameters = build_source_parameters(&rows, |row| &row.staging.source);
+    let dead_letter_causes = collect_column(&rows, |row| row.staging.dead_letter_cause);
+    let mut parameters: Parameters = parameters![
         SystemTime::now(),
         rows.iter().map(|row| row.first_epoch).min(),
         collect_column(&rows, |row| row.key.function_name.clone()),
@@ -244,7 +267,9 @@ pub(crate) async fn insert_rows(
         collect_column(&rows, |row| row.fingerprints[0].clone()),
         collect_column(&rows, |row| row.fingerprints[1].clone()),
         Vec::from_iter(rows.into_iter().map(|row| row.encrypted_payload)),
+        dead_letter_causes,
     ];
+    parameters.extend(source_parameters);
     let output = database
         .call_procedure(&procedure, parameters, CALL_TIMEOUT)
         .await?;

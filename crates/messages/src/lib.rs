@@ -13,6 +13,8 @@ mod maintenance;
 mod metrics;
 mod outbox;
 mod queue;
+mod receipts;
+mod reconciliation;
 mod reencryption;
 mod relay;
 mod settlement;

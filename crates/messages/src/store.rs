@@ -12,6 +12,7 @@ use crate::MessageError;
 use crate::cancellations::search_cancellations;
 use crate::enqueue::{self, EpochCache, NewRow, StoredRow};
 use crate::outbox::{self, OutboxKey};
+use crate::receipts::{self, ForwardedRow, Reception, Source};
 use crate::settlement::{self, Settlement};
 use crate::source_cells::SourceCache;
 
@@ -48,6 +49,10 @@ pub(crate) struct Store {
     /// For deliveries in this cell, whose commit fences a cancellation that the search has missed.
     pub target_searches: Batches<RequestKey, bool>,
     pub outbox_deletions: Batches<OutboxKey, ()>,
+    pub forwarded_rows: Batches<ForwardedRow, ()>,
+    pub receipts: Batches<(RequestKey, Source), ()>,
+    pub receipt_searches: Batches<RequestKey, Reception>,
+    pub origin_searches: Batches<(RequestKey, Source), Vec<RequestKey>>,
 }
 
 impl Store {
@@ -72,6 +77,16 @@ impl Store {
             ),
             target_searches: Batches::new(&database, search_cancellations),
             outbox_deletions: Batches::new(&database, outbox::delete_rows),
+            forwarded_rows: Batches::new(&database, receipts::retain_rows),
+            receipts: Batches::new(&database, receipts::write_receipts),
+            receipt_searches: Batches::new(
+                &database.with_barrier().without_marker_sync(),
+                receipts::search_receipts,
+            ),
+            origin_searches: Batches::new(
+                &database.with_barrier().without_marker_sync(),
+                receipts::search_origins,
+            ),
             database,
         })
     }

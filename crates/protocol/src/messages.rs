@@ -208,7 +208,7 @@ pub struct MessageStatus {
     pub failure_count: u32,
     /// The error type of the last attempt.
     pub last_error: Option<String>,
-    /// `retries_exhausted`, `max_age_exceeded`, `target_not_found`, `request_id_conflict` or `corrupt_payload`.
+    /// `retries_exhausted`, `max_age_exceeded`, `target_not_found`, `request_id_conflict`, `repeated_after_restore` or `corrupt_payload`.
     pub dead_letter_cause: Option<String>,
 }
 

@@ -1,6 +1,6 @@
 //! Clusters with several cells.
 
-mod backups;
+pub mod backups;
 mod catalog_copies;
 mod commands;
 mod formation;

@@ -3,6 +3,7 @@
 use clonesafe_protocol::feed::FeedEntry;
 
 use super::*;
+use crate::cells::backups::{back_up_cell, restore_cell};
 use crate::cells::{count_entries, create_builder, create_request_ids};
 use crate::harness::Pause;
 
@@ -177,4 +178,145 @@ async fn first_cursor_of_a_cells_outage_skips_no_entry() {
     let script = "UPDATE clonesafe.feed_batches SET committed_at = now() - interval '1 h'";
     cell.batch_execute(script).await.unwrap();
     assert_eq!(read_cell().await, 200);
+}
+
+async fn commit_request(cluster: &Cluster, request_id: &str, payload: &Value) {
+    let client = cluster.get_client();
+    client
+        .invoke_until_acknowledged("void", request_id, payload.clone())
+        .await;
+}
+
+async fn count_rows(cluster: &Cluster, cell_index: usize, table: &str) -> i64 {
+    let (database, query) = (
+        cluster.connect_cell(cell_index).await,
+        format!("SELECT count(*) FROM clonesafe.{table}"),
+    );
+    database.query_one(&query, &[]).await.unwrap().get(0)
+}
+
+async fn wait_for_row_count(
+    cluster: &Cluster,
+    cell_index: usize,
+    table: &str,
+    expected_count: i64,
+) {
+    wait_until(&format!("{table} has {expected_count} rows"), async || {
+        count_rows(cluster, cell_index, table).await == expected_count
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restored_cell_gets_its_lost_calls_and_cancellations_again() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    let [
+        order_ids,
+        capture_ids,
+        paid_ids,
+        lost_ids,
+        delayed_ids,
+        cancelled_ids,
+    ] = ["order", "capture", "paid", "lost", "delayed", "cancelled"]
+        .map(|prefix| create_request_ids::<2>("void", prefix));
+    let calls = [
+        build_call("void", &paid_ids[1], 0),
+        build_call("void", &cancelled_ids[1], 600),
+    ];
+    commit_request(&cluster, &order_ids[0], &json!({"calls": calls})).await;
+    wait_for_row_count(&cluster, 1, "ledger_entries", 1).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    back_up_cell(&cluster, 1).await;
+    let calls = [
+        build_call("void", &lost_ids[1], 0),
+        build_call("void", &delayed_ids[1], 600),
+    ];
+    let payload = json!({"calls": calls, "cancellations": [["void", cancelled_ids[1]]]});
+    commit_request(&cluster, &capture_ids[0], &payload).await;
+    wait_for_row_count(&cluster, 1, "ledger_entries", 2).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    let wait_for_messages = async |expected_ids: &[&String]| {
+        wait_until("the messages are pending", async || {
+            let statuses = list_messages(&cluster, "void --state pending").await;
+            statuses
+                .iter()
+                .map(|status| &status.request_id)
+                .eq(expected_ids.iter().copied())
+        })
+        .await;
+    };
+    wait_for_messages(&[&delayed_ids[1], &lost_ids[1]]).await;
+    assert_eq!(count_entries(&cluster, "void").await, [2, 1]);
+    cluster
+        .run_client(&["messages", "resume", "void"])
+        .await
+        .assert_success();
+    wait_for_messages(&[&delayed_ids[1]]).await;
+    assert_eq!(count_entries(&cluster, "void").await, [2, 2]);
+}
+
+#[tokio::test]
+async fn request_that_executes_again_after_its_cells_restore_repeats_no_call() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [order_ids, first_ids, second_ids, stable_ids] = ["order", "first", "second", "stable"]
+        .map(|prefix| create_request_ids::<2>("void", prefix));
+    // As with the default request ID, the first call of each execution has another ID, and so any cell.
+    let build_payload = |request_id: &str| {
+        let request_ids = [request_id, &stable_ids[0], &stable_ids[1]];
+        json!({"calls": request_ids.map(|id| build_call("void", id, 0))})
+    };
+    commit_request(&cluster, &order_ids[1], &build_payload(&first_ids[0])).await;
+    wait_for_row_count(&cluster, 0, "ledger_entries", 2).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    commit_request(&cluster, &order_ids[1], &build_payload(&second_ids[1])).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    wait_for_row_count(&cluster, 1, "messages WHERE state = 'pending'", 0).await;
+    assert_eq!(count_entries(&cluster, "void").await, [2, 2]);
+    let dead_letters = wait_for_dead_letters(&cluster, "void", 1).await;
+    assert_eq!(
+        dead_letters,
+        json!([[second_ids[1], "repeated_after_restore", null]])
+    );
+}
+
+#[tokio::test]
+async fn call_that_stays_in_its_outbox_beyond_the_retention_period_commits_once() {
+    let cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    // As in an outage of the source, the target has the call, and its row stays.
+    let source = cluster.connect_cell(1).await;
+    let script = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_deletion BEFORE DELETE ON clonesafe.outbox FOR EACH ROW EXECUTE FUNCTION skip_row();
+        CREATE TRIGGER skip_claim BEFORE UPDATE ON clonesafe.outbox FOR EACH ROW
+        WHEN (OLD.claimed_at IS NOT NULL) EXECUTE FUNCTION skip_row()";
+    source.batch_execute(script).await.unwrap();
+    let [order_ids, call_ids] =
+        ["order", "call"].map(|prefix| create_request_ids::<2>("void", prefix));
+    let payload = json!({"calls": [build_call("void", &call_ids[0], 0)]});
+    commit_request(&cluster, &order_ids[1], &payload).await;
+    wait_until("the call commits", async || {
+        // The first claim can have timed out.
+        let script = "SET session_replication_role = replica; UPDATE clonesafe.outbox SET claimed_at = NULL; RESET ALL";
+        let is_committed = count_entries(&cluster, "void").await[0] == 1;
+        if !is_committed {
+            source.batch_execute(script).await.unwrap();
+        }
+        is_committed
+    })
+    .await;
+    pass_retention_period(&cluster).await;
+    source
+        .batch_execute("DROP FUNCTION skip_row CASCADE")
+        .await
+        .unwrap();
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(count_entries(&cluster, "void").await, [1, 1]);
+
+    pass_retention_period(&cluster).await;
+    wait_for_row_count(&cluster, 1, "forwarded_messages", 0).await;
+    wait_for_row_count(&cluster, 0, "message_receipts", 0).await;
 }
