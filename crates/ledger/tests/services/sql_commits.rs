@@ -10,7 +10,7 @@ use clonesafe_protocol::keys::RootKeys;
 use clonesafe_sql::{BackendPool, CommitAttempt, apply_migrations};
 
 use crate::harness::{Members, Sql, wait_until};
-use crate::replication_wait::set_standby_names;
+use crate::replication_wait::{clear_standby_names_briefly, set_standby_names};
 
 #[path = "../../../sql/tests/commit_item/mod.rs"]
 mod commit_item;
@@ -126,6 +126,25 @@ async fn primary_that_lacks_the_marker_of_an_sql_commit_is_refused() {
     wait_until("the refusal", async || {
         let query = database.query_rows("SELECT", parameters![], Duration::from_secs(1));
         sql.count_rows("clonesafe.history WHERE is_lost").await == 1 && query.await.is_err()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sql_commit_after_a_reload_is_unconfirmed_until_a_probe_has_waited() {
+    let (mut members, sql) = Members::start_servers("").await;
+    let (_database, pool) = start_pool(&members, &sql).await;
+    members.standby.shut_down_server();
+    let checkpointer = clear_standby_names_briefly(&sql).await;
+    let attempt = commit_item(&pool, "pay", "second").await;
+    assert!(matches!(attempt, CommitAttempt::Unconfirmed));
+
+    drop(checkpointer);
+    members.standby.start_server().await;
+    let mut request_ids = (0..).map(|index| format!("later-{index}"));
+    wait_until("a commit needs no lookup", async || {
+        let attempt = commit_item(&pool, "pay", &request_ids.next().unwrap()).await;
+        matches!(attempt, CommitAttempt::Committed)
     })
     .await;
 }
