@@ -7,6 +7,7 @@ JDK_PACKAGE = $(if $(shell grep -s jammy /etc/os-release),openjdk-17,default)-jd
 # A clone need not have the tags.
 RELEASE_0_1_0 = 488863ddcdf77bf89b456ae9dba16631fdacc78c
 RELEASE_0_2_0 = e178dfa849b2d5e64e5abcf1bebbe2d0aca90af9
+RELEASE_0_3_0 = e69e4922f401c898cd8cf944a4875dcd80006bd5
 
 help: ## Lists the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' Makefile
@@ -64,6 +65,7 @@ build-tests: install-packages
 
 # This step reuses the dependencies that the other two compile.
 build-released-version: build-functions build-tests
+	scripts/build-released-version.sh last-release $(RELEASE_0_3_0) examples/tokenize examples/tokenize-sql tests/functions/history tests/functions/history-sql
 	scripts/build-released-version.sh released $(RELEASE_0_2_0) examples/tokenize examples/tokenize-sql tests/functions/history tests/functions/history-sql
 	scripts/build-released-version.sh first-release $(RELEASE_0_1_0) examples/tokenize examples/tokenize-sql
 

@@ -84,6 +84,7 @@ mod tokenize;
 mod tokenize_python;
 mod unservable_versions;
 mod upgrade;
+mod upgrade_with_cells;
 mod user_quotas;
 mod worker_known_issues;
 mod workers;
