@@ -194,6 +194,7 @@ impl PrimaryTracker {
         {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
+        self.history.check_identity(&mut connection).await?;
         self.history.check_primary(&mut connection).await?;
         self.check_key_ring(&mut connection).await?;
         if self.members.count_members() > 1 {
@@ -252,6 +253,7 @@ impl PrimaryTracker {
             if primary.is_some() {
                 if !is_migrated {
                     apply_migrations(&mut connection).await?;
+                    limit_poll(self.history.check_identity(&mut connection)).await?;
                     let call = connection.query_rows("CALL clonesafe.record_server_start()", &[]);
                     let server_number = limit_poll(call).await?[0].get(0);
                     self.first_server_number.get_or_init(|| server_number);
