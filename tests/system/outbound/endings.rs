@@ -26,6 +26,17 @@ def handler(event, context):
             with socket.create_connection(("api.example.test", 80)) as connection:
                 assert connection.recv(1) == b"!"
         return None
+    if event["action"] == "close":
+        with socket.create_connection(("api.example.test", 80)) as connection:
+            connection.sendall(bytes(event["byte_count"]))
+        return None
+    if event["action"] == "reconnect":
+        for _ in range(2):
+            try:
+                socket.create_connection(("api.example.test", 80)).recv(1)
+            except OSError as error:
+                print(type(error).__name__, flush=True)
+        return None
     if event["action"] == "notify":
         for _ in range(event["count"]):
             with socket.create_connection(("api.example.test", 80)) as connection:

@@ -286,7 +286,7 @@ impl Outbound {
             None => {}
         }
         // Without room, the SYN is dropped, as by a full backlog, and the guest retransmits it.
-        if !self.is_open {
+        if !self.is_open || self.routes.deliveries.revocation.is_cancelled() {
             socket.get_ref().refuse_connection(&segment);
         } else if self.make_room() {
             self.start_handshake(socket, route_index, segment);
@@ -366,6 +366,7 @@ impl Outbound {
         let _ = relay_sender.send(Relay {
             guest,
             epoch: self.epoch.clone(),
+            revocation: self.routes.deliveries.revocation.clone(),
             recording: (self.recordings.as_ref()).map(|recordings| recordings[index].clone()),
             target: self.routes.targets[index].1.clone(),
             worker_end: Some(worker_end),
