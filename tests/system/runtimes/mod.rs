@@ -8,6 +8,7 @@ mod node_late_work;
 mod node_results;
 mod outcomes;
 mod refusals;
+mod stored_contexts;
 
 use std::fs;
 

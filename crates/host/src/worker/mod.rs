@@ -130,6 +130,8 @@ pub struct Worker {
     event: Bytes,
     route_mode: Option<RouteMode>,
     has_uncommitted_execution: bool,
+    /// The last handler of a write has failed, or its status was discarded.
+    has_failed_write: bool,
     has_background_work: bool,
     are_threads_held: bool,
     /// Fires no later than the lifecycle's deadline. A warm invocation does not have to move it.
@@ -190,6 +192,7 @@ impl Worker {
             event: Bytes::new(),
             route_mode: None,
             has_uncommitted_execution: false,
+            has_failed_write: false,
             has_background_work: false,
             are_threads_held: version.image.holds_threads(),
         };
@@ -262,6 +265,9 @@ impl Worker {
         if options.is_probe {
             response = response.add_header("Clonesafe-Probe", true);
         }
+        if self.has_failed_write && !options.is_probe {
+            response = response.add_header("Clonesafe-Previous-Failure", true);
+        }
         if !options.traceparent.is_empty() {
             response = response.add_header("traceparent", &options.traceparent);
         }
@@ -288,6 +294,8 @@ impl Worker {
                     output.transaction = sql.end_invocation().await;
                 }
                 self.apply_http_status(&mut output);
+                self.has_failed_write = matches!(output.result, HandlerResult::Error(_))
+                    && self.route_mode != Some(RouteMode::Read);
                 return self.check_lease().map(|()| output);
             }
         }
@@ -328,7 +336,7 @@ impl Worker {
 
     /// SQL joins whichever invocation is running. So any thread, task or child process of an
     /// execution that did not commit could commit its writes with the worker's next request.
-    /// Staged entries cannot, because each call names its execution.
+    /// Staged entries name their execution, and the runtimes check the use of a stored context.
     pub fn is_reusable(&self) -> bool {
         self.sql.as_ref().is_none_or(|sql| {
             let is_uncommitted =

@@ -28,6 +28,7 @@ from ._errors import HostRefusedError
 from ._generation_page import map_page, read_epoch
 from ._import_hook import call_after_import
 from ._json import encode_json, encode_response, parse_payload
+from ._late_work import has_late_work
 from ._powertools import forbid_idempotency
 
 Handler = Callable[[Any, Context], object]
@@ -118,7 +119,12 @@ def _configure_logging() -> None:
 def _serve_invocations(handler: Handler) -> NoReturn:
     _client.requests_next = True
     while True:
-        handle_event_request(_client, handler, _client.wait_next_invocation())
+        request = _client.wait_next_invocation()
+        if "clonesafe-previous-failure" in request.headers and has_late_work():
+            print("The worker terminates: a failed handler has left work.", file=sys.stderr)
+            # The gateway runs the request on another worker.
+            os._exit(1)
+        handle_event_request(_client, handler, request)
 
 
 def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
