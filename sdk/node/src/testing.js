@@ -8,6 +8,7 @@ const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { encodeJson, encodeResponse } = require("./json.js");
 const { TestHost, isValidRequestId } = require("./test_host.js");
+const { checkEntryText, findErrorStatus } = require("./test_output.js");
 
 /** @typedef {import("./testing_types").AttemptOptions} AttemptOptions */
 /** @typedef {import("./testing_types").Result} Result */
@@ -150,9 +151,9 @@ class Worker {
       const output = await callHandler(this.#handler, { headers, body: Buffer.from(payload) });
       await hooks.waitForLateHooks();
       const response = JSON.parse(encodeBoundedJson("response", output));
-      const { httpMethod, rawPath } = Object(JSON.parse(payload));
-      const status = Number(response?.statusCode);
-      if ((httpMethod || rawPath) && status >= 400 && !this.#commitStatuses.includes(status)) {
+      checkEntryText(staged.entries);
+      const status = findErrorStatus(JSON.parse(payload), response, this.#commitStatuses);
+      if (status) {
         return createResult({
           response,
           error: new Error(`HTTP status ${status} does not commit`),
