@@ -7,6 +7,7 @@
 **Cause.** Python parses each fraction as a `float`, and Java an untyped one as a `Double`.
 
 **Fix.** In Python, a number that a float would change gets a subclass of `float` that keeps its text for `str` and for the SDK's encoder. In Java it is a `BigDecimal`.
+A float that an encoder has written with more digits, such as 19.989999999999998, stays a float. The model tester for the runtimes found that the first fix missed this in Python.
 
 **Rejected.** A `Decimal` in Python: arithmetic with a float would raise, also for a double that another encoder has written with 17 digits.
 

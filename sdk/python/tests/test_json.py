@@ -43,5 +43,5 @@ def test_number_of_a_payload_keeps_all_digits(text):
 
 
 def test_long_number_that_a_float_can_hold_is_a_plain_float():
-    numbers = parse_payload(b"[0.30000000000000004, 12.500000000000000000]")
-    assert list(map(type, numbers)) == [float, float]
+    numbers = parse_payload(b"[0.30000000000000004, 12.500000000000000000, 19.989999999999998]")
+    assert list(map(type, numbers)) == [float] * 3

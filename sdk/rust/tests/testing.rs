@@ -176,6 +176,6 @@ fn known_issue_nan_in_the_json_macro_commits_nothing() {
     let mut worker =
         Worker::start_function(create_function, stage_rate, &[]).expect("the hooks succeed");
     let result =
-        (worker.invoke_handler(json!({}), Attempt::new("r"))).expect("the payload is JSON");
+        (worker.invoke_handler(&json!({}), Attempt::new("r"))).expect("the payload is JSON");
     assert!(!result.is_committed, "NaN was committed: {result:?}");
 }

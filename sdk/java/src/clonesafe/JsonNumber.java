@@ -10,7 +10,6 @@ final class JsonNumber extends BigDecimal {
     private static final long serialVersionUID = 1;
     private static final int EXACT_DIGIT_COUNT = 15;
     private static final int MAX_CURRENCY_SCALE = 4;
-    private static final MathContext ALL_DIGITS = new MathContext(17, RoundingMode.HALF_EVEN);
 
     final String text;
 
@@ -36,8 +35,9 @@ final class JsonNumber extends BigDecimal {
         if (precision() <= EXACT_DIGIT_COUNT || !Double.isFinite(value)) {
             return true;
         }
-        // Some encoders write every double with 17 digits, as in 0.10000000000000001.
-        boolean isPaddedDouble = scale() > MAX_CURRENCY_SCALE && compareTo(new BigDecimal(value, ALL_DIGITS)) == 0;
+        // Some encoders write every double with more digits, as in 0.10000000000000001.
+        BigDecimal padded = new BigDecimal(value, new MathContext(precision(), RoundingMode.HALF_EVEN));
+        boolean isPaddedDouble = scale() > MAX_CURRENCY_SCALE && compareTo(padded) == 0;
         return isPaddedDouble || compareTo(BigDecimal.valueOf(value)) == 0;
     }
 }

@@ -23,6 +23,7 @@ class _RoundedFloat(float):
 
 # A number with 15 digits or fewer survives as a float.
 _LONG_NUMBER = re.compile(rb"[0-9][0-9.]{16}")
+_MAX_CURRENCY_SCALE = 4
 _has_rounded_floats = False
 
 
@@ -33,7 +34,12 @@ def parse_payload(payload: bytes) -> Any:
 def _parse_float(text: str) -> float:
     global _has_rounded_floats
     value = float(text)
-    if not math.isfinite(value) or _get_digits(text) == _get_digits(repr(value)):
+    digits = _get_digits(text)
+    if not math.isfinite(value) or digits == _get_digits(repr(value)):
+        return value
+    # Some encoders write every float with more digits, as in 19.989999999999998.
+    has_long_fraction = len(text.partition(".")[2]) > _MAX_CURRENCY_SCALE
+    if has_long_fraction and digits == _get_digits(f"{value:.{len(digits) - 1}e}"):
         return value
     _has_rounded_floats = True
     rounded = _RoundedFloat(value)
