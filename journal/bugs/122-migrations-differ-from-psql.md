@@ -15,6 +15,8 @@
 
 Refusing the three settings was simpler, but many correct files start with them. A segment for every statement would give a dump thousands of subtransactions.
 
+The fix's tester showed that `'O\'Brien'` under `standard_conforming_strings = off` hid a later `SET` from the splitting. Such a file is refused, as before.
+
 **Open.** A file that is renamed to another description and edited in one step cannot be told from a new one.
 
 **Cost.** One login for each new file. Stored checksums are unchanged.

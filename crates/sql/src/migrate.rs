@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::backend::Backend;
 use crate::migration_order::{Script, Step, list_steps, sort_scripts};
-use crate::migration_transaction::{format_renaming, format_transaction};
+use crate::migration_transaction::{format_renaming, format_transaction, has_legacy_quote_escape};
 use crate::pg_dump::{DUMP_REMEDY, adapt_dump, is_dump};
 use crate::row_security::check_row_security;
 use crate::{ServerError, SqlError};
@@ -83,7 +83,7 @@ pub enum MigrationError {
     #[error(
         "migration {0} was not applied, because a string or routine body has `public` on line {1}, \
          and the dump's objects move to the schema {2}. Write `{2}` or `{2}.NAME` there. If the text \
-         is data, start a string with it, in the form `U&'public'`"
+         is data, put `U&` before its string, as in `U&'public'`"
     )]
     StaleReference(String, usize, String),
     #[error(
@@ -92,6 +92,11 @@ pub enum MigrationError {
          SECURITY`, or with `NO FORCE` if the function must see every row"
     )]
     RowSecurity(String, String),
+    #[error(
+        "migration {0} was not applied, because it turns standard_conforming_strings off and has a \
+         backslash before a quote; write that quote as ''"
+    )]
+    QuoteEscape(String),
     #[error(
         "the credential was revoked or has expired, so the migrations were stopped; those that had \
          finished stay applied"
@@ -234,6 +239,9 @@ async fn run_next_step(
 }
 
 fn adapt_script(script: &Script, schema_name: &str) -> Result<String, MigrationError> {
+    if has_legacy_quote_escape(&script.text) {
+        return Err(MigrationError::QuoteEscape(script.name.to_owned()));
+    }
     if !is_dump(&script.text) {
         return Ok(script.text.clone());
     }

@@ -26,7 +26,7 @@ impl<'a> Script<'a> {
         let lines = text.split_inclusive(['\n', '\r']);
         let hashed_text = String::from_iter(lines.filter(|line| !is_data_loss_comment(line)));
         let allows_data_loss = hashed_text.len() < text.len();
-        let unmarked_text = hashed_text.replace(&format!("{DATA_PREFIX}public"), "'public");
+        let unmarked_text = hashed_text.replace(DATA_PREFIX, "'");
         let earlier_texts = [&hashed_text, &unmarked_text].into_iter().flat_map(|text| {
             // An appended comment needs a line break, which the file may have lacked.
             let unterminated_text = text.strip_suffix('\n').filter(|_| allows_data_loss);

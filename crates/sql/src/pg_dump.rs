@@ -17,20 +17,23 @@ const IGNORED_SETTINGS: [&str; 4] = [
     "transaction_timeout",
 ];
 
-/// Marks a string that starts with `public` and must stay unchanged. `pg_dump` never writes this form.
+/// Marks a string whose `public` must stay unchanged. `pg_dump` never writes this form.
 pub(crate) const DATA_PREFIX: &str = "U&'";
 
-/// A separate `public` in a string is taken for the schema only in a statement with one of these texts.
-const SCHEMA_USE_HINTS: [&str; 9] = [
-    "::name",
+/// A separate `public` in a string is taken for the schema only in a routine or view that has one of these.
+const SCHEMA_WORDS: [&str; 12] = [
+    "current_schema",
     "execute",
-    "namespace",
+    "information_schema",
     "nspname",
+    "pg_namespace",
     "quote_ident",
-    "schema",
+    "regnamespace",
+    "schemaname",
     "set_config",
-    "to_reg",
-    "%i",
+    "tg_table_schema",
+    "to_regclass",
+    "to_regnamespace",
 ];
 
 /// Their first argument is the name of an object.
@@ -84,16 +87,19 @@ fn find_stale_reference(
     if tokens.first()?.is_keyword("comment") || tokens.get(1)?.is_keyword("type") {
         return None;
     }
-    let is_hint = |token: &Token| match token {
-        Token::Word(text) | Token::QuotedIdentifier(text) | Token::Literal(text) => {
-            let text = String::from_utf8_lossy(text).to_ascii_lowercase();
-            text != schema_name
-                && (text == "name" && statement.contains("::name")
-                    || SCHEMA_USE_HINTS.iter().any(|hint| text.contains(hint)))
-        }
-        Token::Symbol(_) => false,
+    let is_code = |token: &Token| {
+        ["function", "procedure", "view"]
+            .iter()
+            .any(|word| token.is_keyword(word))
     };
-    let uses_schemas = tokens.iter().any(is_hint);
+    let mut words =
+        statement.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let uses_schemas = tokens.iter().take(4).any(is_code)
+        && words.any(|word| {
+            SCHEMA_WORDS
+                .iter()
+                .any(|other| word.eq_ignore_ascii_case(other))
+        });
     (0..tokens.len()).find_map(|index| {
         let content = match tokens[index..] {
             // The label of an enum that the dump creates.
@@ -131,7 +137,8 @@ fn may_name_schema(
     let is_word_character = |character: char| character.is_alphanumeric() || character == '_';
     // An escape such as `\n` is no part of the word.
     let follows_escape = before.ends_with("\\n") || before.ends_with("\\t");
-    if before.ends_with(DATA_PREFIX)
+    let string_start = before.rfind('\'').map_or(0, |index| index + 1);
+    if before[..string_start].ends_with(DATA_PREFIX)
         || before.ends_with(is_word_character) && !follows_escape
         || after.starts_with(is_word_character)
     {

@@ -3,16 +3,10 @@
 DECLARE
     sequence record;
 BEGIN
-    IF :script IS NULL OR EXISTS (
-        SELECT FROM pg_proc
-        WHERE pg_has_role(proowner, 'MEMBER') AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'setval'
-            AND strpos(lower(:script), lower(proname)) > 0
-    ) THEN
-        FOR sequence IN
-            SELECT seqrelid::regclass AS name, seqcache FROM pg_sequence JOIN pg_class ON oid = seqrelid
-            WHERE pg_has_role(relowner, 'USAGE') AND relpersistence <> 't' ORDER BY oid
-        LOOP
-            EXECUTE format('ALTER SEQUENCE %s CACHE %s', sequence.name, sequence.seqcache);
-        END LOOP;
-    END IF;
+    FOR sequence IN
+        SELECT seqrelid::regclass AS name, seqcache FROM pg_sequence JOIN pg_class ON oid = seqrelid
+        WHERE pg_has_role(relowner, 'USAGE') AND relpersistence <> 't' AND (:condition) ORDER BY oid
+    LOOP
+        EXECUTE format('ALTER SEQUENCE %s CACHE %s', sequence.name, sequence.seqcache);
+    END LOOP;
 END

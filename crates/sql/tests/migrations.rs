@@ -111,6 +111,10 @@ async fn setting_applies_to_the_next_statement() {
     files.push(("3.sql", script));
     let message = runner.apply_files(&files).await.unwrap_err();
     assert!(message.contains("SQLSTATE 57014"), "{message}");
+
+    files[2].1 = r"SET standard_conforming_strings = off; SELECT 'O\'Brien'";
+    let message = runner.apply_files(&files).await.unwrap_err();
+    assert!(message.contains("backslash before a quote"), "{message}");
 }
 
 #[tokio::test]
@@ -142,6 +146,8 @@ async fn rollback_undoes_setval() {
     for statement in [
         "SELECT setval('notes_id_seq', 1, false)",
         "DO $$ BEGIN PERFORM SETVAL(pg_get_serial_sequence('notes', 'id'), 1, false); END $$",
+        "SELECT pg_catalog.setval(pg_get_serial_sequence('notes', 'id'), 1, false)",
+        "SELECT setval('notes' || '_id_seq', 1, false)",
         "SELECT start_year()",
     ] {
         let script = format!("SELECT; {statement}; DELETE FROM notes");
@@ -156,6 +162,18 @@ async fn rollback_undoes_setval() {
     );
     let sql = "SELECT WHERE nextval('fn_pay.notes_id_seq') = 71";
     assert_eq!(runner.count_rows(sql).await, 1);
+}
+
+#[tokio::test]
+async fn setval_of_a_named_sequence_locks_no_other() {
+    let runner = Runner::start_database().await;
+    runner.apply_files(&[SCHEMA]).await.unwrap();
+    let script = "BEGIN; SELECT nextval('fn_pay.notes_id_seq')";
+    let _holder = runner.run_in_new_session(script).await;
+    let script = "CREATE TABLE items (id serial); SELECT setval('items_id_seq'::regclass, 5);
+        SELECT setval(pg_get_serial_sequence('items', 'id'), 7)";
+    let result = runner.apply_files(&[SCHEMA, ("2.sql", script)]).await;
+    assert_eq!(result, Ok(1));
 }
 
 #[tokio::test]

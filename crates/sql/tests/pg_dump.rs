@@ -19,7 +19,8 @@ const SCHEMA: &str = r#"
         state state DEFAULT 'public');
     COMMENT ON TABLE customers IS 'public.customers';
     CREATE INDEX ON "Orders" (state);
-    CREATE TABLE payments (day integer PRIMARY KEY, visibility text DEFAULT 'public') PARTITION BY RANGE (day);
+    CREATE TABLE payments (day integer PRIMARY KEY, visibility text DEFAULT 'public',
+        executed_at date, schema_version integer, access jsonb DEFAULT '{"visibility": "public"}') PARTITION BY RANGE (day);
     CREATE TABLE all_payments PARTITION OF payments DEFAULT;
     CREATE INDEX by_visibility ON payments (visibility);
     COMMENT ON INDEX by_visibility IS 'for listings';
@@ -30,7 +31,7 @@ const SCHEMA: &str = r#"
                 AND pg_get_serial_sequence('public.customers', 'id') IS NOT NULL;
         RETURN NEW;
     END $$;
-    CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW EXECUTE FUNCTION open_order()"#;
+    CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW WHEN (NEW.note <> 'public') EXECUTE FUNCTION open_order()"#;
 
 fn run_client(program: &str, server: &TemporaryServer, arguments: &[&str]) -> String {
     let directory = find_postgres_directory(Path::new("")).unwrap();
