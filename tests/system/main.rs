@@ -37,6 +37,7 @@ mod interrupted_discards;
 mod introspecting_libraries;
 mod invoke_api;
 mod keys;
+mod known_issue_scripts;
 mod lambda_environment;
 mod loaded_libraries;
 mod log_failures;
