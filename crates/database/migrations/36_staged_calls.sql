@@ -1,3 +1,6 @@
+-- When another relay found the lease expired. Its holder's renewal clears it.
+ALTER TABLE clonesafe.queue_leases ADD contested_at timestamptz;
+
 -- The request that has staged the row, and the row's index among its staged messages.
 ALTER TABLE clonesafe.outbox ADD source_request_id text, ADD source_index integer;
 

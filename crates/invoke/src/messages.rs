@@ -1,5 +1,6 @@
 //! The invoke path as the relay of messages uses it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ impl InvokePath {
             (self.admission).read_payload(&key.function_name, payload.into(), MAX_MESSAGE_BYTES);
         let (payload, mut admission_permit) = admission.await?;
         admission_permit.start_invocation(route.get_max_concurrent_requests())?;
+        let has_sql_endpoint = route.has_sql_endpoint;
         let invocation = Invocation {
             key,
             is_request_id_new: false,
@@ -54,10 +56,15 @@ impl InvokePath {
             aws_trace_header: String::new(),
             route_mode: None,
             _admission_permit: admission_permit,
+            _cell_permit: None,
             deadline: Instant::now() + route.get_attempt_timeout(),
             route,
         };
-        Ok(cell.invoker.run_invocation(invocation).await)
+        let mut outcome = pin!(cell.invoker.run_invocation(invocation));
+        Ok(tokio::select! {
+            outcome = &mut outcome => outcome,
+            () = cell.wait_for_stall(), if has_sql_endpoint => outcome.await.excuse_timeout(),
+        })
     }
 }
 
@@ -109,6 +116,7 @@ impl Gateway for InvokePath {
         policy.unwrap_or(QueuePolicy {
             config: MessageConfig::DEFAULT,
             is_paused: false,
+            revoked_number: None,
         })
     }
 

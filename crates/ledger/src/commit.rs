@@ -36,6 +36,12 @@ const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(200);
 type Pending = (usize, Arc<ValidCommit>);
 type Rejected = (usize, Arc<ValidCommit>, Outcome);
 
+/// The items of a call that are valid and hold their unique values, and the results of the others.
+pub(crate) struct PreparedItems {
+    pending: Vec<Pending>,
+    results: Vec<CommitResult>,
+}
+
 pub(crate) struct Commits {
     pub(crate) database: Database,
     pub(crate) keys: Keys,
@@ -48,11 +54,12 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub(crate) async fn commit_items(
-        self: &Arc<Self>,
+    /// It can wait for another cell.
+    pub(crate) async fn prepare_items(
+        &self,
         host_id: &str,
         items: Vec<CommitItem>,
-    ) -> Result<Vec<CommitResult>, Status> {
+    ) -> Result<PreparedItems, Status> {
         let mut results = vec![build_result(CommitStatus::Unspecified); items.len()];
         let (mut pending, mut rejected) = (Vec::with_capacity(items.len()), Vec::new());
         let keys = self.keys.get_ring();
@@ -71,6 +78,17 @@ impl Commits {
         if (pending.iter()).any(|(_, commit)| self.reserver.may_need_reservation(commit)) {
             pending = self.reserve_values(pending, &mut results).await?;
         }
+        Ok(PreparedItems { pending, results })
+    }
+
+    pub(crate) async fn commit_items(
+        self: &Arc<Self>,
+        items: PreparedItems,
+    ) -> Result<Vec<CommitResult>, Status> {
+        let PreparedItems {
+            mut pending,
+            mut results,
+        } = items;
         if is_injected("acknowledge_before_commit") {
             for (index, _) in &pending {
                 results[*index] = build_result(CommitStatus::Committed);

@@ -104,13 +104,11 @@ impl Queue {
         let mut running = RunningDeliveries::default();
         let mut had_other_relay = false;
         loop {
-            let policy = gateway.get_policy(self.cell_index, &self.function_name);
-            // A gateway that is cut off lets its lease expire.
-            let claim = match gateway.is_cell_reachable(self.cell_index) {
-                true => self.claim_messages(policy, &running).await,
-                false => Ok(None),
+            let claim = async {
+                let policy = self.find_policy().await?;
+                Ok((self.claim_messages(policy, &running).await?, policy))
             };
-            let Some(claim) = log.record_result(claim) else {
+            let Some((claim, policy)) = log.record_result(claim.await) else {
                 sleep(ERROR_DELAY).await;
                 continue;
             };
@@ -149,6 +147,18 @@ impl Queue {
         }
     }
 
+    async fn find_policy(&self) -> Result<QueuePolicy, MessageError> {
+        let mut policy = (self.messages.gateway).get_policy(self.cell_index, &self.function_name);
+        if let Some(number) = policy.revoked_number {
+            let store = self.messages.open_store(self.cell_index).await?;
+            let keys = [(self.function_name.clone(), number)];
+            let stored = store.database.find_versions(&keys).await?.pop();
+            policy.config =
+                stored.map_or(policy.config, |stored| stored.version.get_message_config());
+        }
+        Ok(policy)
+    }
+
     /// Returns whether a cell is down whose outbox can have a cancellation for this queue.
     async fn has_unreachable_source(&self) -> Result<bool, MessageError> {
         let search = (self.messages).find_other_source_cells(self.cell_index, &self.function_name);
@@ -172,6 +182,11 @@ impl Queue {
         policy: QueuePolicy,
         running: &RunningDeliveries,
     ) -> Result<Option<Vec<DueMessage>>, MessageError> {
+        // A gateway that is cut off keeps its lease only for its running deliveries.
+        let is_reachable = self.messages.gateway.is_cell_reachable(self.cell_index);
+        if !is_reachable && running.tasks.is_empty() {
+            return Ok(None);
+        }
         let store = self.messages.open_store(self.cell_index).await?;
         // A paused function's messages are read only once they have expired.
         let min_age_s = if policy.is_paused {
@@ -181,7 +196,8 @@ impl Queue {
         };
         let max_count = match self.has_unreachable_source().await? {
             true => self.record_hold().await.map(|()| 0)?,
-            false => running.count_free_capacity(policy.config),
+            false if is_reachable => running.count_free_capacity(policy.config),
+            false => 0,
         };
         let parameters = parameters![
             SystemTime::now(),

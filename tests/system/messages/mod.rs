@@ -5,6 +5,7 @@ mod cells;
 mod events;
 mod feed;
 mod operations;
+mod outages;
 mod sdks;
 mod staging;
 mod verdicts;

@@ -9,6 +9,7 @@ mod unique_values;
 mod workers;
 
 use std::io;
+use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError};
 use clonesafe_protocol::api::AuditReport;
@@ -106,9 +107,11 @@ async fn check_requests(mut scanner: Scanner<'_>) -> Result<AuditReport, AuditEr
 
     let single_request_violation_count = report.violation_count;
     let versions = scanner.versions.clone();
+    let period_s = scanner.cells[0].0.get_retention_period_s().await?;
+    let retention_period = Duration::from_secs(period_s.cast_unsigned().into());
     let merge_records = spawn_blocking(move || {
         let workers = ViolatingWorkers::find_workers(workers, &versions, &mut report)?;
-        let repeats = values.into_repeat_finder(&mut report)?;
+        let repeats = values.into_repeat_finder(retention_period, &mut report)?;
         let ids = ids.find_repeated_ids(&mut report)?;
         io::Result::Ok((report, workers, repeats, ids))
     });

@@ -28,6 +28,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct CellPeers {
     /// The HOST:PORT at which hosts join the cell through this gateway.
     pub join_address: String,
+    /// This gateway's address among `gateways`.
+    pub store_address: String,
     /// All gateways, this one included.
     pub gateways: ReplicaSet,
     /// Only for their health and metrics.

@@ -22,6 +22,16 @@ BEGIN
     SELECT * INTO lease FROM clonesafe.queue_leases
     WHERE function_name = name AND renewed_at BETWEEN now - lease_duration AND now + lease_duration;
     has_other_relay := FOUND AND lease.relay_id <> own_relay_id;
+    -- No relay can renew a lease while the database stalls, so its holder gets 2 s more in which it answers.
+    IF NOT FOUND THEN
+        UPDATE clonesafe.queue_leases
+        SET contested_at = CASE WHEN contested_at BETWEEN now - interval '4 s' AND now + interval '1 s'
+            THEN contested_at ELSE now END
+        WHERE function_name = name AND relay_id <> own_relay_id
+            AND renewed_at NOT BETWEEN now - lease_duration AND now + lease_duration
+            AND (contested_at BETWEEN now - interval '4 s' AND now - interval '2 s') IS NOT TRUE;
+        has_other_relay := FOUND;
+    END IF;
     IF NOT has_other_relay THEN
         SELECT array_agg(request_id), array_agg(message_id), array_agg(revision), array_agg(failure_count),
             array_agg(refusal_count), array_agg(clonesafe.measure_message_age(first_due_at, now, held_periods)),
@@ -46,7 +56,7 @@ BEGIN
             DELETE FROM clonesafe.queue_leases WHERE function_name = name AND relay_id = own_relay_id;
         ELSIF (lease.renewed_at > now - lease_duration / 3) IS NOT TRUE THEN
             INSERT INTO clonesafe.queue_leases AS stored VALUES (name, own_relay_id, now)
-            ON CONFLICT (function_name) DO UPDATE SET relay_id = own_relay_id, renewed_at = now
+            ON CONFLICT (function_name) DO UPDATE SET relay_id = own_relay_id, renewed_at = now, contested_at = NULL
             WHERE stored.relay_id = own_relay_id
                 OR stored.renewed_at NOT BETWEEN now - lease_duration AND now + lease_duration;
             has_other_relay := NOT FOUND;

@@ -122,6 +122,13 @@ impl RoutingTable {
         hosts.cloned().collect()
     }
 
+    /// Returns false once the lease of `host`'s epoch has ended, and with it that epoch's workers.
+    pub fn has_lease(&self, host: &Host) -> bool {
+        let snapshot = self.snapshot.read();
+        let mut hosts = snapshot.iter().flat_map(Snapshot::list_live_hosts);
+        hosts.any(|live_host| live_host.get_key() == host.get_key())
+    }
+
     pub fn get_ready_host_count(&self, version_id: u64) -> usize {
         self.list_ready_hosts(version_id).len()
     }

@@ -97,7 +97,7 @@ pub(super) async fn run_invocation(
         cell,
         mut destination,
         mut admission_permit,
-        cell_permit: _cell_permit,
+        cell_permit,
     } = prepare_request(invoke_path, caller, target, options, receipt_time, body).await?;
     let find_replay = |key| (cell.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
     let resolve_replay = |outcome, key| {
@@ -136,7 +136,9 @@ pub(super) async fn run_invocation(
         Destination::Route(route) => {
             observation.version = Some(Arc::clone(&route.metrics));
             let admission = async {
-                admission_permit.start_invocation(route.get_max_concurrent_requests())?;
+                let max_count = route.get_max_concurrent_requests();
+                admission_permit
+                    .start_invocation(cell.limit_invocations(max_count, invoke_path.cells.len()))?;
                 complete_key(invoke_path, options, &mut key, &payload, receipt_time).await
             };
             match admission.await {
@@ -162,6 +164,7 @@ pub(super) async fn run_invocation(
                         aws_trace_header: options.aws_trace_header.clone(),
                         requests_log_tail: options.requests_log_tail,
                         _admission_permit: admission_permit,
+                        _cell_permit: cell_permit,
                         deadline,
                         route,
                     };

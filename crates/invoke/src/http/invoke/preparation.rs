@@ -10,7 +10,7 @@ use clonesafe_protocol::http_event::MAX_ROUTE_BODY_BYTES;
 use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::messages::MAX_MESSAGE_BYTES;
 use clonesafe_protocol::rpc::RequestKey;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use super::options::Options;
@@ -32,7 +32,7 @@ pub(super) struct PreparedRequest<'a> {
     pub cell: &'a Cell,
     pub destination: Destination,
     pub admission_permit: AdmissionPermit,
-    pub cell_permit: Option<SemaphorePermit<'a>>,
+    pub cell_permit: Option<OwnedSemaphorePermit>,
 }
 
 pub(super) async fn prepare_request<'a>(
