@@ -4,12 +4,13 @@
 //! lowered or removed before the write or the truncation.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use crate::error::{GuardError, Result, skip_missing};
-use crate::files::{WORD_BYTES, encode_words, fill_buffer, measure_file, open_file};
+use crate::files::{WORD_BYTES, decode_words, encode_words, fill_buffer, measure_file, open_file};
+use crate::map_contents::MapContents;
 use crate::page::{
     MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, get_lsn, has_valid_checksum, is_acceptable,
     is_marked_as_new, satisfies_entry,
@@ -38,16 +39,6 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Fails if the file lacks a page that it was given.
-    pub fn check_size(&self) -> Result<()> {
-        if self.region.read_page_count()? <= self.count_pages()? {
-            return Ok(());
-        }
-        // The lock excludes a concurrent truncation.
-        let _lock = self.lock_existing_segment()?;
-        self.require_pages(self.region.read_page_count()?)
-    }
-
     pub fn count_pages(&self) -> io::Result<usize> {
         Ok(measure_file(&self.data_path)? / PAGE_BYTES)
     }
@@ -64,12 +55,13 @@ impl Segment {
         self.forget_file(|| fs::remove_file(&self.data_path))
     }
 
-    /// Forgets every page, and then calls `remove`.
+    /// Forgets the file and every page, and then calls `remove`.
     pub(crate) fn forget_file<T>(&self, remove: impl FnOnce() -> io::Result<T>) -> Result<T> {
-        self.truncate_file(0, || {
-            skip_missing(fs::remove_file(&self.lsn_path))?;
-            remove()
-        })
+        let _lock = self.lock_existing_segment()?;
+        self.lower_map(|map| *map = MapContents::default())?;
+        self.region.clear_all()?;
+        skip_missing(fs::remove_file(&self.lsn_path))?;
+        Ok(remove()?)
     }
 
     /// Reads `file` from `offset`, checks the complete pages, and returns the number of bytes.
@@ -134,7 +126,11 @@ impl Segment {
         let entries = self.region.read_versions(indexes.clone())?;
         let last_conflict = (entries.iter().zip(&versions))
             .rposition(|(entry, version)| !is_acceptable(*entry, *version));
-        if self.is_hashed() || last_conflict.is_some() {
+        // Until the count is raised, such a page looks like one that a truncation has removed.
+        let appends_initialized_page = entries.last() == Some(&0)
+            && versions.iter().any(|version| *version != 0)
+            && indexes.end > self.region.read_page_count()?;
+        if self.is_hashed() || last_conflict.is_some() || appends_initialized_page {
             lsn_file.lock()?;
         }
         if let Some(position) = last_conflict {
@@ -196,7 +192,20 @@ impl Segment {
         truncate: impl FnOnce() -> io::Result<T>,
     ) -> Result<T> {
         let (lsn_file, page_count) = (self.lock_existing_segment()?, size / PAGE_BYTES);
-        self.lower_map(|entries| entries.truncate(page_count))?;
+        let is_shortened = page_count < self.region.read_page_count()? && !self.is_unlogged();
+        let mut lsn_bytes = Vec::new();
+        if let Some(mut lsn_file) = lsn_file.as_ref().filter(|_| is_shortened) {
+            lsn_file.read_to_end(&mut lsn_bytes)?;
+        }
+        self.lower_map(|map| {
+            let versions = map.versions.split_off(page_count.min(map.versions.len()));
+            if is_shortened {
+                let lsns = decode_words(&lsn_bytes).into_iter().skip(page_count);
+                let lsns = lsns.chain(versions.into_iter().map(get_lsn));
+                map.removed_lsn = lsns.fold(map.removed_lsn.max(MINIMUM_VERSION), u64::max);
+                map.has_unsynced_truncation = true;
+            }
+        })?;
         self.region.truncate_pages(page_count)?;
         if let Some(lsn_file) = &lsn_file {
             lsn_file.set_len((page_count * WORD_BYTES) as u64)?;
@@ -220,16 +229,6 @@ impl Segment {
 
     pub(crate) fn is_hashed(&self) -> bool {
         self.versioning == Versioning::Hash
-    }
-
-    pub(crate) fn require_pages(&self, page_count: usize) -> Result<()> {
-        let size = measure_file(&self.data_path)?;
-        let expected_size = page_count.saturating_mul(PAGE_BYTES);
-        if size < expected_size {
-            let description = format!("{} has {size} bytes instead of {expected_size}", self.path);
-            return Err(self.describe_damage(description));
-        }
-        Ok(())
     }
 
     pub(crate) fn open_lsn_file(&self) -> io::Result<File> {

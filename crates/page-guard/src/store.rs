@@ -160,7 +160,7 @@ impl Store {
                     .map(|suffix| format!("{link}/{suffix}"));
                 if let Some(target) = path.and_then(|path| self.locate_segment(&path)) {
                     let versions = source.region.read_all_versions()?;
-                    source.region.truncate_pages(0)?;
+                    source.region.clear_all()?;
                     target.record_versions(&target.open_lsn_file()?, 0, &versions)?;
                 }
             }

@@ -24,6 +24,8 @@ pub fn assert_no_damage(cluster: &Cluster) {
             "is damaged",
             "is zeroed",
             "bytes instead of",
+            "has returned after",
+            "no longer exists",
             "corrupt or outdated",
             "missing or invalid",
         ]
