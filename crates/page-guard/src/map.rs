@@ -7,14 +7,18 @@ use std::fs::File;
 
 use crate::error::Result;
 use crate::map_contents::MapContents;
-use crate::page::{Versioning, is_acceptable};
+use crate::page::{Versioning, get_lsn, is_acceptable};
 use crate::record::Record;
 use crate::segment::Segment;
 
 impl Segment {
     /// Returns the version of each page that the file had at its last sync, or 0.
     pub fn read_synced_versions(&self) -> Result<Vec<u64>> {
-        Ok(MapContents::decode(&self.get_map().read_contents()?.1).versions)
+        Ok(self.read_map()?.versions)
+    }
+
+    pub(crate) fn read_map(&self) -> Result<MapContents> {
+        Ok(MapContents::decode(&self.get_map().read_contents()?.1))
     }
 
     /// Writes the map of a file that `pg_basebackup` or `pg_rewind` has completed and synced.
@@ -26,13 +30,21 @@ impl Segment {
         if self.data_path.try_exists()? {
             self.record_presence()?;
         }
+        let versions = self.region.read_all_versions()?;
         if let (generation @ 1.., _) = self.get_map().read_contents()? {
             self.region.write_generation(generation)?;
             // The LSNs from before a rewind are of another history.
             self.open_lsn_file()?.sync_data()?;
+            self.update_map(|map| {
+                let old_versions = map.versions.iter().enumerate();
+                let discarded =
+                    old_versions.filter(|(index, old)| versions.get(*index) != Some(old));
+                map.removed_lsn = discarded
+                    .map(|(_, old)| get_lsn(*old))
+                    .fold(map.removed_lsn, u64::max);
+            })?;
         }
-        self.store_versions(self.region.read_all_versions()?)
-            .map(drop)
+        self.store_versions(versions).map(drop)
     }
 
     /// Syncs `file` under the segment's lock, and has the result of [`Self::store_versions`].
@@ -50,7 +62,7 @@ impl Segment {
         for version in &mut versions {
             *version = self.versioning.get_durable_version(*version);
         }
-        let (mut lowest_lsn, is_present) = (None, self.region.is_present()?);
+        let (mut lowest_lsn, is_present) = (None, self.region.read_inode()?.is_some());
         self.update_map(|map| {
             let is_new = |(index, version): &(usize, &u64)| {
                 **version != 0 && map.versions.get(*index) != Some(version)

@@ -14,7 +14,7 @@ pub(crate) struct MapContents {
     pub(crate) versions: Vec<u64>,
     /// Whether the file existed then, even without a page.
     pub(crate) is_present: bool,
-    /// The highest LSN of a page that a truncation has removed, or 0. Each later page has a higher one.
+    /// The highest LSN of a page that a truncation or a rewind has removed, or 0.
     pub(crate) removed_lsn: u64,
     /// Whether a power loss can undo the last truncation, which replay then repeats.
     pub(crate) has_unsynced_truncation: bool,

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use crate::error::{Result, skip_missing};
 use crate::files::{WORD_BYTES, decode_words, encode_words, fill_buffer, open_file};
 use crate::map_contents::MapContents;
-use crate::page::get_lsn;
+use crate::page::{MINIMUM_VERSION, get_lsn};
 use crate::segment::Segment;
 
 impl Segment {
@@ -83,11 +83,12 @@ impl Segment {
             return Ok(());
         }
         // Each write of a visibility map is synced, and its LSNs show no age.
-        let max_lsn = match self.is_hashed() {
-            true => u64::MAX,
-            false => map.removed_lsn.min(redo_lsn),
+        let lsns = match self.is_hashed() {
+            true => MINIMUM_VERSION..=u64::MAX,
+            // A later index build can have written pages without an LSN.
+            false => MINIMUM_VERSION + 1..=map.removed_lsn.min(redo_lsn),
         };
-        let index = self.find_initialized_page(map.versions.len(), max_lsn)?;
+        let index = self.find_initialized_page(map.versions.len(), lsns)?;
         index.map_or(Ok(()), |index| Err(self.describe_removed_page(index)))
     }
 

@@ -7,15 +7,22 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use crate::error::{GuardError, Result, skip_missing};
 use crate::files::{WORD_BYTES, decode_words, encode_words, fill_buffer, measure_file, open_file};
+use crate::manifest::read_redo_lsn;
 use crate::map_contents::MapContents;
 use crate::page::{
-    MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, get_lsn, has_valid_checksum, is_acceptable,
-    is_marked_as_new, satisfies_entry,
+    MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, find_newer_lsn, get_lsn, has_valid_checksum,
+    is_acceptable, is_marked_as_new, satisfies_entry,
 };
 use crate::table::Region;
+
+/// How often, and for how long, a read waits for the entry of a page that is being written.
+const MAX_WAIT_COUNT: u32 = 20;
+const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A file of a relation, of the commit log or of the multixacts. It need not exist.
 #[derive(Clone, Debug)]
@@ -28,6 +35,8 @@ pub struct Segment {
     /// written. No check of a page uses it. Its lock is the segment's, which excludes truncations, syncs,
     /// and writes that do more than raise an LSN.
     pub lsn_path: PathBuf,
+    /// The path of `pg_control`, unless this process is the server.
+    pub(crate) control_path: Option<PathBuf>,
     pub(crate) versioning: Versioning,
     pub(crate) region: Region,
     /// Whether the file's contents end with the server's run, so that it needs no map.
@@ -72,6 +81,7 @@ impl Segment {
         offset: usize,
     ) -> Result<usize> {
         let indexes = offset.div_ceil(PAGE_BYTES)..(offset + buffer.len()) / PAGE_BYTES;
+        let mut wait_count = 0;
         loop {
             let entries = self.region.read_versions(indexes.clone())?;
             let byte_count = fill_buffer(file, buffer, offset)?;
@@ -80,9 +90,19 @@ impl Segment {
             }
             let bytes = buffer.get(indexes.start * PAGE_BYTES - offset..byte_count);
             let pages = bytes.unwrap_or_default().as_chunks().0.iter();
+            let has_newer_page = (pages.clone().zip(&entries))
+                .any(|(page, entry)| find_newer_lsn(page, *entry).is_some());
+            let discarded_lsn = if has_newer_page {
+                self.read_discarded_lsn()?
+            } else {
+                0
+            };
             let mismatch =
                 (indexes.clone().zip(pages.zip(&entries))).find(|(index, (page, entry))| {
-                    !satisfies_entry(page, **entry) && self.is_readable(page, *index)
+                    let is_discarded =
+                        find_newer_lsn(page, **entry).is_some_and(|lsn| lsn <= discarded_lsn);
+                    (is_discarded || !satisfies_entry(page, **entry))
+                        && self.is_readable(page, *index)
                 });
             match mismatch {
                 None => return Ok(byte_count),
@@ -90,6 +110,13 @@ impl Segment {
                 Some(_) if self.is_replaced(file)? => return Ok(byte_count),
                 // A base backup and the agent read without buffer locks.
                 Some(_) if self.region.read_versions(indexes.clone())? != entries => {}
+                // A write raises its entry afterwards, and takes no lock.
+                Some((_, (page, entry)))
+                    if satisfies_entry(page, *entry) && wait_count < MAX_WAIT_COUNT =>
+                {
+                    wait_count += 1;
+                    thread::sleep(WAIT_INTERVAL);
+                }
                 Some((index, _)) => {
                     return Err(self.describe_damage(format!(
                         "page {index} of {} is zeroed, or older than it was",
@@ -98,6 +125,16 @@ impl Segment {
                 }
             }
         }
+    }
+
+    /// Returns the LSN up to which a page that is newer than its entry is from before a rewind. A page that a
+    /// crashed server has written is newer too. Replay restores it without a read, and before a checkpoint passes it.
+    fn read_discarded_lsn(&self) -> Result<u64> {
+        let removed_lsn = self.read_map()?.removed_lsn;
+        Ok(match &self.control_path {
+            Some(path) if removed_lsn > 0 => removed_lsn.min(read_redo_lsn(path)?),
+            _ => removed_lsn,
+        })
     }
 
     /// Writes `bytes` to `file` at `offset`. A page that it covers only in part gets no version.
@@ -240,8 +277,12 @@ impl Segment {
         lsn_file.map(|file| file.lock().map(|()| file)).transpose()
     }
 
+    /// Returns whether a guarded program has removed `file`, and its path has a later one.
     pub(crate) fn is_replaced(&self, file: &File) -> io::Result<bool> {
-        Ok(file.metadata()?.nlink() == 0 && self.data_path.try_exists()?)
+        let metadata = file.metadata()?;
+        Ok(metadata.nlink() == 0
+            && self.region.read_inode()? != Some(metadata.ino())
+            && self.data_path.try_exists()?)
     }
 
     pub(crate) fn describe_damage(&self, description: String) -> GuardError {

@@ -2,15 +2,17 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 
 use crate::error::{GuardError, Result, is_unreadable, skip_missing};
-use crate::files::{fill_buffer, measure_file};
+use crate::files::{convert_length, fill_buffer, measure_file};
 use crate::layout::parse_relation_path;
-use crate::page::{PAGE_BYTES, Versioning};
+use crate::page::{MINIMUM_VERSION, PAGE_BYTES, Versioning};
 use crate::segment::Segment;
 
 impl Segment {
-    /// Fails if the file is missing, lacks a page that it was given, or has one that it was not given.
+    /// Fails if the file is missing or replaced, lacks a page that it was given, or has one that it was not given.
     pub fn check_size(&self) -> Result<()> {
         // This can fail beside a truncation or an extension, which the lock excludes.
         self.compare_size().or_else(|_| {
@@ -21,24 +23,24 @@ impl Segment {
 
     /// Records that the file exists, if it belongs to a relation that outlasts the server.
     pub(crate) fn record_presence(&self) -> io::Result<()> {
-        if parse_relation_path(&self.path).is_none() {
+        if parse_relation_path(&self.path).is_none() || self.region.read_inode()?.is_some() {
             return Ok(());
         }
         // Its removal needs the lock.
         self.open_lsn_file()?;
-        self.region.mark_present()
+        self.region.write_inode(self.data_path.metadata()?.ino())
     }
 
     pub(crate) fn require_pages(&self, page_count: usize) -> Result<()> {
         self.require_bytes(measure_file(&self.data_path)?, page_count)
     }
 
-    /// Returns the index of the first readable and initialized page from `first_index` on whose LSN is at
-    /// most `max_lsn`.
+    /// Returns the index of the first readable and initialized page from `first_index` on whose LSN is in
+    /// `lsns`.
     pub(crate) fn find_initialized_page(
         &self,
         first_index: usize,
-        max_lsn: u64,
+        lsns: RangeInclusive<u64>,
     ) -> io::Result<Option<usize>> {
         let (file, mut page) = (File::open(&self.data_path)?, [0; PAGE_BYTES]);
         for index in first_index..self.count_pages()? {
@@ -49,7 +51,7 @@ impl Segment {
                 Ok(_) => break,
             }
             let version = Versioning::Lsn.compute_version(&page);
-            if (1..=max_lsn).contains(&version) && self.is_readable(&page, index) {
+            if lsns.contains(&version) && self.is_readable(&page, index) {
                 return Ok(Some(index));
             }
         }
@@ -68,22 +70,23 @@ impl Segment {
     }
 
     fn compare_size(&self) -> Result<()> {
-        let page_count = self.region.read_page_count()?;
-        let size = skip_missing(self.data_path.metadata())?
-            .map(|metadata| usize::try_from(metadata.len()).expect("a 64-bit machine"));
-        self.require_bytes(size.unwrap_or(0), page_count)?;
+        let (page_count, inode) = (self.region.read_page_count()?, self.region.read_inode()?);
+        let metadata = skip_missing(self.data_path.metadata())?;
+        let size = convert_length(metadata.as_ref());
+        self.require_bytes(size, page_count)?;
         // A staged file can have pages that were written in parts.
-        if size.is_some_and(|size| size / PAGE_BYTES == page_count)
-            || self.is_staged
-            || !self.region.is_present()?
-        {
+        if inode.is_none() || self.is_staged {
             return Ok(());
         }
-        if size.is_none() {
-            return Err(self.describe_missing_file());
+        // Other processes keep using the replaced file, so they would not see each other's writes.
+        if Some(metadata.ok_or_else(|| self.describe_missing_file())?.ino()) != inode {
+            return Err(self.describe_damage(format!("{} was replaced by another file", self.path)));
+        }
+        if size / PAGE_BYTES == page_count {
+            return Ok(());
         }
         // An extension with zeros takes no lock, and raises the count before that page is initialized.
-        match self.find_initialized_page(page_count, u64::MAX)? {
+        match self.find_initialized_page(page_count, MINIMUM_VERSION..=u64::MAX)? {
             Some(index) if index >= self.region.read_page_count()? => {
                 Err(self.describe_removed_page(index))
             }

@@ -19,8 +19,8 @@ const SLOT_BYTES: usize = 16;
 /// The offsets in a region, which starts with its path.
 const PAGE_COUNT_OFFSET: usize = 224;
 const GENERATION_OFFSET: usize = PAGE_COUNT_OFFSET + SLOT_BYTES;
-const PRESENCE_OFFSET: usize = GENERATION_OFFSET + SLOT_BYTES;
-const VERSIONS_OFFSET: usize = PRESENCE_OFFSET + SLOT_BYTES;
+const INODE_OFFSET: usize = GENERATION_OFFSET + SLOT_BYTES;
+const VERSIONS_OFFSET: usize = INODE_OFFSET + SLOT_BYTES;
 const MAX_READ_ATTEMPTS: usize = 3;
 const SEEK_DATA: c_int = 3;
 const ENXIO: i32 = 6;
@@ -88,14 +88,14 @@ impl Region {
         self.clear_from(0)
     }
 
-    /// Returns whether the file must exist, and have no initialized page beyond the page count.
-    pub(crate) fn is_present(&self) -> io::Result<bool> {
-        Ok(self.read_slots(PRESENCE_OFFSET, 1)?[0] != 0)
+    /// Returns the file's inode number if it must exist, and have no initialized page beyond the page count.
+    pub(crate) fn read_inode(&self) -> io::Result<Option<u64>> {
+        Ok(Some(self.read_slots(INODE_OFFSET, 1)?[0]).filter(|inode| *inode != 0))
     }
 
-    pub(crate) fn mark_present(&self) -> io::Result<()> {
+    pub(crate) fn write_inode(&self, inode: u64) -> io::Result<()> {
         self.write_bytes(0, self.path.as_bytes())?;
-        self.write_slots(PRESENCE_OFFSET, &[1])
+        self.write_slots(INODE_OFFSET, &[inode])
     }
 
     /// Returns the lowest generation that the path's record on disk may have.

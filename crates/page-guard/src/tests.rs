@@ -260,6 +260,42 @@ fn lost_empty_file_stops_a_server_and_is_created_again_unless_it_was_removed() {
 }
 
 #[test]
+fn file_that_is_replaced_by_a_rename_stays_checked() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8]);
+    let path = fixture.segment.data_path.clone();
+    fs::write(path.with_extension("copy"), build_page(8)).unwrap();
+    fs::rename(path.with_extension("copy"), path).unwrap();
+    assert_damage(fixture.segment.check_size(), "was replaced by");
+    // A process that has the file open writes a page, which the checkpoint then does not find at its path.
+    fixture.write_page(0, 16);
+    fixture.sync_file();
+    fixture.write_control_file(24);
+    fixture.damage_page(0, 8);
+    assert_damage(fixture.read_all_pages(), "page 0 of");
+    assert_damage(fixture.restart_server(24, true), "page 0 of");
+}
+
+#[test]
+fn page_from_before_a_rewind_is_damage_although_its_lsn_is_higher() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[32]);
+    fixture.segment.is_staged = true;
+    fixture.write_page(0, 16);
+    fixture.segment.complete_staged_map().unwrap();
+    fixture.write_control_file(24);
+    fixture.damage_page(0, 32);
+    // Until a checkpoint passes that LSN, only a read by the server shows that replay has not restored the page.
+    fixture.restart_server(24, true).unwrap();
+    fixture.store.is_server = true;
+    fixture.segment = fixture.store.locate_segment(TABLE_PATH).unwrap();
+    assert_damage(fixture.read_all_pages(), "page 0 of");
+    fixture.store.is_server = false;
+    fixture.write_control_file(40);
+    assert_damage(fixture.restart_server(40, true), "page 0 of");
+    fixture.damage_page(0, 48);
+    fixture.restart_server(40, true).unwrap();
+}
+
+#[test]
 fn scan_finds_a_lost_map() {
     let fixture = Fixture::new(TABLE_PATH, &[8]);
     fs::remove_file(&fixture.segment.map_path).unwrap();

@@ -26,6 +26,7 @@ pub fn assert_no_damage(cluster: &Cluster) {
             "bytes instead of",
             "has returned after",
             "no longer exists",
+            "was replaced by",
             "corrupt or outdated",
             "missing or invalid",
         ]
