@@ -286,7 +286,16 @@ impl Simulation {
                 timeline: disk.wal[disk.wal.len() - 1],
                 lsn: disk.wal.len().saturating_sub(count).max(1) as u64,
             });
-        member.elector.set_wal_end(wal_end);
+        let incomplete_end = (member.read_position())
+            .filter(|_| {
+                member.upstream_index.is_none()
+                    && member.disk.as_ref().is_some_and(|disk| disk.is_incomplete)
+            })
+            .map(|position| WalEnd {
+                timeline: position.timeline,
+                lsn: position.flushed_lsn,
+            });
+        member.elector.set_wal_end(wal_end.or(incomplete_end));
         member.is_broken &= !(self.has_stalled_recoveries && member.is_primary);
         if matches!(
             member.damaged_record,
@@ -611,7 +620,7 @@ fn no_commit_is_lost_when_standbys_suspect_working_primaries() {
     }
 }
 
-/// With one member empty and one incomplete, the survivor needs the operator's consent.
+/// With one member empty, and one incomplete with the most WAL, the survivor needs the operator's consent.
 #[test]
 fn no_commit_is_lost_when_rewound_data_streams_without_a_position() {
     for seed in 0..SEED_COUNT {

@@ -24,6 +24,7 @@ use crate::member::postmaster::Postmaster;
 use crate::member::probe::{Probe, Problem};
 use crate::member::promotion::{complete_promotion, prepare_promotion};
 use crate::member::timeline::read_history;
+use crate::member::wal_end::find_wal_end;
 use crate::member::wal_files::WalFiles;
 use crate::member::wal_retention::{are_all_caught_up, maintain_retention, write_retention};
 use crate::orphans::escalate_shutdown;
@@ -69,6 +70,7 @@ impl Agent<'_> {
         mut retention_mib: watch::Receiver<u64>,
     ) -> Result<Action> {
         let (mut pending_upstream, mut has_followed) = (None, false);
+        let mut incomplete_wal_end = None;
         let mut step_timer = StepTimer::new(self.elector.get_status());
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -127,6 +129,25 @@ impl Agent<'_> {
             if self.apply_consent()? {
                 break;
             }
+            // Such a server is detached, and its files have all WAL that it has acknowledged since the rewind.
+            incomplete_wal_end = match (&state, incomplete_wal_end) {
+                (
+                    ServerState::Recovering {
+                        is_incomplete: true,
+                        ..
+                    },
+                    None,
+                ) => find_wal_end(self.context, wal_files).await,
+                (
+                    ServerState::Recovering {
+                        is_incomplete: true,
+                        ..
+                    },
+                    wal_end,
+                ) => wal_end,
+                _ => None,
+            };
+            self.elector.set_wal_end(incomplete_wal_end);
             let was_elected = self.elector.get_status().role == Role::Elected;
             let action = self.run_step(&state).await?;
             if let Some(source) = self.find_required_copy(action) {
@@ -212,6 +233,21 @@ impl Agent<'_> {
                 self.condition = DataCondition::Damaged(description);
                 return true;
             }
+            Problem::FailingSessions(message) => {
+                let description = format!("each new session fails: {message}");
+                // A cause that the members share leaves no two working, and another copy would have it too.
+                let working_count = self
+                    .peers
+                    .iter()
+                    .flatten()
+                    .filter(|peer| peer.is_working())
+                    .count();
+                self.condition = match working_count == MEMBER_COUNT - 1 && !self.has_new_data {
+                    true => DataCondition::Damaged(description),
+                    false => DataCondition::Impaired(description),
+                };
+                return self.condition.is_damaged();
+            }
             Problem::UnreadableWal => (
                 "PostgreSQL cannot replay the WAL that it has received",
                 true,
@@ -226,7 +262,8 @@ impl Agent<'_> {
                 false,
             ),
             Problem::StalledRecovery => (
-                "recovery makes no progress, and the server accepts no connection",
+                "recovery makes no progress, and the server accepts no connection; if all members run and \
+                 elect no primary, empty its directory to give up its WAL, which may have an acknowledged commit",
                 false,
             ),
         };
