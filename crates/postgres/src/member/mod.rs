@@ -2,6 +2,7 @@
 
 mod agent;
 mod config;
+mod confirmation;
 mod context;
 pub(crate) mod control_data;
 mod data;
@@ -14,7 +15,6 @@ mod heartbeat;
 mod identity;
 mod legacy_peers;
 mod legacy_record;
-mod legacy_visibility;
 mod limits;
 mod page_lsns;
 mod postmaster;
@@ -22,6 +22,7 @@ mod probe;
 mod process_group;
 mod promotion;
 mod proposal;
+mod removal_records;
 mod replacement;
 mod replay_stall;
 mod retained_wal;

@@ -28,6 +28,7 @@ mod rewind;
 mod safety;
 mod start_check;
 mod temporary_files;
+mod unconfirmed_data;
 mod unrecognized_data;
 mod voted_wal;
 mod wal_gaps;

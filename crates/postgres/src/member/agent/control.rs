@@ -13,6 +13,7 @@ use crate::election::{
 };
 use crate::error::Result;
 use crate::files::remove_path;
+use crate::member::confirmation::is_unconfirmed;
 use crate::member::context::{DATA_DIRECTORY, SEED_MARKER};
 use crate::member::diverged_wal::truncate_diverged_wal;
 use crate::member::fence;
@@ -52,6 +53,9 @@ impl Agent<'_> {
             .postmaster
             .insert(Postmaster::start(context, store, is_hot_standby, incarnation).await?);
         let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
+        if !self.wait_for_confirmation(wal_files).await? {
+            return Ok(Action::Restart);
+        }
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
             action = self.control_server(wal_files, probe, is_hot_standby, health_sender, retention_mib) => action,
@@ -165,6 +169,8 @@ impl Agent<'_> {
                     probe.request_detachment();
                 }
                 Some(Action::Follow { .. }) if !is_hot_standby => break,
+                // The next incarnation compares the data with this primary's.
+                Some(Action::Follow { .. }) if is_unconfirmed(self.context) => break,
                 Some(Action::Follow { primary_index }) => {
                     if let Some(action) =
                         self.truncate_wal(&state, primary_index, wal_files).await?

@@ -1,6 +1,7 @@
 //! Feeds observations to the [`Elector`] and performs its actions.
 
 mod condition;
+mod confirmation;
 mod control;
 mod integrity;
 mod membership;
