@@ -271,7 +271,8 @@ fn file_that_is_replaced_by_a_rename_stays_checked() {
     fixture.sync_file();
     fixture.write_control_file(24);
     fixture.damage_page(0, 8);
-    assert_damage(fixture.read_all_pages(), "page 0 of");
+    let result = (fixture.segment).read_pages(&fixture.file, &mut [0; PAGE_BYTES], 0);
+    assert_damage(result, "page 0 of");
     assert_damage(fixture.restart_server(24, true), "page 0 of");
 }
 
