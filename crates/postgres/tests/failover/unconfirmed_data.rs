@@ -154,7 +154,9 @@ async fn deposed_primary_confirms_no_data() {
     let file = open_table(&cluster, standby, &path);
     file.write_all_at(&[0; 8192], 0).unwrap();
     start_upgraded_member(&mut cluster, standby);
-    cluster.wait_for_reason(standby, "differs on member").await;
+    cluster
+        .wait_for_reason(standby, "no peer has confirmed")
+        .await;
     cluster.signal_agent(deposed, Signal::CONT);
     assert_eq!(inspect_member(&cluster, standby).await, (1000, true));
 }
