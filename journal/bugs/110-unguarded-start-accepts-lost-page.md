@@ -9,10 +9,12 @@ Any program without the page guard invalidates the maps, and the next ones accep
 ## Fix
 
 The [comparison with a peer](../decisions/confirming-unguarded-data.md) is back, and is now a condition for streaming only. It had been reverted because a stopped cluster's peers cannot confirm its former primary, whose vote they need.
-Such a member now votes unconfirmed, and each member that then follows is compared with the new primary first. No member is rebuilt unless it differs from both peers.
+Such a member now votes unconfirmed, and each member that then follows is compared with the new primary first. A member is rebuilt if it differs from both peers, or if it keeps lacking a change of a current one and no other confirms it.
 All visibility maps of such data are removed, which replaces their comparison with 0.2.0's record.
 
 Copying a peer whose maps have stayed valid was not built: it covers no upgrade, and costs a full copy for intact data.
+
+The first version again stopped a healthy upgrade: an unlogged index's init fork has an LSN only on the standbys, which both took for a page that the primary had lost. The peer's page must now be missing or uninitialized.
 
 **Still open:** a member that wins an election before it is confirmed, because the other two could not elect a primary, serves a page that it has lost. Its intact peers then differ from it, do not follow it, and say so, but its sessions can read that page.
 

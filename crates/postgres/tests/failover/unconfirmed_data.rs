@@ -181,6 +181,12 @@ async fn removals_that_no_peer_has_replayed_rebuild_no_upgraded_member() {
 async fn stopped_cluster_is_upgraded_and_rebuilds_only_its_damaged_standby() {
     let (mut cluster, indexes, path) = create_recorded_tables().await;
     let client = cluster.connect_member(indexes[0]).await;
+    // The init fork of this index has an LSN only on the standbys.
+    client
+        .batch_execute("CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY)")
+        .await
+        .unwrap();
+    run_checkpoints(&cluster, indexes).await;
     let name = query_text(&client, "SELECT redo_wal_file FROM pg_control_checkpoint()").await;
     for _ in 0..4 {
         let statements = "SELECT pg_switch_wal(); INSERT INTO payments VALUES (0)";

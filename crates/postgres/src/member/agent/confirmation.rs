@@ -15,7 +15,7 @@ use crate::election::{MEMBER_COUNT, Role, ServerState, Status};
 use crate::error::Result;
 use crate::integrity::LOSS_ACCEPTANCE_FILE;
 use crate::member::confirmation::{
-    Comparison, compare_with_peers, is_unconfirmed, record_confirmation,
+    Comparison, Difference, compare_with_peers, is_unconfirmed, record_confirmation,
 };
 use crate::member::context::DATA_DIRECTORY;
 use crate::member::postmaster::Postmaster;
@@ -74,7 +74,17 @@ impl Agent<'_> {
                     self.condition = DataCondition::Damaged(description);
                     return Ok(false);
                 }
-                Comparison::Disputed(description) => difference = format!(", and {description}"),
+                // Otherwise a page that only the primary has, as of an interrupted build, would leave it no standby.
+                Comparison::Disputed(Difference {
+                    description,
+                    is_local_loss: true,
+                }) if delay == MAX_COMPARISON_DELAY => {
+                    self.condition = DataCondition::Damaged(description);
+                    return Ok(false);
+                }
+                Comparison::Disputed(Difference { description, .. }) => {
+                    difference = format!(", and {description}")
+                }
                 Comparison::NoUsablePeer => {}
             }
         }

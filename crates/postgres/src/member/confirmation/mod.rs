@@ -33,8 +33,14 @@ pub(super) enum Comparison {
     /// Both peers have a change that this member lacks, or a history without its timeline.
     LostPage(String),
     /// Describes a difference from the only usable peer, which may be the member that has lost a write.
-    Disputed(String),
+    Disputed(Difference),
     NoUsablePeer,
+}
+
+pub(super) struct Difference {
+    pub(super) description: String,
+    /// Whether a current peer has a change that this member lacks, so that a copy loses no page.
+    pub(super) is_local_loss: bool,
 }
 
 /// The local files must have every change before `redo_lsn`, and the entries below these IDs.
@@ -156,10 +162,11 @@ pub(super) async fn compare_with_peers(
             Ok(Comparison::Confirmed) if is_eligible && can_confirm(peer_index) => {
                 return Ok(Comparison::Confirmed);
             }
-            Ok(Comparison::Disputed(description)) => {
+            Ok(Comparison::Disputed(mut difference)) => {
+                difference.is_local_loss &= is_eligible;
                 result = match result {
-                    Comparison::Disputed(_) => Comparison::LostPage(description),
-                    _ => Comparison::Disputed(description),
+                    Comparison::Disputed(_) => Comparison::LostPage(difference.description),
+                    _ => Comparison::Disputed(difference),
                 }
             }
             Ok(_) => {}
@@ -182,7 +189,10 @@ async fn compare_with_peer(
         return Ok(Comparison::NoUsablePeer);
     }
     let difference = match peer.find_fork_lsn(checkpoint.timeline).await? {
-        None => Some(format!("timeline {}", checkpoint.timeline)),
+        None => Some(Difference {
+            description: format!("timeline {}", checkpoint.timeline),
+            is_local_loss: true,
+        }),
         Some(fork_lsn) if peer.redo_lsn < checkpoint.redo_lsn.min(fork_lsn) => {
             return Ok(Comparison::NoUsablePeer);
         }
@@ -190,7 +200,8 @@ async fn compare_with_peer(
             pages::find_lost_page(context, wal_files, &peer, checkpoint, fork_lsn).await?
         }
     };
-    Ok(difference.map_or(Comparison::Confirmed, |subject| {
-        Comparison::Disputed(format!("{subject} differs on member {peer_index}"))
+    Ok(difference.map_or(Comparison::Confirmed, |mut difference| {
+        difference.description += &format!(" differs on member {peer_index}");
+        Comparison::Disputed(difference)
     }))
 }

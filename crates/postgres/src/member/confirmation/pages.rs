@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::removals::Removals;
-use super::{LocalCheckpoint, Peer, QUERY_TIMEOUT};
+use super::{Difference, LocalCheckpoint, Peer, QUERY_TIMEOUT};
 use crate::error::{IoContext, Result};
 use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::wal_files::WalFiles;
@@ -40,14 +40,14 @@ const MEMBER_GROUP_BYTES: usize = 20;
 const MEMBERS_PER_PAGE: usize = 409 * 4;
 const STATUS_SEGMENT_BYTES: usize = 32 * PAGE_BYTES;
 
-/// Names the first lost page. The peer has the local WAL up to `fork_lsn`.
+/// Returns the first page that differs. The peer has the local WAL up to `fork_lsn`.
 pub(super) async fn find_lost_page(
     context: &Context,
     wal_files: &WalFiles,
     peer: &Peer,
     checkpoint: &LocalCheckpoint,
     fork_lsn: u64,
-) -> Result<Option<String>> {
+) -> Result<Option<Difference>> {
     let rows = peer.query_rows(FILES_SQL, &[]).await?;
     let paths = BTreeSet::from_iter(rows.iter().map(|row| row.get::<_, &str>(0)));
     let [end_lsn, peer_lsn] = [checkpoint.redo_lsn, peer.redo_lsn].map(|lsn| lsn.min(fork_lsn));
@@ -60,6 +60,7 @@ pub(super) async fn find_lost_page(
     for path in &paths {
         let relation = path.split('.').next().unwrap_or(path);
         let is_unlogged = paths.contains(&*format!("{relation}_init"));
+        let mut is_local_loss = true;
         let offset = match parse_relation_path(path) {
             Some(_) if !is_unlogged => {
                 let Some((offset, difference)) =
@@ -67,6 +68,7 @@ pub(super) async fn find_lost_page(
                 else {
                     continue;
                 };
+                is_local_loss = !matches!(difference, PageDifference::Extra);
                 let removals = match difference {
                     PageDifference::Older => &Removals::default(),
                     PageDifference::Missing => {
@@ -85,7 +87,11 @@ pub(super) async fn find_lost_page(
             _ => None,
         };
         if let Some(index) = offset.map(|offset| offset / PAGE_BYTES) {
-            return Ok(Some(format!("page {index} of {DATA_DIRECTORY}/{path}")));
+            let description = format!("page {index} of {DATA_DIRECTORY}/{path}");
+            return Ok(Some(Difference {
+                description,
+                is_local_loss,
+            }));
         }
     }
     Ok(None)
@@ -115,7 +121,12 @@ async fn find_lost_change(
             let offset = start_offset + index * PAGE_BYTES;
             let page = bytes.as_chunks().0.get(index).unwrap_or(&[0; PAGE_BYTES]);
             // An interrupted build of a GiST index leaves unlogged pages with LSN 1.
-            if peer_lsn == 0 && (2..=end_lsn).contains(&parse_page_lsn(page)) {
+            // A primary writes an init fork's page before it logs it, so only its standbys have that LSN.
+            if peer_lsn == 0
+                && (2..=end_lsn).contains(&parse_page_lsn(page))
+                && (fetch_page(context, peer, path, offset).await?)
+                    .is_none_or(|peer_page| is_uninitialized(&peer_page))
+            {
                 return Ok(Some((offset, PageDifference::Extra)));
             }
             // Two backends can log one page's hints, and the primary then keeps the lower LSN.
@@ -230,6 +241,11 @@ fn locate_multixact_member(offset: usize) -> usize {
 pub(in crate::member) fn parse_page_lsn(bytes: &[u8]) -> u64 {
     let (words, _) = bytes.as_chunks();
     u64::from(u32::from_ne_bytes(words[0])) << 32 | u64::from(u32::from_ne_bytes(words[1]))
+}
+
+/// Returns whether `pd_upper` is 0.
+fn is_uninitialized(page: &Page) -> bool {
+    page[14..16] == [0, 0]
 }
 
 /// Clears the bits of a table's or a B-tree's page that change without a WAL record.
