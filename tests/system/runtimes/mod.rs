@@ -4,8 +4,11 @@ mod go;
 mod java;
 mod node;
 mod node_generators;
+mod node_late_work;
+mod node_results;
 mod outcomes;
 mod refusals;
+mod stored_contexts;
 
 use std::fs;
 

@@ -4,6 +4,7 @@
 
 mod attempts;
 mod backfill;
+mod batch_independence;
 mod credentials;
 mod deposed_primary;
 mod exactly_once;
