@@ -15,8 +15,9 @@ All visibility maps of such data are removed, which replaces their comparison wi
 Copying a peer whose maps have stayed valid was not built: it covers no upgrade, and costs a full copy for intact data.
 
 The first version again stopped a healthy upgrade: an unlogged index's init fork has an LSN only on the standbys, which both took for a page that the primary had lost. The peer's page must now be missing or uninitialized.
+A tester found the same with the orphaned pages of an interrupted GiST build on the primary, whose LSN of 1 is now ignored.
 
-**Still open:** a member that wins an election before it is confirmed, because the other two could not elect a primary, serves a page that it has lost. Its intact peers then differ from it, do not follow it, and say so, but its sessions can read that page.
+**Still open:** a member that wins an election before it is confirmed, because the other two could not elect a primary, serves a page that it has lost. If that page is zeroed or missing, its intact peers do not follow it, and say so. A page that has reverted on it is not found.
 
 ## Tests
 

@@ -120,7 +120,7 @@ async fn find_lost_change(
             let peer_lsn = peer_lsns.chunks(8).nth(index).map_or(0, parse_page_lsn);
             let offset = start_offset + index * PAGE_BYTES;
             let page = bytes.as_chunks().0.get(index).unwrap_or(&[0; PAGE_BYTES]);
-            // An interrupted build of a GiST index leaves unlogged pages with LSN 1.
+            // An interrupted build of a GiST index leaves unlogged pages with LSN 1, on either member.
             // A primary writes an init fork's page before it logs it, so only its standbys have that LSN.
             if peer_lsn == 0
                 && (2..=end_lsn).contains(&parse_page_lsn(page))
@@ -130,7 +130,7 @@ async fn find_lost_change(
                 return Ok(Some((offset, PageDifference::Extra)));
             }
             // Two backends can log one page's hints, and the primary then keeps the lower LSN.
-            if peer_lsn <= end_lsn
+            if (2..=end_lsn).contains(&peer_lsn)
                 && parse_page_lsn(page) < peer_lsn
                 && (fetch_page(context, peer, path, offset).await?).is_some_and(|peer_page| {
                     parse_page_lsn(&peer_page) <= end_lsn
