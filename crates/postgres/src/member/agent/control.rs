@@ -13,6 +13,7 @@ use crate::election::{
 };
 use crate::error::Result;
 use crate::files::remove_path;
+use crate::member::confirmation::is_unconfirmed;
 use crate::member::context::{DATA_DIRECTORY, SEED_MARKER};
 use crate::member::diverged_wal::truncate_diverged_wal;
 use crate::member::fence;
@@ -24,6 +25,7 @@ use crate::member::postmaster::Postmaster;
 use crate::member::probe::{Probe, Problem};
 use crate::member::promotion::{complete_promotion, prepare_promotion};
 use crate::member::timeline::read_history;
+use crate::member::wal_end::find_wal_end;
 use crate::member::wal_files::WalFiles;
 use crate::member::wal_retention::{are_all_caught_up, maintain_retention, write_retention};
 use crate::orphans::escalate_shutdown;
@@ -51,6 +53,9 @@ impl Agent<'_> {
             .postmaster
             .insert(Postmaster::start(context, store, is_hot_standby, incarnation).await?);
         let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
+        if !self.wait_for_confirmation(wal_files).await? {
+            return Ok(Action::Restart);
+        }
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
             action = self.control_server(wal_files, probe, is_hot_standby, health_sender, retention_mib) => action,
@@ -69,6 +74,7 @@ impl Agent<'_> {
         mut retention_mib: watch::Receiver<u64>,
     ) -> Result<Action> {
         let (mut pending_upstream, mut has_followed) = (None, false);
+        let mut incomplete_wal_end = None;
         let mut step_timer = StepTimer::new(self.elector.get_status());
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -127,6 +133,25 @@ impl Agent<'_> {
             if self.apply_consent()? {
                 break;
             }
+            // Such a server is detached, and its files have all WAL that it has acknowledged since the rewind.
+            incomplete_wal_end = match (&state, incomplete_wal_end) {
+                (
+                    ServerState::Recovering {
+                        is_incomplete: true,
+                        ..
+                    },
+                    None,
+                ) => find_wal_end(self.context, wal_files).await,
+                (
+                    ServerState::Recovering {
+                        is_incomplete: true,
+                        ..
+                    },
+                    wal_end,
+                ) => wal_end,
+                _ => None,
+            };
+            self.elector.set_wal_end(incomplete_wal_end);
             let was_elected = self.elector.get_status().role == Role::Elected;
             let action = self.run_step(&state).await?;
             if let Some(source) = self.find_required_copy(action) {
@@ -144,6 +169,8 @@ impl Agent<'_> {
                     probe.request_detachment();
                 }
                 Some(Action::Follow { .. }) if !is_hot_standby => break,
+                // The next incarnation compares the data with this primary's.
+                Some(Action::Follow { .. }) if is_unconfirmed(self.context) => break,
                 Some(Action::Follow { primary_index }) => {
                     if let Some(action) =
                         self.truncate_wal(&state, primary_index, wal_files).await?
@@ -212,6 +239,21 @@ impl Agent<'_> {
                 self.condition = DataCondition::Damaged(description);
                 return true;
             }
+            Problem::FailingSessions(message) => {
+                let description = format!("each new session fails: {message}");
+                // A cause that the members share leaves no two working, and another copy would have it too.
+                let working_count = self
+                    .peers
+                    .iter()
+                    .flatten()
+                    .filter(|peer| peer.is_working())
+                    .count();
+                self.condition = match working_count == MEMBER_COUNT - 1 && !self.has_new_data {
+                    true => DataCondition::Damaged(description),
+                    false => DataCondition::Impaired(description),
+                };
+                return self.condition.is_damaged();
+            }
             Problem::UnreadableWal => (
                 "PostgreSQL cannot replay the WAL that it has received",
                 true,
@@ -226,7 +268,8 @@ impl Agent<'_> {
                 false,
             ),
             Problem::StalledRecovery => (
-                "recovery makes no progress, and the server accepts no connection",
+                "recovery makes no progress, and the server accepts no connection; if all members run and \
+                 elect no primary, empty its directory to give up its WAL, which may have an acknowledged commit",
                 false,
             ),
         };
