@@ -32,7 +32,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 
 use self::connection::{Connection, Handshake};
-use self::delivery::{DELIVERY_TIMEOUT, Delivery, PendingDeliveries};
+pub use self::delivery::PendingDeliveries;
+use self::delivery::{DELIVERY_TIMEOUT, Delivery};
 use self::guest_socket::{GuestSocket, read_addresses};
 use self::peer::Peer;
 use self::relay::{Recording, Relay};
