@@ -102,7 +102,7 @@ install-packages:
 # The history checker injects faults with iproute2 and nftables, the manual's examples use jq, and
 # the status page is tested in Chromium.
 install-test-packages: install-packages
-	scripts/install-packages.sh iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver) \
+	scripts/install-packages.sh e2fsprogs iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver) \
 		$(if $(shell command -v javac),,$(JDK_PACKAGE)) checkstyle libbcprov-java libhikaricp-java libpostgresql-jdbc-java \
 		libjackson2-databind-java $(if $(shell command -v npm),,npm)
 
