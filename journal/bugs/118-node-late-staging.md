@@ -16,6 +16,8 @@ the worker exits, and the gateway runs that request again.
 | An exception instead of the exit | A queue's consumer that the first handler started looks the same, and would fail every later request. |
 | A new worker after each error | It misses the late work of a committed handler, and a handler that fails once in each new worker would fail always. |
 
+The model tester for the runtimes found two omissions in the first fix: the callbacks of `zlib`, and of a socket that an HTTP agent reuses.
+
 **Test.** `runtimes::node_late_work::late_work_with_a_stored_context_stages_nothing_in_the_next_request`, and `callback_of_a_pooled_connection_belongs_to_the_request_that_uses_it` for correct programs.
 
 **Cost.** An asynchronous hook for each promise, also without `[sql]`. A function whose first handler starts a consumer that stages runs each warm request twice.

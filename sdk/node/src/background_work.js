@@ -5,7 +5,10 @@
 const { createHook } = require("node:async_hooks");
 const { Socket } = require("node:net");
 const { setImmediate: waitForImmediate, setTimeout: sleep } = require("node:timers/promises");
+const { isOwnedByLatestExecution } = require("./executions.js");
 
+/** Without SQL, only the running execution's own work is recorded. */
+const HAS_SQL = Boolean(process.env._CLONESAFE_SQL);
 const COMPLETION_TIMEOUT_SECONDS = 1;
 const POLL_INTERVAL_MS = 2;
 const MIN_PRUNE_SIZE = 1024;
@@ -18,6 +21,8 @@ const OWN_PATH = /\/var\/task\/(?!node_modules\/)/;
  * The private fields of Node's timers and cryptographic jobs.
  * @typedef {object} Resource
  * @property {boolean} [_destroyed]
+ * @property {number} [_idleTimeout]
+ * @property {number | null} [_repeat]
  * @property {() => boolean} [hasRef]
  * @property {Function} [ondone] Only an asynchronous job has this callback.
  */
@@ -42,9 +47,11 @@ function pruneResources() {
 function recordResource(id, type, _triggerId, resource) {
   const isTimer = type === "Timeout" || type === "Immediate";
   if (!isTimer && !type.endsWith("REQUEST")) return;
+  if (!HAS_SQL && !isOwnedByLatestExecution()) return;
   if (resources.size >= pruneSize) pruneResources();
   const origin = isTimer ? {} : undefined;
-  if (origin) Error.captureStackTrace(origin, recordResource);
+  // No pool closes its connections from an immediate.
+  if (origin && (HAS_SQL || type === "Timeout")) Error.captureStackTrace(origin, recordResource);
   resources.set(id, { resource, origin });
 }
 
@@ -62,8 +69,11 @@ function listPendingIo() {
   return [...Reflect.get(process, "_getActiveRequests")(), ...otherHandles];
 }
 
-/** Returns a key for each piece of unfinished work. */
-function listWork(includesUnreferenced = true) {
+/**
+ * Returns a key for each piece of unfinished work.
+ * @param {(timer: Resource) => boolean} includesTimer
+ */
+function listWork(includesTimer = () => true) {
   pruneResources();
   const work = new Set(listPendingIo());
   const timerCounts = new Map();
@@ -72,10 +82,10 @@ function listWork(includesUnreferenced = true) {
       work.add(resource);
       continue;
     }
+    if (!includesTimer(resource)) continue;
     const frames = String(origin.stack).split("\n");
     const caller = frames[frames.findLastIndex((frame) => frame.includes("node:timers")) + 1];
-    const isReferenced = resource.hasRef?.();
-    if (isReferenced ? !POOL_PATH.test(caller) : includesUnreferenced && OWN_PATH.test(caller)) {
+    if (resource.hasRef?.() ? !POOL_PATH.test(caller) : OWN_PATH.test(caller)) {
       // A periodic callback can have a new timer for each period.
       timerCounts.set(caller, (timerCounts.get(caller) ?? 0) + 1);
       work.add(`timer ${timerCounts.get(caller)} ${caller?.trim()}`);
@@ -110,6 +120,7 @@ function trackBackgroundWork() {
 }
 
 function recordEarlierWork() {
+  if (!HAS_SQL) resources.clear();
   earlierWork = listWork();
   earlierWriteCounts = new Map(listReferencedHandles().map((item) => [item, item.bytesWritten]));
 }
@@ -132,17 +143,37 @@ async function waitForNewWork() {
 }
 
 /**
- * Returns whether work that has started since `recordEarlierWork` can still run a callback.
- * @param {boolean} ignoresAnsweredSockets Whether a socket is idle once it has received a reply.
+ * What cannot deliver a result.
+ * @typedef {object} IgnoredWork
+ * @property {boolean} [answeredSockets] Those that have received data since their last write.
+ * @property {boolean} [longTimers] Periodic ones, and those of more than a second.
  */
-function hasPendingCallback(ignoresAnsweredSockets) {
-  const work = new Set([...listWork(false)].filter((key) => !earlierWork.has(key)));
+
+/**
+ * An HTTP client's socket is referenced until the end of its response. That of `fetch` has a parser.
+ * @param {Handle} handle
+ */
+function isAnsweredSocket(handle) {
+  const symbols = Object.getOwnPropertySymbols(handle);
+  const isHttp = handle._httpMessage || symbols.some(({ description }) => description === "parser");
+  return !isHttp && (answeredWriteCounts.get(handle) ?? -1) === handle.bytesWritten;
+}
+
+/**
+ * Returns whether work that has started since `recordEarlierWork` can still run a callback.
+ * @param {IgnoredWork} ignored
+ */
+function hasPendingCallback(ignored) {
+  const includesTimer = (/** @type {Resource} */ timer) => {
+    const isLong = timer._repeat || (timer._idleTimeout ?? 0) > COMPLETION_TIMEOUT_SECONDS * 1000;
+    return Boolean(timer.hasRef?.()) && !(ignored.longTimers && isLong);
+  };
+  const work = new Set([...listWork(includesTimer)].filter((key) => !earlierWork.has(key)));
   for (const handle of listReferencedHandles()) {
     if (!earlierWriteCounts.has(handle) || earlierWriteCounts.get(handle) !== handle.bytesWritten) {
       work.add(handle);
     }
-    const isAnswered = (answeredWriteCounts.get(handle) ?? -1) === handle.bytesWritten;
-    if (ignoresAnsweredSockets && isAnswered && !handle._httpMessage) work.delete(handle);
+    if (ignored.answeredSockets && isAnsweredSocket(handle)) work.delete(handle);
   }
   work.delete(process.stdout);
   work.delete(process.stderr);
@@ -151,16 +182,22 @@ function hasPendingCallback(ignoresAnsweredSockets) {
 
 /**
  * Resolves once `hasPendingCallback` is false, or `isFinished` is true.
- * @param {boolean} ignoresAnsweredSockets
+ * @param {IgnoredWork} ignored
  * @param {() => boolean} isFinished
  */
-async function waitForCallbacks(ignoresAnsweredSockets, isFinished) {
+async function waitForCallbacks(ignored, isFinished) {
   await waitForImmediate();
-  while (!isFinished() && hasPendingCallback(ignoresAnsweredSockets)) {
+  while (!isFinished() && hasPendingCallback(ignored)) {
     await sleep(POLL_INTERVAL_MS, undefined, { ref: false });
     // A socket is absent from the lists between its last read and its `close` event.
     await waitForImmediate();
   }
 }
 
-module.exports = { recordEarlierWork, trackBackgroundWork, waitForCallbacks, waitForNewWork };
+module.exports = {
+  HAS_SQL,
+  recordEarlierWork,
+  trackBackgroundWork,
+  waitForCallbacks,
+  waitForNewWork,
+};

@@ -31,7 +31,6 @@ const WARM_UP_COUNT = 20;
  * @type {{ resource: string, errorType?: string } | undefined}
  */
 let phase;
-const hasSql = Boolean(process.env._CLONESAFE_SQL);
 /** The headers for the next call of `invocation/next`. */
 let backgroundReport = "";
 
@@ -48,7 +47,7 @@ async function runFunction(handlerName) {
   });
   try {
     phase = { resource: "init", errorType: "Runtime.InitError" };
-    if (hasSql) forbidIdempotency();
+    if (backgroundWork.HAS_SQL) forbidIdempotency();
     await warmUpRuntime(connection);
     const handler = await loadHandler(handlerName);
     phase = { resource: "init", errorType: "Runtime.BeforeSnapshotError" };
@@ -135,7 +134,7 @@ async function serveInvocation(connection, handler) {
     (error) => reportError(connection, error),
   );
   phase = undefined;
-  if (hasSql && !(await backgroundWork.waitForNewWork())) {
+  if (backgroundWork.HAS_SQL && !(await backgroundWork.waitForNewWork())) {
     backgroundReport = "Clonesafe-Background-Work: running\r\n";
   }
 }

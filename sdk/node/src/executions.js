@@ -21,17 +21,19 @@ const SHARED_TYPES = new Set([
   "TLSWRAP",
   "UDPWRAP",
   "WORKER",
-  "ZLIB",
 ]);
 
-/** @typedef {{ [OWNER]?: string }} Resource */
+/** @typedef {{ [OWNER]?: string, handle?: { [OWNER]?: string } }} Resource */
 
 /** @type {string | undefined} */
 let latestExecutionId;
 
 /** Returns undefined in the runtime, and in work from initialization or a hook. */
 function getOwnerId() {
-  const ownerId = /** @type {Resource} */ (executionAsyncResource())[OWNER];
+  const resource = /** @type {Resource} */ (executionAsyncResource());
+  // An HTTP agent wraps the handle of a socket that it reuses.
+  const ownerId =
+    resource[OWNER] === SHARED ? (resource.handle?.[OWNER] ?? SHARED) : resource[OWNER];
   return ownerId === SHARED ? latestExecutionId : ownerId;
 }
 
@@ -73,7 +75,7 @@ function runInExecution(executionId, operation) {
 }
 
 function isOwnedByLatestExecution() {
-  return getOwnerId() === latestExecutionId;
+  return Boolean(latestExecutionId) && getOwnerId() === latestExecutionId;
 }
 
 /**

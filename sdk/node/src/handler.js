@@ -57,14 +57,22 @@ async function loadHandler(handlerName) {
 }
 
 /**
- * Returns whether `handler` has a third parameter that it may use.
+ * Tells from its source what `handler` does with its callback and those of its context. A wrapper
+ * passes the callback on after the context, whether or not the wrapped handler takes it.
  * @param {Handler} handler
  */
-function usesCallback(handler) {
-  if (handler.length < 3) return false;
+function classifyCallbackUse(handler) {
   const source = Function.prototype.toString.call(handler);
-  const name = source.match(/^[\w\s$]*\([^,()]+,\s*[\w$]+,\s*(\w+),?\s*\)/)?.[1];
-  return !name || source.split(new RegExp(`\\b(?:${name}|arguments)\\b`)).length > 2;
+  const secondName = source.match(/^[\w\s$]*\([^,()]+,\s*(\w+)/)?.[1];
+  if (secondName && new RegExp(`\\b${secondName}\\.(done|fail|succeed)\\b`).test(source))
+    return "used";
+  if (handler.length === 0 && /^[\w\s$]*\(\s*\.\.\./.test(source)) return "forwarded";
+  if (handler.length < 3) return "unused";
+  const [, contextName, name] = source.match(/^[\w\s$]*\([^,()]+,\s*(\w+),\s*(\w+),?\s*\)/) ?? [];
+  if (!name || /\barguments\b/.test(source)) return "forwarded";
+  const parts = source.split(new RegExp(`\\b${contextName},\\s*${name}\\b`));
+  if (parts.some((part) => new RegExp(`\\b${name}\\b`).test(part))) return "used";
+  return parts.length > 2 ? "forwarded" : "unused";
 }
 
 /**
@@ -90,6 +98,8 @@ function callHandler(handler, { headers, body }) {
   recordEarlierWork();
   return new Promise((resolve, reject) => {
     let hasResult = false;
+    /** @type {(() => void) | undefined} */
+    let sendDeferredResult;
     /** @param {unknown} result */
     const succeed = (result) => {
       if (!hasResult) resolve(result);
@@ -122,14 +132,15 @@ function callHandler(handler, { headers, body }) {
     const callback = (error, result) => {
       if (!hasResult && error == null && context.callbackWaitsForEmptyEventLoop) {
         hasResult = true;
-        handleEmptyEventLoop = () => resolve(result);
+        sendDeferredResult = () => resolve(result);
+        handleEmptyEventLoop = sendDeferredResult;
       } else {
         context.done(error, result);
       }
     };
-    /** @type {(result: unknown, isFromPromise: boolean) => Promise<void>} */
-    const succeedAfterCallbacks = (result, isFromPromise) =>
-      waitForCallbacks(isFromPromise, () => hasResult).then(() => succeed(result), fail);
+    /** @type {(result: unknown, ignored: import("./background_work.js").IgnoredWork) => Promise<void>} */
+    const succeedAfterCallbacks = (result, ignored) =>
+      waitForCallbacks(ignored, () => hasResult).then(() => succeed(result), fail);
     /** @type {unknown} */
     let returnValue;
     let isPromisePending = false;
@@ -144,15 +155,26 @@ function callHandler(handler, { headers, body }) {
       if (isPromisePending) {
         Promise.resolve(value).then((result) => {
           isPromisePending = false;
+          // A pool's idle connections would keep the event loop from becoming empty.
+          if (sendDeferredResult) {
+            if (result !== undefined) return sendDeferredResult();
+            return waitForCallbacks({ answeredSockets: true, longTimers: true }, () => false).then(
+              sendDeferredResult,
+              fail,
+            );
+          }
           if (isHandle(result)) return;
-          if (result === undefined && usesCallback(handler)) succeedAfterCallbacks(null, true);
-          else succeed(result);
+          const use = result === undefined ? classifyCallbackUse(handler) : "unused";
+          if (use === "unused") return succeed(result);
+          succeedAfterCallbacks(null, { answeredSockets: true, longTimers: use === "forwarded" });
         }, fail);
       } else if (value !== undefined && !isHandle(value)) {
         returnValue = value;
         // A handler with one parameter has neither the context nor the callback.
         if (handler.length === 1) succeed(value);
-        else if (handler.length < 3) succeedAfterCallbacks(value, false);
+        else if (handler.length < 3) {
+          succeedAfterCallbacks(value, { longTimers: classifyCallbackUse(handler) !== "used" });
+        }
       }
     } catch (error) {
       fail(error);

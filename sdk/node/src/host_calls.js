@@ -74,7 +74,8 @@ function stageDocument(context, resource, body) {
     const name = resource === "entries" ? "stageEntries" : "stageCall and stageCancellation";
     throw new Error(`${name} must be called on the main thread, before the handler finishes`);
   }
-  if (isContextOfLaterExecution(context)) {
+  // A test worker must not end its process.
+  if (connection instanceof Connection && isContextOfLaterExecution(context)) {
     const error = new Error(
       "The worker terminates, because work that an earlier request has started stages with the " +
         "context of the running one. Await that work, or start it in an after-restore hook.",

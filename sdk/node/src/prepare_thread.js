@@ -10,6 +10,7 @@ const { updateProcessId } = require("./identity.js");
 const { replaceMathRandom } = require("./math_random.js");
 const { checkThreadPools, trackRandomPools } = require("./random_pools.js");
 const {
+  generateSeed,
   interceptCalls,
   isInitializing,
   registerReseeder,
@@ -58,6 +59,7 @@ interceptCryptoCaches();
 trackRandomPools();
 preloadInNewThreads();
 if (!workerThreads.isMainThread && isInitializing()) reseedOnWakeup();
-// `deploy` inserts calls of this into ID libraries.
+// `deploy` inserts calls of these into ID libraries.
 Object.defineProperty(globalThis, "__clonesafeRegisterReseeder", { value: registerReseeder });
+Object.defineProperty(globalThis, "__clonesafeGenerateSeed", { value: generateSeed });
 syncBuiltinESMExports();

@@ -4,6 +4,7 @@
 const { randomUUID } = require("node:crypto");
 const { isDeepStrictEqual } = require("node:util");
 const { trackBackgroundWork } = require("./background_work.js");
+const { trackExecutions } = require("./executions.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { encodeJson, encodeResponse } = require("./json.js");
@@ -20,6 +21,7 @@ const HANDLER_TIMEOUT_MS = 5000;
 /** @type {Promise<unknown>} */
 let lastOperation = Promise.resolve();
 
+trackExecutions();
 trackBackgroundWork();
 
 /**

@@ -1,6 +1,8 @@
 import _random
 import ctypes
 import gc
+import os
+import platform
 import random
 
 import pytest
@@ -83,6 +85,16 @@ def test_preparation_changes_no_generator(write_page):
     assert libc.rand() == expected
     for factory, generator in zip(factories, generators):
         assert generator.random() == factory(1).random(), f"{factory} was reseeded"
+
+
+def test_cached_hostname_is_discarded(write_page, monkeypatch):
+    platform.node()
+    name = os.uname_result(("Linux", "worker", "1", "1", "x86_64"))
+    with monkeypatch.context() as patches:
+        patches.setattr(platform, "_uname_cache", platform.uname())
+        patches.setattr(os, "uname", lambda: name)
+        reseed_generators()
+        assert platform.node() == "worker"
 
 
 def test_exempting_another_type_is_an_error():

@@ -2,6 +2,7 @@
 
 mod go;
 mod java;
+mod libraries;
 mod node;
 mod node_generators;
 mod node_late_work;

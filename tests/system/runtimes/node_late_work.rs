@@ -9,6 +9,7 @@ use crate::sql::invoke_until_answered;
 /// A request with `starts` leaves work behind, which waits until the worker's next request wakes it.
 const SOURCE: &str = r#"
 const { once } = require("node:events");
+const http = require("node:http");
 const net = require("node:net");
 const { setImmediate: waitForImmediate } = require("node:timers/promises");
 const { stageEntries } = require("clonesafe");
@@ -21,6 +22,12 @@ net.createServer((socket) => socket.on("data", async (data) => {
   socket.write(data);
 })).listen(8000, "127.0.0.1");
 
+const agent = new http.Agent({ keepAlive: true });
+http.createServer(async (request, response) => {
+  if (request.url === "/late") await wakeup;
+  response.end();
+}).listen(8001, "127.0.0.1");
+
 async function sendText(text, callback) {
   if (!pooledSocket) await once((pooledSocket = net.connect(8000, "127.0.0.1")), "connect");
   pooledSocket.once("data", callback).write(text);
@@ -30,6 +37,15 @@ const starters = {
   promise: (action) => void wakeup.then(action),
   timer: (action) => void setInterval(() => isAwake && action(), 1),
   socket: (action) => sendText("late", action),
+  async reused_socket(action) {
+    const sendRequest = (path, callback) => http.get({ host: "127.0.0.1", port: 8001, path, agent }, callback);
+    await new Promise((resolve) => sendRequest("/", (response) => response.resume().on("close", resolve)));
+    sendRequest("/late", action);
+  },
+  zlib(action) {
+    const compress = () => require("node:zlib").gzip("", () => (isAwake ? action() : compress()));
+    compress();
+  },
 };
 
 exports.handler = async (event, context) => {
@@ -55,6 +71,8 @@ exports.handler = async (event, context) => {
   return "done";
 };"#;
 
+const WORK_KINDS: [&str; 5] = ["promise", "timer", "socket", "reused_socket", "zlib"];
+
 async fn start_cluster() -> Cluster {
     let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     let settings = "runtime = 'node'\nhandler = 'index.handler'\nhedge = false\n\
@@ -70,7 +88,7 @@ async fn send_request(cluster: &Cluster, payload: Value) -> Response {
 #[tokio::test]
 async fn late_work_with_a_stored_context_stages_nothing_in_the_next_request() {
     let cluster = start_cluster().await;
-    for kind in ["promise", "timer", "socket"] {
+    for kind in WORK_KINDS {
         for fails in [true, false] {
             send_request(&cluster, json!({"starts": kind, "fails": fails})).await;
             let next = send_request(&cluster, json!({})).await;
@@ -83,7 +101,7 @@ async fn late_work_with_a_stored_context_stages_nothing_in_the_next_request() {
 #[tokio::test]
 async fn late_error_does_not_answer_the_next_request() {
     let cluster = start_cluster().await;
-    for kind in ["promise", "timer", "socket"] {
+    for kind in WORK_KINDS {
         send_request(&cluster, json!({"starts": kind, "error": CARD_NUMBER})).await;
         let next = send_request(&cluster, json!({})).await;
         assert_eq!(next.parse_json(), "done", "{kind}");

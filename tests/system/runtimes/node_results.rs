@@ -12,10 +12,19 @@ const server = net.createServer((socket) => socket.unref().on("data", (data) => 
   setTimeout(() => socket.write(data), 20).unref();
 })).listen(8000, "127.0.0.1").unref();
 const sendText = (callback) => net.connect(8000, "127.0.0.1").on("data", callback).write("text");
+const URL = "http://127.0.0.1:8001";
+require("node:http").createServer((request, response) => {
+  request.socket.unref();
+  response.flushHeaders();
+  setTimeout(() => response.end("expected"), 50).unref();
+}).listen(8001, "127.0.0.1").unref();
 exports.handler = "#;
 
 /// Each delivers "expected" as its result or its error.
-const CALLBACK_HANDLERS: [&str; 8] = [
+const CALLBACK_HANDLERS: [&str; 11] = [
+    "async (e, context) => { setTimeout(context.fail, 20, 'expected'); }",
+    "async (e, c, callback) => { fetch(URL).then((response) => response.text()).then(callback); }",
+    "(e, c, callback) => (async (...all) => { setTimeout(all[2], 20, 'expected'); })(e, c, callback)",
     "async (e, c, callback) => { callback(null, 'expected'); }",
     "async (e, c, callback) => { callback(null, 'expected'); return 'later'; }",
     "async (e, c, callback) => { setTimeout(callback, 20, null, 'expected'); }",
@@ -26,14 +35,17 @@ const CALLBACK_HANDLERS: [&str; 8] = [
     "(e, context) => sendText(() => context.succeed('expected'))",
 ];
 
-const RETURNING_HANDLERS: [&str; 3] = [
+const RETURNING_HANDLERS: [&str; 5] = [
+    "async (e, c, callback) => { setInterval(() => {}, 20); callback(null, 'expected'); return 1; }",
+    "(e, context) => { setInterval(() => {}, 20); return 'expected'; }",
     "(e, context) => { console.log(1); setTimeout(() => {}, 20); return 'expected'; }",
     "(e, context) => { setInterval(() => {}, 20).unref(); return 'expected'; }",
     "(e) => { setInterval(() => {}, 20); return 'expected'; }",
 ];
 
 /// Each has no result, and leaves work that cannot deliver one.
-const HANDLERS_WITHOUT_RESULT: [&str; 2] = [
+const HANDLERS_WITHOUT_RESULT: [&str; 3] = [
+    "(e, c, callback) => (async () => { setTimeout(() => {}, 1e6); })(e, c, callback)",
     "async (e, c, callback) => { setInterval(() => {}, 20); }",
     "async (e, c, callback) => { await new Promise(sendText).catch(callback); }",
 ];

@@ -163,7 +163,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     Ok(DumpReport {
         other_thread_names,
         memory_bytes: image.data_length,
-        foreign_runtimes: runtimes::find_foreign_runtimes(&modules),
+        foreign_runtimes: runtimes::find_foreign_runtimes(&tracer.memory, &modules),
         generators,
         calibrated_clock_path,
     })

@@ -290,6 +290,10 @@ impl Worker {
     pub async fn wait_for_output(&mut self) -> Result<HandlerOutput, WorkerError> {
         loop {
             if let Some(mut output) = self.handle_next_event().await? {
+                // The kernel can kill only a child, whose failure the result may report.
+                if let Some(violation) = self.process.find_violation() {
+                    return Err(WorkerError::Exited(ExitReason::ExceededLimit(violation)));
+                }
                 if let Some(sql) = &self.sql {
                     output.transaction = sql.end_invocation().await;
                 }

@@ -51,6 +51,7 @@ final class Bootstrap {
     /** Blocks until the checkpoint. Returns in each worker, once its generators are reseeded. */
     private static HostResponse waitForRestore(JvmTuning tuning, Handler handler) throws Exception {
         Reseeder reseeder = new Reseeder();
+        ProcessIdentity identity = new ProcessIdentity();
         SuspendedThreads threads = new SuspendedThreads();
         // A scan also finds unreachable generators.
         System.gc();
@@ -71,8 +72,10 @@ final class Bootstrap {
                 threads.suspendOthers();
             } while (Hooks.hasPendingBeforeCheckpoint());
             reseeder.scanHeap();
+            identity.prepareCheckpoint(threads.listThreads());
             HostResponse response = connection.sendRequest(RUNTIME_PATH + "restore/next", "", null).checkStatus();
             reseeder.reseedGenerators();
+            identity.updateWorker();
             Hooks.beginRestore();
             connection.markCurrent();
             Host.releaseConnection(connection);

@@ -31,6 +31,11 @@ final class Reseeder {
      */
     private static final Map<String, String> STATE_FIELDS = new HashMap<>();
 
+    /** The low half of a time-based UUID: its variant, clock sequence and node. */
+    private static final String UUID_NODE_FIELD = "_uuidL2";
+
+    private static final long UUID_VARIANT_AND_MULTICAST_BITS = 0x8000_0100_0000_0000L;
+
     private static final Set<Class<?>> STATE_TYPES =
             Set.of(Long.class, Integer.class, Boolean.class, AtomicLong.class, byte[].class, long[].class);
 
@@ -61,6 +66,10 @@ final class Reseeder {
             STATE_FIELDS.put(prefix + "Xoshiro256PlusPlus", "x0 x1 x2 x3");
         }
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.DigestRandomGenerator", "seed state");
+        STATE_FIELDS.put("org.bouncycastle.crypto.prng.ReversedWindowGenerator", "window");
+        STATE_FIELDS.put("org.bouncycastle.crypto.prng.X931RNG", "V");
+        STATE_FIELDS.put("com.fasterxml.uuid.impl.TimeBasedGenerator", UUID_NODE_FIELD);
+        STATE_FIELDS.put("com.fasterxml.uuid.impl.TimeBasedReorderedGenerator", UUID_NODE_FIELD);
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.drbg.CTRSP800DRBG", "_V _Key");
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.drbg.HashSP800DRBG", "_V _C");
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.drbg.HMacSP800DRBG", "_V _K");
@@ -178,7 +187,8 @@ final class Reseeder {
     private static void overwriteField(Object owner, Field field, long seed) throws IllegalAccessException {
         Class<?> type = field.getType();
         if (type == long.class) {
-            field.setLong(owner, seed);
+            boolean isUuidNode = field.getName().equals(UUID_NODE_FIELD);
+            field.setLong(owner, isUuidNode ? seed >>> 2 | UUID_VARIANT_AND_MULTICAST_BITS : seed);
         } else if (type == int.class) {
             field.setInt(owner, (int) seed);
         } else if (type == boolean.class) {

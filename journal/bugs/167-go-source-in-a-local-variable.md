@@ -1,0 +1,9 @@
+# A Go `rand.Source` in a local variable was neither reseeded nor refused
+
+**Found by** the model tester for the clients.
+
+**Cause.** Sources were found through interface values. After inlining, none points to the state.
+
+**Fix.** The checkpoint also finds the state by its two indexes and its 607 random words, and refuses one that varies between initializations and that no package-level variable holds.
+
+**Test.** `runtimes::libraries::go_local_source_and_id_library_are_refused`. **Cost.** One more scan of a Go image at deploy.
