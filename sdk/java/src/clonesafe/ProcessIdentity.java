@@ -85,7 +85,7 @@ final class ProcessIdentity {
         }
     }
 
-    /** The state's words are the last four hash codes of its thread, of which each keeps 31 bits. */
+    /** The state's words are the last four hash codes of its thread in some order, of which each keeps 31 bits. */
     private int findHashStateOffset() throws ReflectiveOperationException {
         long address = nativeThreadField.getLong(Thread.currentThread());
         int[] hashCodes = new int[HASH_STATE_LENGTH / Integer.BYTES];
@@ -99,8 +99,11 @@ final class ProcessIdentity {
                 words[index] = (int) getInt.invoke(unsafe, address + Integer.BYTES * index) & Integer.MAX_VALUE;
             }
         }
+        Arrays.sort(hashCodes);
         for (int index = 0; index + hashCodes.length <= words.length; index++) {
-            if (Arrays.equals(words, index, index + hashCodes.length, hashCodes, 0, hashCodes.length)) {
+            int[] state = Arrays.copyOfRange(words, index, index + hashCodes.length);
+            Arrays.sort(state);
+            if (Arrays.equals(state, hashCodes)) {
                 return Integer.BYTES * index;
             }
         }
