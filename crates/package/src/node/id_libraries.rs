@@ -150,7 +150,8 @@ pub(super) const STATES: &[State] = &[
         forms: &[(
             "(!$pool || $pool.length < $size) { $pool = @Buffer.allocUnsafe( .. \
              ($pool); $offset = 0; .. ($offset + $size > $pool.length) ~andom",
-            "() => $pool = undefined",
+            // The result of `random` is a view, which keeps the discarded pool alive.
+            "() => { if ($pool) __clonesafeExemptArray($pool); $pool = undefined }",
         )],
     },
     State {
