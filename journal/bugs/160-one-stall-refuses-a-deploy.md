@@ -6,6 +6,9 @@
 
 **Fix.** A clone that times out in its restore, its hooks or a probe is replaced by a new one, which starts at the first probe. Three timeouts in a row refuse the function, so one that always hangs on a stale socket is still refused.
 
+A later run at a load average of 200 failed `probes_reach_only_destinations_that_allow_them_and_are_compared`: a clone stalled for over 100 ms after its `connect`, and so got the reset of a blocked
+probe where its handler did not expect it. Such a clone is replaced too.
+
 **Open.** At a load average of 200 to 300, a gateway also answered 6 attempts after 8 s. The known issues have that case.
 
 **Test.** `clone_that_times_out_once_is_replaced`. **Cost.** The refusal of a function that hangs takes three timeouts instead of one.
