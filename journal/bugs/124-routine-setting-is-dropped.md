@@ -8,7 +8,8 @@
 
 **Fix.** Both forms count as session settings. If a schema has one, a worker that keeps its connection gets no further request. A host scans for that at most once a second.
 
-**What failed.** A setting from an extension's routine, or from a routine that executes its argument, still ends with its block (`known_issue_session_setting_that_no_source_shows_ends_with_its_block`). PostgreSQL lists no custom
+**What failed.** The first pattern took any `EXECUTE` beside a `FROM` for a command from a table, and a model tester showed five harmless routines that it refused. The executed value must now come from a query.
+A setting from an extension's routine, or from a routine that executes its argument, still ends with its block (`known_issue_session_setting_that_no_source_shows_ends_with_its_block`). PostgreSQL lists no custom
 settings, and shows a value's scope only after the real `COMMIT`. Counting every `EXECUTE` would refuse the second block of each function with dynamic SQL.
 
 **Test.** `sql::indirect_settings` and `source_classes`.

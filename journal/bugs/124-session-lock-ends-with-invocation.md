@@ -6,7 +6,7 @@
 
 **Cause.** A session lock was refused only if another block followed. The backend's reset released any other.
 
-**Fix.** The commit is refused if the last block's connection is open and still holds one. In a transaction that never commits, as in a hook, the statement itself fails.
+**Fix.** The invocation fails if the last block's connection is open and still holds one. Outside an invocation, as in a hook, the statement itself fails.
 
 **Test.** `sql::session_state::session_lock_that_a_routine_keeps_is_refused` and `sql::read_only`.
 

@@ -4,7 +4,7 @@
 use crate::binding::Binding;
 use crate::invocation_boundary::ConnectionId;
 
-/// The process ID of the connection 0. Linux assigns none above 2^22.
+/// The lowest process ID of a connection. Linux assigns none above 2^22.
 const FIRST_PID: u64 = 1 << 30;
 
 pub(crate) const SIGNAL_FUNCTIONS: [&str; 2] = ["pg_cancel_backend", "pg_terminate_backend"];
@@ -49,16 +49,15 @@ impl CancelTarget {
                 }
             }
         };
-        pid.checked_sub(FIRST_PID)
+        (FIRST_PID..1 << 31).contains(&pid).then_some(pid << 32)
     }
 }
 
-/// Returns the body of BackendKeyData. The secret is the ID, since only one worker can use it.
-pub(crate) fn encode_cancel_key(id: ConnectionId) -> [u8; 8] {
-    ((FIRST_PID + id) << 32 | id).to_be_bytes()
-}
-
-/// Ignores the process ID, which is 0 for the connections in an image of release 0.3.0.
-pub(crate) fn parse_cancel_request(message: &[u8]) -> Option<ConnectionId> {
-    Some(u32::from_be_bytes(*message.last_chunk()?).into())
+/// Returns the IDs for new connections. An ID is also the whole cancel key, which starts with the
+/// process ID. Images store it, and a host of release 0.3.0 looks a CancelRequest up by it.
+pub(crate) fn generate_connection_ids(
+    last_id: Option<ConnectionId>,
+) -> impl Iterator<Item = ConnectionId> {
+    let first_pid = last_id.map_or(0, |id| (id >> 32) + 1).max(FIRST_PID);
+    (first_pid..).map(|pid| pid << 32)
 }

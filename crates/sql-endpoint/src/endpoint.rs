@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::budget::{Budget, MemoryPermit};
+use crate::cancellation::generate_connection_ids;
 use crate::connection::{serve_connection, serve_replaced_connection};
 use crate::image_sessions::ImageSessions;
 use crate::invocation_boundary::ConnectionId;
@@ -237,13 +238,8 @@ async fn accept_connections(
     mut connections: JoinSet<Option<()>>,
     state: Arc<WorkerState>,
 ) {
-    let first_id = state
-        .image_sessions
-        .0
-        .iter()
-        .map(|saved| saved.id + 1)
-        .max();
-    for connection_id in first_id.unwrap_or(0).. {
+    let last_id = state.image_sessions.0.iter().map(|saved| saved.id).max();
+    for connection_id in generate_connection_ids(last_id) {
         let Ok((stream, client_address)) = listener.accept().await else {
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;

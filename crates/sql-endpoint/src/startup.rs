@@ -10,7 +10,6 @@ use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::cancellation::{encode_cancel_key, parse_cancel_request};
 use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
 use crate::endpoint::{MAX_CONNECTION_COUNT, WorkerState};
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
@@ -31,7 +30,7 @@ const SERVER_PARAMETERS: [(&str, &str); 3] = [
 ];
 
 /// Returns the startup message after its length, or `None` for a broken client or a cancel
-/// request, which it passes on.
+/// request, which it passes on. The key of a connection is its ID, since only one worker can use it.
 pub(crate) async fn read_startup_message(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     worker: &WorkerState,
@@ -48,7 +47,7 @@ pub(crate) async fn read_startup_message(
             CANCEL_REQUEST => {
                 worker
                     .boundary
-                    .request_cancel(parse_cancel_request(&message)?);
+                    .request_cancel(ConnectionId::from_be_bytes(*message.last_chunk()?));
                 return None;
             }
             code => return (code >> 16 == PROTOCOL_VERSION >> 16).then_some(message),
@@ -101,7 +100,7 @@ pub(crate) async fn accept_startup(
     {
         write_status(output, name, value);
     }
-    write_message(output, b'K', &[&encode_cancel_key(id)]);
+    write_message(output, b'K', &[&id.to_be_bytes()]);
     Ok(settings)
 }
 

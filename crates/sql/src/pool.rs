@@ -22,7 +22,7 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RESET_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The timeouts apply only after a `RESET`, since each transaction sets its own. It also names its
-/// isolation level, so that `clonesafe_api.check_transaction_defaults` sees the server's default.
+/// isolation level, so that `clonesafe_api.check_default_isolation` sees the server's default.
 const BACKEND_OPTIONS: &str = "\
     -c default_transaction_read_only=off -c client_min_messages=notice -c idle_session_timeout=0 \
     -c statement_timeout=30s -c idle_in_transaction_session_timeout=10s \

@@ -89,3 +89,16 @@ async fn other_signal_to_a_backend_commits_nothing() {
         .assert_programs_fail(&programs, Refusal::BackendSignal)
         .await;
 }
+
+#[tokio::test]
+async fn cancel_request_of_a_connection_from_the_image_has_its_effect() {
+    let cluster = Cluster::start_default().await;
+    deploy_with_steps(&cluster, "INITIAL_STEPS", json!([["image", "connect"]])).await;
+    let steps = json!([
+        ["a", "query", format!("BEGIN; {}", insert_item("a"))],
+        ["image", "send", ["query", insert_item("b")]],
+        ["image", "cancel"],
+        ["image", "read"],
+    ]);
+    assert_eq!(run_program(&cluster, steps).await[4], "error 57014");
+}

@@ -16,6 +16,14 @@ async fn write_notification_or_session_lock_of_a_hook_fails() {
     let write = "BEGIN; SELECT set_config('transaction_read_only', NULL, true); INSERT INTO items VALUES ('a')";
     let [steps, expected] = split_pairs(&json!([
         [["a", "query", "SELECT announce(false)"], "1"],
+        [
+            [
+                "a",
+                "query",
+                "DO $$BEGIN FOR i IN 1..20 LOOP RAISE DEBUG '%', repeat('x', 1 << 20); END LOOP; END$$"
+            ],
+            ""
+        ],
         [["a", "query", "SELECT announce(true)"], "error 25006"],
         [
             ["a", "query", "SELECT lo_from_bytea(0, 'receipt')"],
@@ -56,4 +64,36 @@ async fn write_notification_or_session_lock_of_a_hook_fails() {
         text.contains("visible") && !text.contains("hidden"),
         "wrong notices: {text:?}"
     );
+}
+
+#[tokio::test]
+async fn session_lock_fails_a_read_only_if_it_is_kept() {
+    let source = r#"import psycopg
+connection = psycopg.connect(autocommit=True)
+def handler(event, context):
+    with connection.transaction():
+        for action in filter(None, event["rawPath"].split("/")):
+            connection.execute(f"DO $$BEGIN PERFORM pg_advisory_{action}(5); END$$")
+    return {"statusCode": 200}"#;
+    let cluster = Cluster::start_default().await;
+    let settings = "clone_check.enabled = false\n[http]\n[sql]";
+    let directory = cluster.write_python_function("locks", source, settings);
+    let requirements = include_str!("../../functions/sql-python/requirements.txt");
+    std::fs::write(directory.join("requirements.txt"), requirements).unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    for (path, is_refused) in [
+        ("/http/locks/lock/unlock", false),
+        ("/http/locks/lock", true),
+    ] {
+        let response =
+            crate::harness::wait_for_value("the read has a final response", async || {
+                let request = cluster
+                    .get_client()
+                    .build_request(reqwest::Method::GET, path);
+                let response = Response::send_request(request).await.ok();
+                response.filter(|response| !matches!(response.status, 429 | 503 | 504))
+            })
+            .await;
+        assert_eq!(response.status != 200, is_refused, "{path}: {response:?}");
+    }
 }

@@ -399,6 +399,8 @@ async fn stricter_default_of_the_role_the_database_or_the_server_is_refused() {
             .unwrap();
     };
     let role = "ROLE fn_sql_programs";
+    alter(role, "SET default_transaction_read_only = on").await;
+    run_program(&cluster, json!([["a", "query", "TABLE items"]])).await;
     for (target, setting, value) in [
         (role, "default_transaction_read_only", "on"),
         (role, "default_transaction_isolation", "serializable"),

@@ -1,4 +1,4 @@
--- Precedes the commit if the connection of the last block is still open. On a server, its session locks would outlive
+-- Precedes a commit or the end of a read if the connection of the last block is still open. On a server, its session locks would outlive
 -- the invocation.
 CREATE OR REPLACE FUNCTION clonesafe_api.check_last_block() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$

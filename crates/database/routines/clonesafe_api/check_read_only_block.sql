@@ -1,6 +1,6 @@
 -- Follows each statement of a transaction that never commits. The read-only mode allows a write to a large object,
 -- and RESET turns that mode off. A savepoint locks its own transaction ID from its first write.
-CREATE OR REPLACE FUNCTION clonesafe_api.check_read_only_block() RETURNS void
+CREATE OR REPLACE FUNCTION clonesafe_api.check_read_only_block(checks_locks boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     has_writes boolean;
@@ -8,7 +8,7 @@ DECLARE
 BEGIN
     SELECT count(*) FILTER (WHERE locktype = 'transactionid') > 1, bool_or(locktype = 'advisory')
     INTO has_writes, may_have_session_lock FROM pg_locks WHERE pid = pg_backend_pid();
-    IF may_have_session_lock THEN
+    IF may_have_session_lock AND checks_locks THEN
         PERFORM clonesafe_api.refuse_session_locks();
     END IF;
     IF has_writes THEN

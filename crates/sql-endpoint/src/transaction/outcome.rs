@@ -123,6 +123,15 @@ impl Transaction {
             // retried, instead of answered with the handler's error.
             let (commands, retry_cause) = match end {
                 End::Commit(_) => (std::mem::take(&mut self.pending_commands), None),
+                // A read ends in a rollback, even if it succeeds.
+                End::Rollback(_)
+                    if self.is_read_only() && self.last_owner_id.is_some() && failure.is_none() =>
+                {
+                    (
+                        std::mem::take(&mut self.pending_commands),
+                        self.transient_error,
+                    )
+                }
                 End::Rollback(_) => (Vec::new(), self.transient_error),
             };
             let Some(response) = self.remote.send_request(commands, Some(end)).await else {
@@ -130,6 +139,10 @@ impl Transaction {
             };
             if let Some(result) = response.commit_result {
                 return TransactionOutcome::Decided(result);
+            }
+            if let Some(output) = response.outputs.last().filter(|_| response.has_error) {
+                self.fail_by_command_error(output);
+                failure.clone_from(&self.failure);
             }
             failure = response
                 .failure

@@ -14,7 +14,6 @@ const SEVERITIES: [&str; 5] = ["debug", "log", "notice", "warning", "error"];
 
 const TRACE_SQL: &str = "SELECT pg_catalog.set_config('trace_notify', 'on', true), \
     pg_catalog.set_config('client_min_messages', 'debug1', true)";
-const CHECK_SQL: &str = "SELECT clonesafe_api.check_read_only_block()";
 
 const NOTIFICATION_MESSAGE: &str = "cannot execute NOTIFY outside an invocation or in a GET, HEAD \
     or OPTIONS request, where SQL is read-only";
@@ -24,7 +23,7 @@ pub(crate) fn create_notification_error() -> GuestError {
 }
 
 impl Transaction {
-    /// As [`Self::send_statements`]. In a read-only transaction, they fail if they write, notify or keep a session lock.
+    /// As [`Self::send_statements`]. In a read-only transaction, they fail if they write or notify.
     pub(super) async fn send_checked_statements(
         &mut self,
         caller: &Caller<'_>,
@@ -35,7 +34,11 @@ impl Transaction {
             return self.send_statements(setup, statements).await;
         }
         setup.push(create_command(TRACE_SQL));
-        statements.push(create_command(CHECK_SQL));
+        // An invocation's end checks its session locks. A block outside one may never end.
+        let checks_locks = self.remote.begin.request_id.is_none();
+        statements.push(create_command(format!(
+            "SELECT clonesafe_api.check_read_only_block({checks_locks})"
+        )));
         let level = caller.settings.get_value("client_min_messages");
         let min_rank = find_rank(level.unwrap_or("notice"));
         let mut response = match self.send_statements(setup, statements).await? {
