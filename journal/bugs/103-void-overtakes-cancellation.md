@@ -18,6 +18,9 @@ A delivery first searches for its cancellation, so the forwarding's delay no lon
 
 Deleted and revoked versions count, because their rows can still be in an outbox.
 
+The tester of this fix found that a cell can lack the caller's version: a function that lives in one cell could gain `calls` while another was down.
+The deploy of a version with a target that the current one lacks now needs every cell (`new_call_target_needs_every_cell`).
+
 ## Tests
 
 `messages::cancellations::cancellation_in_the_outbox_stops_a_due_message` and `deliveries_wait_for_the_outbox_of_another_cell_without_aging`.

@@ -1,5 +1,7 @@
 //! Cancellations whose message or whose own row waits in an outbox.
 
+use clonesafe_protocol::cells::compute_bucket;
+
 use super::*;
 use crate::cells::{count_entries, create_builder, create_request_ids};
 use crate::harness::Pause;
@@ -124,4 +126,20 @@ async fn cancellation_of_a_conflict_cancels_a_later_message() {
     store_event(&cluster, "payout", 0, json!({})).await;
     wait_until_delivered(&cluster).await;
     assert_eq!(list_commits(&cluster).await, ["order", "payout"]);
+}
+
+#[tokio::test]
+async fn new_call_target_needs_every_cell() {
+    let cluster = create_builder(2).start_cluster().await;
+    let mut names = (0..).map(|index| format!("cards{index}"));
+    let name = (names.find(|name| compute_bucket(name, b"").is_multiple_of(2))).unwrap();
+    deploy_function(&cluster, &name, "calls = ['refund']\n[sql]").await;
+    let _pause = Pause::stop_process_tree(cluster.get_node("cell-1-database-0").pid);
+    let settings = "clone_check.enabled = false\ncalls = ['refund', 'void']\n[sql]";
+    let directory = cluster.write_python_function(&name, SOURCE, settings);
+    cluster
+        .try_deploy(directory, &[])
+        .await
+        .assert_failure("cell 1");
+    deploy_function(&cluster, &name, "calls = ['refund']\n[sql]").await;
 }
