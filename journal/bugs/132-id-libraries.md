@@ -18,3 +18,6 @@ Overwriting would destroy keys, and refusing would hit every hash table's seed.
 **Test.** `runtimes::libraries`. The refusals are tested with stand-ins that have the libraries' names.
 
 **Cost.** A Go program that links a refused function needs `reseeds_itself`, even if it never calls it. That includes every user of MongoDB's driver.
+
+**Regressions.** The fix's tester found that `seedrandom` with a saved state was reseeded, and that a transferred buffer of random bytes crashed a Node deploy. `node_libraries_are_distinct_also_in_a_preload` now has both.
+A Java function that only parses an `ObjectId` during initialization is refused too. That stays, because the class has then fixed its node ID, and repeated IDs are worse.

@@ -52,7 +52,6 @@ macro_rules! define_known_issues {
 
 define_known_issues! {
     known_issue_single_server_serves_a_lost_page: "leads/single_server_serves_lost_page",
-    known_issue_retried_request_cannot_cancel_its_void: "messages/retried_request_cannot_cancel_its_void",
     known_issue_backup_has_an_unreadable_page: "core/backup_has_unreadable_page",
     known_issue_restored_state_differs: "clones/restored_state_differs",
     known_issue_copy_to_a_program_on_a_standby_stops_commits: "database/standby_copy_to_program",

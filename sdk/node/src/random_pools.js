@@ -68,7 +68,8 @@ function recordArray(value) {
 function findUnknownPool() {
   for (const reference of references) {
     const array = reference.deref();
-    if (array && !exemptArrays.has(array)) {
+    // A transferred buffer has no bytes left.
+    if (array?.byteLength && !exemptArrays.has(array)) {
       const record = records.get(array);
       if (record?.digest === computeDigest(array)) return record.error;
       records.delete(array);

@@ -9,7 +9,14 @@ const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = fa
 async fn assert_rows_are_distinct(cluster: &Cluster, row_count: usize) {
     let mut rows = (cluster.collect_clone_values("inline", "{}", CLONE_COUNT)).await;
     assert_eq!(rows.len(), row_count, "{rows:?}");
-    rows.retain(|name, values| values.len() != if name == "seeded" { 1 } else { CLONE_COUNT });
+    rows.retain(|name, values| {
+        values.len()
+            != if name.starts_with("seeded") {
+                1
+            } else {
+                CLONE_COUNT
+            }
+    });
     assert!(rows.is_empty(), "{rows:?}");
 }
 
@@ -33,10 +40,13 @@ async fn node_libraries_are_distinct_also_in_a_preload() {
         seedrandom: require('seedrandom')(),
         seedrandom_time: require('seedrandom')(Date.now()),
         seeded: require('seedrandom')(1),
+        seeded_state: require('seedrandom')(null, { state: require('seedrandom')(2, { state: true }).state() }),
         sjcl: () => require('sjcl').random.randomWords(4, 10),
     };
     exports.generateValues = () =>
         Object.fromEntries(Object.entries(generators).map(([name, generate]) => [name, `${generate()}`]));
+    exports.transferred = require('crypto').getRandomValues(new Uint8Array(256));
+    structuredClone(exports.transferred, { transfer: [exports.transferred.buffer] });
     exports.generateValues();";
     let source = "exports.handler = async () => require('./preload.js').generateValues();";
     let settings = format!(
@@ -49,7 +59,7 @@ async fn node_libraries_are_distinct_also_in_a_preload() {
     ];
     let cluster = Cluster::start_default().await;
     (try_deploy_files(&cluster, &settings, &files).await).assert_success();
-    assert_rows_are_distinct(&cluster, 10).await;
+    assert_rows_are_distinct(&cluster, 11).await;
 }
 
 #[tokio::test]

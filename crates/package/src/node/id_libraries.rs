@@ -171,13 +171,14 @@ pub(super) const STATES: &[State] = &[
             "() => { this.setPre(); this.initSeqAndInc() }, this",
         )],
     },
-    // mathjs passes the time as the seed.
+    // mathjs passes the time as the seed. A saved state in the options continues a deliberate sequence.
     State {
         package_name: "seedrandom",
         fingerprint: None,
         forms: &[(
             "~entropy : $seed, 3), $key); $cipher = @new $class($key)",
-            "$seed == null || Number.isFinite($seed) && Math.abs($seed - Date.now()) < 6e4 ? \
+            "!arguments[1]?.state?.S && \
+             ($seed == null || Number.isFinite($seed) && Math.abs($seed - Date.now()) < 6e4) ? \
              (generateSeed) => $cipher = new $class([...new Uint8Array(new Uint32Array(generateSeed()).buffer)]) : Boolean",
         )],
     },
