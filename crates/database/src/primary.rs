@@ -187,7 +187,7 @@ impl PrimaryTracker {
     ) -> Result<Connection, DatabaseError> {
         let mut connection = self.connect_member(primary.member_index).await?;
         if self
-            .inspect_member(primary.member_index, &mut connection)
+            .inspect_member(primary.member_index, &mut connection, &mut None)
             .await?
             .primary
             != Some(primary)
@@ -243,12 +243,13 @@ impl PrimaryTracker {
     ) -> Result<Infallible, DatabaseError> {
         let member = &self.members.get_member(member_index);
         let mut connection = Connection::open(member).await?;
-        let mut is_migrated = false;
+        let (mut is_migrated, mut restored_at_us) = (false, None);
         loop {
             let Inspection {
                 primary,
                 has_standby_names,
-            } = limit_poll(self.inspect_member(member_index, &mut connection)).await?;
+            } = limit_poll(self.inspect_member(member_index, &mut connection, &mut restored_at_us))
+                .await?;
             let mut report = Ok(primary);
             if primary.is_some() {
                 if !is_migrated {
@@ -347,6 +348,7 @@ impl PrimaryTracker {
         &self,
         member_index: usize,
         connection: &mut Connection,
+        restored_at_us: &mut Option<i64>,
     ) -> Result<Inspection, DatabaseError> {
         let row = match connection.query_rows(INSPECTION_SQL, &[]).await {
             Err(error) if error.is_unsupported() => {
@@ -354,7 +356,11 @@ impl PrimaryTracker {
             }
             result => result?.remove(0),
         };
-        self.members.adopt_addresses(row.get("member_addresses"));
+        let setting = row.get("member_addresses");
+        (self
+            .members
+            .follow_member(connection, setting, restored_at_us))
+        .await?;
         let require = |name, requirement, is_safe: &dyn Fn(&str) -> bool| match row.get(name) {
             value if is_safe(value) => Ok(()),
             value => Err(DatabaseError::UnsafeSetting {
@@ -399,7 +405,10 @@ impl PrimaryTracker {
     async fn log_lost_history(&self, primary: Primary) {
         let is_successor = async |index| {
             let mut connection = Connection::open(&self.members.get_member(index)).await?;
-            let other = self.inspect_member(index, &mut connection).await?.primary;
+            let other = self
+                .inspect_member(index, &mut connection, &mut None)
+                .await?
+                .primary;
             Ok(other.is_some_and(|other| other.timeline > primary.timeline))
         };
         let indexes = (0..self.members.count_members()).filter(|i| *i != primary.member_index);
