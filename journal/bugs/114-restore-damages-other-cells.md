@@ -14,4 +14,4 @@ A plain union of revocations would make a restore of too early a backup final, b
 
 ## Cost
 
-`feed enable` needs all cells. After a restore of cell 0, every cell's pending messages wait for `messages resume`.
+Only a gateway of this release merges, so one must run after a restore of cell 0, also after going back to 0.3.0. `feed enable` needs all cells. After a restore of cell 0, every cell's pending messages wait for `messages resume`.

@@ -8,8 +8,9 @@ So one cell's restore undid state in cells that had lost nothing, and the restor
 ## Rule
 
 A restored cell is *outdated*: it has no row in `current_cell`, commits nothing and expires nothing. Another cell becomes current with its next import of the catalog.
-Cell 0 becomes current once `merge_cell` has applied the state of every other cell, and until then it exports no catalog and places no function.
-The other cells keep serving with the copy that they have, as while cell 0 is down.
+Cell 0 becomes current once `merge_cell` has applied the state of every other cell, and until then it places no function.
+The other cells keep serving. A current cell imports the catalog as soon as its own state is merged, because it had every acknowledged change.
+The first version exported nothing until all were merged, so no revocation could reach the cells that served.
 
 ## Shared state
 
@@ -36,7 +37,7 @@ and the receipt only after it. So neither an outage nor a clock decides whether 
 | Event | Result |
 |---|---|
 | The source still has the row after the request ID has expired | The receipt stops it. |
-| The target is restored | Rows without a receipt return to the outbox. Their functions are suspended first, because the lost history may have paid or cancelled them. `messages resume` finishes this search before it resumes. |
+| The target is restored | Rows without a receipt return to the outbox. Their functions are suspended first, because the lost history may have paid or cancelled them. A row whose receipt can have expired does not return: the first version paid those again after a restore of both cells. `messages resume` finishes this search before it resumes. |
 | The source is restored, and a request executes again | For one retention period, each call is compared with the other cells' receipts by its staging request, its index and its function. A match that the source does not know is from the lost execution, so the new call is a dead letter, unless its request ID is a duplicate anyway. |
 
 A default request ID that derives from the staging request's was rejected: it needs a new deploy of every function, and drops a call when an expired request ID is used again.

@@ -1,7 +1,11 @@
 -- Reconciles a restored cell with the others. See journal/decisions/restored-cells.md.
 
 -- In cell 0: the cells whose state merge_cell has yet to apply, since a restore or since this migration.
-CREATE TABLE clonesafe.unmerged_cells (cell_index integer PRIMARY KEY);
+CREATE TABLE clonesafe.unmerged_cells (
+    cell_index integer PRIMARY KEY,
+    -- The catalog_revision of the restored backup. A cell with a higher one has later changes.
+    backup_revision bigint[]
+);
 
 -- In another cell: the versions that are revoked only because a restored catalog lacks them.
 CREATE TABLE clonesafe.lost_versions (version_id bigint PRIMARY KEY);

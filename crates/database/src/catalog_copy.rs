@@ -24,7 +24,7 @@ pub struct CatalogExport(Value);
 /// What cell 0 has yet to merge.
 pub struct MergeStatus {
     restored_at_us: i64,
-    /// Cell 0 commits nothing and exports no catalog until it has merged those cells.
+    /// Cell 0 commits nothing until it has merged those cells.
     pub is_outdated: bool,
     pub unmerged_cells: Vec<usize>,
 }

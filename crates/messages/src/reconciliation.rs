@@ -18,8 +18,12 @@ use crate::{MessageError, Messages};
 const INTERVAL: Duration = Duration::from_secs(1);
 const PAGE_SIZE: usize = 1000;
 
-/// A cell's `restored_at_us` and `expired_tick`.
-struct TargetClock(i64, i32);
+struct TargetClock {
+    restored_at_us: i64,
+    expired_tick: i32,
+    /// The last tick that the backup of the last restore has completely.
+    backup_tick: Option<i32>,
+}
 
 impl Messages {
     pub(crate) async fn reconcile_continuously(&self, cell_index: usize) -> Infallible {
@@ -79,13 +83,18 @@ impl Messages {
 }
 
 async fn read_clock(target: &Store) -> Result<TargetClock, MessageError> {
-    let sql = "SELECT restored_at_us, expired_tick FROM clonesafe.history, clonesafe.retention";
+    let sql = "SELECT restored_at_us, expired_tick, restored_tick - 2
+        FROM clonesafe.history, clonesafe.retention, clonesafe.cell";
     let row = (target
         .database
         .query_rows(sql, parameters![], CALL_TIMEOUT)
         .await?)
         .remove(0);
-    Ok(TargetClock(row.get(0), row.get(1)))
+    Ok(TargetClock {
+        restored_at_us: row.get(0),
+        expired_tick: row.get(1),
+        backup_tick: row.get(2),
+    })
 }
 
 /// Checks rows that were forwarded before the target's last restore. Returns whether there were any.
@@ -93,18 +102,28 @@ async fn recover_page(
     source: &Store,
     target: &Store,
     target_index: usize,
-    TargetClock(restored_at_us, _): &TargetClock,
+    TargetClock {
+        restored_at_us,
+        expired_tick,
+        backup_tick,
+    }: &TargetClock,
     function_name: Option<&str>,
 ) -> Result<bool, MessageError> {
+    // A restored source can have rows whose receipts have expired. A row from after the target's backup is lost
+    // at any age, unless the source has been restored since and so may have forwarded it again.
     let sql = format!(
-        "SELECT function_name, request_id, message_id, kind = 'call' AS is_call FROM clonesafe.forwarded_messages
-        WHERE target_cell = $1 AND target_restore_us < $2 AND (function_name <> $3) IS NOT TRUE
+        "SELECT function_name, request_id, message_id, kind = 'call' AS is_call, target_tick <= least(
+            $4::integer, (SELECT $5::integer FROM clonesafe.history WHERE restored_at_us < $2::bigint)) AS is_expired
+        FROM clonesafe.forwarded_messages
+        WHERE target_cell = $1 AND target_restore_us < $2::bigint AND (function_name <> $3) IS NOT TRUE
         ORDER BY target_restore_us DESC, target_tick DESC LIMIT {PAGE_SIZE}"
     );
     let parameters = parameters![
         convert_cell_index(target_index),
         *restored_at_us,
-        function_name.map(str::to_owned)
+        function_name.map(str::to_owned),
+        *expired_tick,
+        *backup_tick,
     ];
     let rows = source
         .database
@@ -115,7 +134,10 @@ async fn recover_page(
     }
     let keys = Vec::from_iter(rows.iter().map(decode_message_key));
     let receptions = search_receipts(target.database.with_barrier(), keys.clone()).await?;
-    let is_received = Vec::from_iter(receptions.iter().map(|reception| reception.is_received));
+    let is_received = Vec::from_iter(
+        std::iter::zip(&rows, receptions)
+            .map(|(row, reception)| reception.is_received || row.get("is_expired")),
+    );
     // As with the messages in its backup, the target may have delivered or cancelled these in the lost time.
     let lost_calls = std::iter::zip(&rows, &is_received)
         .filter(|(row, is_received)| row.get("is_call") && !**is_received);
@@ -143,7 +165,11 @@ async fn recover_page(
 async fn expire_forwarded_rows(
     source: &Store,
     target_index: usize,
-    TargetClock(restored_at_us, expired_tick): &TargetClock,
+    TargetClock {
+        restored_at_us,
+        expired_tick,
+        ..
+    }: &TargetClock,
 ) -> Result<bool, MessageError> {
     let sql = format!(
         "DELETE FROM clonesafe.forwarded_messages WHERE ctid = ANY (ARRAY(

@@ -102,8 +102,18 @@ async fn restored_catalog_waits_for_every_cell_and_merges_their_state() {
             .contains("start all cells")
     );
 
+    let output = run_client(&cluster, "pause revoked").await;
+    output.assert_failure("cell 2");
+    wait_for_row(
+        &cluster,
+        1,
+        "SELECT FROM clonesafe.functions WHERE function_name = 'revoked' AND is_paused",
+    )
+    .await;
+
     execute_script(&cluster, 2, UNBLOCK_MERGE_SQL).await;
     commit_requests(client, "pay", &request_ids[..1]).await;
+    run_commands(&cluster, &["unpause revoked"]).await;
     deploy_function(&cluster, "refund", "").await;
     assert_replays(client, "refund", refund_ids, &refunds).await;
     request_ids.sort();

@@ -3,6 +3,7 @@
 use clonesafe_protocol::feed::FeedEntry;
 
 use super::*;
+use crate::backups::run_script;
 use crate::cells::backups::{back_up_cell, restore_cell};
 use crate::cells::{count_entries, create_builder, create_request_ids};
 use crate::harness::Pause;
@@ -276,6 +277,10 @@ async fn request_that_executes_again_after_its_cells_restore_repeats_no_call() {
     wait_for_row_count(&cluster, 1, "outbox", 0).await;
     wait_for_row_count(&cluster, 1, "messages WHERE state = 'pending'", 0).await;
     assert_eq!(count_entries(&cluster, "void").await, [2, 2]);
+    cluster
+        .run_client(&["messages", "redrive", "void", "--all"])
+        .await
+        .assert_success();
     let dead_letters = wait_for_dead_letters(&cluster, "void", 1).await;
     assert_eq!(
         dead_letters,
@@ -319,4 +324,31 @@ async fn call_that_stays_in_its_outbox_beyond_the_retention_period_commits_once(
     pass_retention_period(&cluster).await;
     wait_for_row_count(&cluster, 1, "forwarded_messages", 0).await;
     wait_for_row_count(&cluster, 0, "message_receipts", 0).await;
+}
+
+#[tokio::test]
+async fn restore_of_both_cells_repeats_no_call_that_expired_between_their_backups() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    let [order_ids, call_ids] =
+        ["order", "call"].map(|prefix| create_request_ids::<2>("void", prefix));
+    let payload = json!({"calls": [build_call("void", &call_ids[0], 0)]});
+    commit_request(&cluster, &order_ids[1], &payload).await;
+    wait_for_row_count(&cluster, 0, "ledger_entries", 1).await;
+    wait_for_row_count(&cluster, 1, "forwarded_messages", 1).await;
+    back_up_cell(&cluster, 1).await;
+    run_script(&cluster, "mv backup source-backup").await;
+    pass_retention_period(&cluster).await;
+    wait_for_row_count(&cluster, 0, "message_receipts", 0).await;
+    back_up_cell(&cluster, 0).await;
+    restore_cell(&mut cluster, "data").await;
+    run_script(&cluster, "mv source-backup backup").await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    cluster
+        .run_client(&["messages", "resume", "void"])
+        .await
+        .assert_success();
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(count_entries(&cluster, "void").await, [1, 1]);
 }

@@ -100,11 +100,12 @@ impl TrafficShift<'_> {
         }
         tracing::info!(function = name, number, percent, "set a version's traffic");
         (copy_catalog(invoke_path, placement).await).map_err(DeployError::SwitchIncomplete)?;
+        sleep(MAX_SNAPSHOT_AGE).await;
         if let Some(position) = host_counts.iter().position(Option::is_none) {
             return Err(DeployError::SwitchIncomplete(ApiError::Unavailable(
                 format!(
                     "the traffic has moved, but cell {} was down or had no responsive host, and refuses the \
-                 requests of {name} until a host has loaded version {number}",
+                     requests of {name} until a host has loaded version {number}",
                     cells[position].index
                 ),
             )));
@@ -114,7 +115,6 @@ impl TrafficShift<'_> {
                 format!("{name} is paused; run `clonesafe unpause {name}` to serve requests");
             self.reporter.report_notice(message).await;
         }
-        sleep(MAX_SNAPSHOT_AGE).await;
         Ok(DeployEvent::Published {
             version: number,
             traffic_percent: percent,

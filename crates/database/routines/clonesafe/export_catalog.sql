@@ -3,14 +3,12 @@
 CREATE OR REPLACE PROCEDURE clonesafe.export_catalog(INOUT marker bigint[], INOUT document text DEFAULT NULL)
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF clonesafe.is_cell_outdated() THEN
-        RAISE 'cell 0 was restored, and waits for the state of the cells %', ARRAY(TABLE clonesafe.unmerged_cells);
-    END IF;
     UPDATE clonesafe.cell SET catalog_revision = ARRAY[restored_at_us, catalog_revision[2] + 1]
     FROM clonesafe.history;
     SELECT json_build_object(
         'catalog_id', catalog_id,
         'revision', catalog_revision::text,
+        'awaited_cells', ARRAY(SELECT cell_index FROM clonesafe.unmerged_cells WHERE clonesafe.is_cell_outdated()),
         'digest', clonesafe.compute_catalog_digest(),
         'placements', ARRAY(SELECT stored FROM clonesafe.placements AS stored),
         'placement_conflicts', ARRAY(SELECT function_name FROM clonesafe.placement_conflicts WHERE is_confirmed),

@@ -2,6 +2,7 @@
 -- of version_ids.
 --
 -- A document with is_retained can precede acknowledged changes, so it does not make an outdated cell current.
+-- One with awaited_cells is complete only for a current cell whose own state cell 0 has merged.
 CREATE OR REPLACE PROCEDURE clonesafe.import_catalog(
     INOUT marker bigint[], document text, INOUT version_ids bigint[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
@@ -19,6 +20,11 @@ BEGIN
     SELECT * INTO own FROM clonesafe.cell;
     IF catalog ? 'is_retained' AND (clonesafe.is_cell_outdated() OR new_revision <= own.catalog_revision) THEN
         NULL;
+    ELSIF catalog['awaited_cells'] @> to_jsonb(own.cell_index)
+        OR catalog['awaited_cells'] <> '[]' AND clonesafe.is_cell_outdated()
+    THEN
+        RAISE 'cell 0 was restored, and waits for the state of the cells %; start their databases, and a gateway of a release after 0.3.0',
+            catalog['awaited_cells'];
     ELSIF new_revision[1] < (SELECT catalog_revision[1] FROM clonesafe.current_cell) THEN
         RAISE 'this cell follows a later restore of cell 0; run `clonesafe restore` for cell 0';
     ELSIF new_revision[1] <> own.catalog_revision[1] OR new_revision > own.catalog_revision

@@ -8,6 +8,7 @@ DECLARE
     no_marker bigint[];
     revoked_id bigint;
     revoked_key_ids text[];
+    restored_revision bigint[];
 BEGIN
     IF NOT EXISTS (SELECT FROM clonesafe.cell WHERE catalog_id = other['catalog_id']::bigint AND cell_index = 0) THEN
         RAISE 'this database is not cell 0 of the cluster';
@@ -23,11 +24,9 @@ BEGIN
     PERFORM clonesafe.lock_catalog();
     CALL clonesafe.merge_placements(other);
     DELETE FROM clonesafe.unmerged_cells USING clonesafe.history
-    WHERE cell_index = other_index AND restored_at_us = restore_us;
+    WHERE cell_index = other_index AND restored_at_us = restore_us RETURNING backup_revision INTO restored_revision;
     IF FOUND THEN
-        -- An outdated cell 0 exports nothing, so a higher revision is from after its backup.
-        IF clonesafe.is_cell_outdated() AND (other->>'revision')::bigint[] > (SELECT catalog_revision FROM clonesafe.cell)
-        THEN
+        IF (other->>'revision')::bigint[] > restored_revision THEN
             revoked_key_ids := ARRAY(SELECT jsonb_array_elements_text(other['revoked_access_key_ids']));
             CALL clonesafe.revoke_credentials(no_marker, revoked_key_ids);
             UPDATE clonesafe.functions AS own SET is_paused = true, pause_ticket = paused.pause_ticket

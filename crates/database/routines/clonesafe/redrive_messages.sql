@@ -1,5 +1,6 @@
 -- Makes the first max_count dead letters from first_id to last_id pending again, with new retries and a new age.
 -- It skips conflicts, which would take the request ID from its owner, or commit it again after its expiry.
+-- A call that repeats one from before a restore is redriven only by its own ID.
 --
 -- A resent call returns the first one's result, and changes nothing. Its messages can have committed or failed since.
 CREATE OR REPLACE PROCEDURE clonesafe.redrive_messages(
@@ -23,6 +24,7 @@ BEGIN
             SELECT ctid FROM clonesafe.messages
             WHERE function_name = name AND state = 'dead' AND request_id BETWEEN first_id AND last_id
                 AND dead_letter_cause <> 'request_id_conflict' AND conflict_id = 0
+                AND (dead_letter_cause <> 'repeated_after_restore' OR first_id = last_id)
             ORDER BY request_id FETCH FIRST (max_count) ROWS WITH TIES))
         RETURNING request_id
     )
