@@ -14,3 +14,4 @@ cancels it later needs an ID from `derive_id`, as the manual's example has.
 **Cost.** A message to another cell takes one more replicated read in its target. Its payload stays in its source for the retention period, and its target stores a row of about 200 bytes.
 
 The model tester for the commit found that the first fix forwarded expired calls again after a restore of both cells. `restore_of_both_cells_repeats_no_call_that_expired_between_their_backups` covers that.
+It also found that the second call of a chain still repeated, in 9 of 40 orders, which `chain_that_executes_again_after_its_cells_restore_repeats_no_call` covers.

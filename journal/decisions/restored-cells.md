@@ -38,7 +38,7 @@ and the receipt only after it. So neither an outage nor a clock decides whether 
 |---|---|
 | The source still has the row after the request ID has expired | The receipt stops it. |
 | The target is restored | Rows without a receipt return to the outbox. Their functions are suspended first, because the lost history may have paid or cancelled them. A row whose receipt can have expired does not return: the first version paid those again after a restore of both cells. `messages resume` finishes this search before it resumes. |
-| The source is restored, and a request executes again | For one retention period, each call is compared with the other cells' receipts by its staging request, its index and its function. A match that the source does not know is from the lost execution, so the new call is a dead letter, unless its request ID is a duplicate anyway. |
+| The source is restored, and a request executes again | For one retention period, each call is compared with the other cells' receipts by its staging request, its index and its function. A staging request that was itself a call counts by its own source, because its ID differs too. A match that the source does not know is from the lost execution, so the new call is a dead letter, unless its request ID is a duplicate anyway. |
 
 A default request ID that derives from the staging request's was rejected: it needs a new deploy of every function, and drops a call when an expired request ID is used again.
 A dead letter for each row that is older than the retention period was rejected too, because a redrive of a delivered call would pay twice.

@@ -81,3 +81,7 @@ CREATE INDEX ON clonesafe.message_receipts (source_request_id, source_index);
 
 -- They gain parameters with defaults.
 DROP PROCEDURE IF EXISTS clonesafe.claim_outbox, clonesafe.enqueue_messages;
+
+-- For a staged call, a digest of its source, which is the same in every execution of the staging request, unlike its
+-- default request ID. It is the source_request_id of the messages that its delivery stages.
+ALTER TABLE clonesafe.messages ADD origin text;

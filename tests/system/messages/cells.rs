@@ -352,3 +352,29 @@ async fn restore_of_both_cells_repeats_no_call_that_expired_between_their_backup
     wait_until_delivered(&cluster).await;
     assert_eq!(count_entries(&cluster, "void").await, [1, 1]);
 }
+
+#[tokio::test]
+async fn chain_that_executes_again_after_its_cells_restore_repeats_no_call() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [order_ids, payout_ids] =
+        ["order", "second-payout"].map(|prefix| create_request_ids::<2>("void", prefix));
+    // The order and its settlement commit in cell 1, and the payout in cell 0.
+    let build_payload = |execution: &str| {
+        let [settlement_ids, payout_ids] = ["settlement", "payout"]
+            .map(|step| create_request_ids::<2>("void", &format!("{execution}-{step}")));
+        let mut settlement = build_call("void", &settlement_ids[1], 0);
+        settlement["payload"] = json!({"calls": [build_call("void", &payout_ids[0], 0)]});
+        json!({"calls": [settlement]})
+    };
+    commit_request(&cluster, &order_ids[1], &build_payload("first")).await;
+    wait_for_row_count(&cluster, 0, "ledger_entries", 1).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    commit_request(&cluster, &order_ids[1], &build_payload("second")).await;
+    let dead_letters = wait_for_dead_letters(&cluster, "void", 1).await;
+    assert_eq!(
+        dead_letters,
+        json!([[payout_ids[0], "repeated_after_restore", null]])
+    );
+    assert_eq!(count_entries(&cluster, "void").await, [1, 2]);
+}

@@ -147,18 +147,23 @@ BEGIN
         generations[entry_item], entries[index], commit_time, commit_tick
     FROM unnest(entry_items) WITH ORDINALITY AS entry (entry_item, index)
     WHERE outcomes[entry_item] = 'committed';
-    IF cancelled_items IS NOT NULL THEN
-        CALL clonesafe.delete_delivered_messages(outcomes, function_names, request_ids, attempt_ids);
-    END IF;
     IF cardinality(outbox_items) > 0 THEN
         INSERT INTO clonesafe.outbox (
             staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
             source_request_id, source_index)
         SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
-            request_ids[outbox_item], ordinal - array_position(outbox_items, outbox_item)
+            coalesce(CASE WHEN attempt_ids[outbox_item] >= clonesafe.get_min_message_id() THEN (
+                SELECT origin FROM clonesafe.messages AS delivered
+                WHERE delivered.function_name = function_names[outbox_item]
+                    AND delivered.request_id = request_ids[outbox_item] AND conflict_id = 0
+            ) END, request_ids[outbox_item]),
+            ordinal - array_position(outbox_items, outbox_item)
         FROM unnest(outbox_items, outbox_rows) WITH ORDINALITY AS element (outbox_item, columns, ordinal),
             jsonb_populate_record(NULL::clonesafe.outbox, columns::jsonb) AS staged
         WHERE outcomes[outbox_item] = 'committed';
+    END IF;
+    IF cancelled_items IS NOT NULL THEN
+        CALL clonesafe.delete_delivered_messages(outcomes, function_names, request_ids, attempt_ids);
     END IF;
     IF feed_names && function_names THEN
         CALL clonesafe.append_feed_batches(feed_names, outcomes, function_names, request_ids, generations,

@@ -24,16 +24,18 @@ BEGIN
     WITH inserted AS (
         INSERT INTO clonesafe.messages (
             function_name, request_id, conflict_id, message_id, qualifier, caller, fingerprint,
-            canonical_fingerprint, encrypted_payload, first_due_at, due_at, state, dead_letter_cause)
+            canonical_fingerprint, encrypted_payload, first_due_at, due_at, state, dead_letter_cause, origin)
         SELECT name, id, conflict_id, message_id, qualifier, caller, fingerprint,
             canonical_fingerprint, payload, now + delay_s * interval '1 s',
             CASE WHEN conflict_id = 0 AND cause IS NULL THEN now + delay_s * interval '1 s' END,
             CASE WHEN conflict_id = 0 AND cause IS NULL THEN 'pending' ELSE 'dead' END,
-            CASE conflict_id WHEN 0 THEN cause ELSE 'request_id_conflict' END
+            CASE conflict_id WHEN 0 THEN cause ELSE 'request_id_conflict' END,
+            -- No request ID has a space.
+            'call ' || encode(sha256(convert_to(caller || ' ' || source_id || ' ' || source_index, 'UTF8')), 'hex')
         FROM unnest(function_names, request_ids, conflict_ids, message_ids, delays_s, qualifiers, callers,
-            fingerprints, canonical_fingerprints, encrypted_payloads, dead_letter_causes
+            fingerprints, canonical_fingerprints, encrypted_payloads, dead_letter_causes, source_request_ids, source_indexes
         ) AS item (name, id, conflict_id, message_id, delay_s, qualifier, caller,
-            fingerprint, canonical_fingerprint, payload, cause)
+            fingerprint, canonical_fingerprint, payload, cause, source_id, source_index)
         WHERE conflict_id = 0 OR (
             SELECT state FROM clonesafe.messages AS owner
             WHERE function_name = name AND request_id = id AND owner.conflict_id = 0
