@@ -72,7 +72,7 @@ impl Database {
 
     pub async fn load_merge_status(&self) -> Result<MergeStatus, DatabaseError> {
         let sql = "SELECT restored_at_us, clonesafe.is_cell_outdated(),
-            ARRAY(TABLE clonesafe.unmerged_cells ORDER BY cell_index) FROM clonesafe.history";
+            ARRAY(SELECT cell_index FROM clonesafe.unmerged_cells ORDER BY cell_index) FROM clonesafe.history";
         let row = (self.query_rows(sql, parameters![], READ_TIMEOUT).await?).remove(0);
         Ok(MergeStatus {
             restored_at_us: row.get(0),

@@ -378,3 +378,26 @@ async fn chain_that_executes_again_after_its_cells_restore_repeats_no_call() {
     );
     assert_eq!(count_entries(&cluster, "void").await, [1, 2]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the lost execution's call is still pending")]
+async fn known_issue_cancellation_misses_the_call_of_an_execution_that_a_restore_has_lost() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [order_ids, capture_ids, first_ids, second_ids] = ["order", "capture", "first", "second"]
+        .map(|prefix| create_request_ids::<2>("void", prefix));
+    let build_payload = |request_id: &str| json!({"calls": [build_call("void", request_id, 600)]});
+    commit_request(&cluster, &order_ids[1], &build_payload(&first_ids[0])).await;
+    wait_for_row_count(&cluster, 0, "messages", 1).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    commit_request(&cluster, &order_ids[1], &build_payload(&second_ids[0])).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    let payload = json!({"cancellations": [["void", second_ids[0]]]});
+    commit_request(&cluster, &capture_ids[0], &payload).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    let statuses = list_messages(&cluster, "void --state pending").await;
+    assert!(
+        statuses.is_empty(),
+        "the lost execution's call is still pending"
+    );
+}
