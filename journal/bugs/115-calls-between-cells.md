@@ -9,7 +9,8 @@
 | 16 of 1,467 calls committed twice after a long outage of their source. | Only the request ID stopped a second copy, and it had expired. | The receipt stays while the source has the row. | `call_that_stays_in_its_outbox_beyond_the_retention_period_commits_once` |
 
 **Not covered.** A backup that is older than the retention period, and rows that nodes of release 0.3.0 have staged or forwarded. The lost execution's call stays in force, so a handler that
-cancels it later needs an ID from `derive_id`, as the manual's example has.
+cancels it later needs an ID from `derive_id`, as the manual's example has (`known_issue_cancellation_misses_the_call_of_an_execution_that_a_restore_has_lost`).
+Only a restored cell compares its calls, so a chain still repeats its second call if the retry's first call has a default ID in a cell that was not restored.
 
 **Cost.** A message to another cell takes one more replicated read in its target. Its payload stays in its source for the retention period, and its target stores a row of about 200 bytes.
 
