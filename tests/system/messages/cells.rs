@@ -3,6 +3,7 @@
 use clonesafe_protocol::feed::FeedEntry;
 
 use super::*;
+use crate::backups::run_script;
 use crate::cells::backups::{back_up_cell, restore_cell};
 use crate::cells::{count_entries, create_builder, create_request_ids};
 use crate::harness::Pause;
@@ -276,6 +277,10 @@ async fn request_that_executes_again_after_its_cells_restore_repeats_no_call() {
     wait_for_row_count(&cluster, 1, "outbox", 0).await;
     wait_for_row_count(&cluster, 1, "messages WHERE state = 'pending'", 0).await;
     assert_eq!(count_entries(&cluster, "void").await, [2, 2]);
+    cluster
+        .run_client(&["messages", "redrive", "void", "--all"])
+        .await
+        .assert_success();
     let dead_letters = wait_for_dead_letters(&cluster, "void", 1).await;
     assert_eq!(
         dead_letters,
@@ -319,4 +324,80 @@ async fn call_that_stays_in_its_outbox_beyond_the_retention_period_commits_once(
     pass_retention_period(&cluster).await;
     wait_for_row_count(&cluster, 1, "forwarded_messages", 0).await;
     wait_for_row_count(&cluster, 0, "message_receipts", 0).await;
+}
+
+#[tokio::test]
+async fn restore_of_both_cells_repeats_no_call_that_expired_between_their_backups() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    let [order_ids, call_ids] =
+        ["order", "call"].map(|prefix| create_request_ids::<2>("void", prefix));
+    let payload = json!({"calls": [build_call("void", &call_ids[0], 0)]});
+    commit_request(&cluster, &order_ids[1], &payload).await;
+    wait_for_row_count(&cluster, 0, "ledger_entries", 1).await;
+    wait_for_row_count(&cluster, 1, "forwarded_messages", 1).await;
+    back_up_cell(&cluster, 1).await;
+    run_script(&cluster, "mv backup source-backup").await;
+    pass_retention_period(&cluster).await;
+    wait_for_row_count(&cluster, 0, "message_receipts", 0).await;
+    back_up_cell(&cluster, 0).await;
+    restore_cell(&mut cluster, "data").await;
+    run_script(&cluster, "mv source-backup backup").await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    cluster
+        .run_client(&["messages", "resume", "void"])
+        .await
+        .assert_success();
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(count_entries(&cluster, "void").await, [1, 1]);
+}
+
+#[tokio::test]
+async fn chain_that_executes_again_after_its_cells_restore_repeats_no_call() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [order_ids, payout_ids] =
+        ["order", "second-payout"].map(|prefix| create_request_ids::<2>("void", prefix));
+    // The order and its settlement commit in cell 1, and the payout in cell 0.
+    let build_payload = |execution: &str| {
+        let [settlement_ids, payout_ids] = ["settlement", "payout"]
+            .map(|step| create_request_ids::<2>("void", &format!("{execution}-{step}")));
+        let mut settlement = build_call("void", &settlement_ids[1], 0);
+        settlement["payload"] = json!({"calls": [build_call("void", &payout_ids[0], 0)]});
+        json!({"calls": [settlement]})
+    };
+    commit_request(&cluster, &order_ids[1], &build_payload("first")).await;
+    wait_for_row_count(&cluster, 0, "ledger_entries", 1).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    commit_request(&cluster, &order_ids[1], &build_payload("second")).await;
+    let dead_letters = wait_for_dead_letters(&cluster, "void", 1).await;
+    assert_eq!(
+        dead_letters,
+        json!([[payout_ids[0], "repeated_after_restore", null]])
+    );
+    assert_eq!(count_entries(&cluster, "void").await, [1, 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lost execution's call is still pending")]
+async fn known_issue_cancellation_misses_the_call_of_an_execution_that_a_restore_has_lost() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [order_ids, capture_ids, first_ids, second_ids] = ["order", "capture", "first", "second"]
+        .map(|prefix| create_request_ids::<2>("void", prefix));
+    let build_payload = |request_id: &str| json!({"calls": [build_call("void", request_id, 600)]});
+    commit_request(&cluster, &order_ids[1], &build_payload(&first_ids[0])).await;
+    wait_for_row_count(&cluster, 0, "messages", 1).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    commit_request(&cluster, &order_ids[1], &build_payload(&second_ids[0])).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    let payload = json!({"cancellations": [["void", second_ids[0]]]});
+    commit_request(&cluster, &capture_ids[0], &payload).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    let statuses = list_messages(&cluster, "void --state pending").await;
+    assert!(
+        statuses.is_empty(),
+        "the lost execution's call is still pending"
+    );
 }
