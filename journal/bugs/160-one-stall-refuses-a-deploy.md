@@ -12,3 +12,5 @@ probe where its handler did not expect it. Such a clone is replaced too.
 **Open.** At a load average of 200 to 300, a gateway also answered 6 attempts after 8 s. The known issues have that case.
 
 **Test.** `clone_that_times_out_once_is_replaced`. **Cost.** The refusal of a function that hangs takes three timeouts instead of one.
+
+That run also failed `role_credentials_are_encrypted_and_follow_a_key_rotation`. Its `pg_terminate_backend` with a timeout polled a PID that a root process had reused. The test now waits for the backends' rows instead.
