@@ -50,8 +50,8 @@ fn development_files_and_secrets_are_bundled_only_on_request() {
 #[test]
 fn link_to_a_secret_is_bundled_only_on_request() {
     let fixture = Fixture::new(
-        "mkdir -p config data/secrets; touch .env limits ../shared data/database-url data/cluster.json
-         chmod 600 data/cluster.json; ln -s ../shared .env.local; ln -s ../.env.local config/local
+        "mkdir -p config data/secrets; touch .env limits ../common data/database-url data/cluster.json
+         chmod 600 data/cluster.json; ln -s ../common .env.local; ln -s ../.env.local config/local
          ln -s .env .flaskenv; ln -s ../data/database-url config/url; ln -s ../limits config/limits",
     );
     let root = fixture.build_root("command = ['true']");

@@ -1,1 +1,0 @@
--- Loads the changed routines of the durability checks.
