@@ -171,7 +171,7 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 113 | [A staged call gave its target a second placement](bugs/113-second-placement.md) | Fixed |
 | 114 | [One cell's restore damaged the others](bugs/114-restore-damages-other-cells.md) | Fixed |
 | 115 | [Calls between cells were lost or repeated](bugs/115-calls-between-cells.md) | Fixed, except for default request IDs in a chain or a cancellation |
-| 116 | [A trial wrote into the live cluster, and a restore accepted later files](bugs/116-trial-reaches-live-cluster.md) | Fixed, except for a tablespace that the WAL creates |
+| 116 | [A trial wrote into the live cluster, and a restore accepted later files](bugs/116-trial-reaches-live-cluster.md) | Fixed, except for hard links and a tablespace that the WAL creates |
 | 117 | [`rollback` aborted the gateway](bugs/117-rollback-aborts-gateway.md) | Fixed |
 | 118 | [A late rejection answered the next caller with another card number](bugs/118-node-late-error.md); [A failed Express request's entry committed with the next request](bugs/118-node-late-staging.md); [A GET's thread wrote in the next POST](bugs/118-read-writes-in-next-request.md); [A failed Python or Java handler's thread staged into the next request](bugs/118-stored-context-after-a-failure.md); [SQL that a committed handler did not wait for commits with a later request](bugs/118-unreported-sql.md) | Partly fixed |
 | 119 | [A write that Knex had cancelled committed](bugs/119-cancelled-write-commits.md) | Fixed |
