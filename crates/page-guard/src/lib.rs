@@ -28,6 +28,7 @@ mod temporary_file;
 mod tests;
 
 pub use error::{GuardError, is_unreadable, skip_missing};
+pub use files::inherit_file;
 pub use layout::{MAP_DIRECTORY, MAP_SUBDIRECTORIES, parse_relation_path};
 pub use page::PAGE_BYTES;
 pub use segment::Segment;

@@ -38,6 +38,11 @@ pub enum PostgresError {
     )]
     DamagedCopy { marker_path: PathBuf, cause: String },
     #[error(
+        "the database's files are damaged ({cause}), so queries could miss rows and payments could repeat; \
+         restore a backup, or create {marker_path} to accept that loss"
+    )]
+    DamagedData { marker_path: PathBuf, cause: String },
+    #[error(
         "the copy was written over other data, whose files remain ({cause}), so queries could return deleted \
          rows; copy it into an empty directory, or create {marker_path} to accept that"
     )]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::Duration;
 
@@ -118,4 +119,64 @@ fn postmaster_exits_with_its_supervisor() {
         supervisor.join().unwrap()
     });
     assert!(postmaster.wait().unwrap().success());
+}
+
+fn prepare_protected_server(
+    directory: &Path,
+    port: &ReservedPort,
+) -> Result<PrivateServer, PostgresError> {
+    let mut server =
+        PrivateServer::prepare(directory, port.get_address().port(), ServerSize::Small)?;
+    server.protect_data().map(|()| server)
+}
+
+/// Creates the table `saved` with a synced row, stops the server with `signal`, and returns that table's path.
+async fn save_row(server: &PrivateServer, signal: Signal) -> PathBuf {
+    let mut postmaster = start_postmaster(server).await;
+    let client = connect_database(server.get_url()).await;
+    for statement in [
+        "CREATE TABLE saved WITH (autovacuum_enabled = off) AS SELECT 7 AS value",
+        "CHECKPOINT",
+    ] {
+        client.batch_execute(statement).await.expect("save");
+    }
+    let query = "SELECT current_setting('data_directory') || '/' || pg_relation_filepath('saved')";
+    let path: String = client.query_one(query, &[]).await.expect("query").get(0);
+    kill_process(Pid::from_child(&postmaster), signal).expect("signal");
+    postmaster.wait().expect("wait");
+    server.finish_shutdown().expect("finish");
+    path.into()
+}
+
+#[tokio::test]
+async fn stopped_server_with_a_zeroed_page_starts_only_after_the_loss_is_accepted() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+    let server = prepare_protected_server(directory.path(), &port).unwrap();
+    fs::write(save_row(&server, Signal::INT).await, [0; 8192]).unwrap();
+    drop(server);
+    let result = prepare_protected_server(directory.path(), &port);
+    let Err(PostgresError::DamagedData { marker_path, .. }) = result else {
+        panic!("the data was not refused as damaged");
+    };
+    fs::write(&marker_path, "").unwrap();
+    prepare_protected_server(directory.path(), &port).unwrap();
+    assert!(!marker_path.exists(), "the consent outlasts its start");
+}
+
+#[tokio::test]
+async fn crashed_server_starts_and_serves_no_zeroed_page() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+    let server = prepare_protected_server(directory.path(), &port).unwrap();
+    let path = save_row(&server, Signal::KILL).await;
+    let mut postmaster = start_postmaster(&server).await;
+    fs::write(path, [0; 8192]).unwrap();
+    let client = connect_database(server.get_url()).await;
+    let result = client.batch_execute("TABLE saved").await;
+    assert!(result.is_err(), "the zeroed page was used");
+    postmaster.wait().unwrap();
+    let result = server.create_command();
+    assert!(
+        matches!(result, Err(PostgresError::DamagedData { .. })),
+        "{result:?}"
+    );
 }

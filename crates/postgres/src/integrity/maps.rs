@@ -226,6 +226,20 @@ pub(crate) fn find_lost_page(
     Ok(recover_maps(&store, account, redo_lsn, true, &CancellationToken::new())?.damage)
 }
 
+/// Gives `store` a table for a single server that replays from `redo_lsn`, and describes any damage.
+pub(crate) fn load_maps(
+    store: Store,
+    account: &Account,
+    redo_lsn: u64,
+) -> Result<(Store, Option<String>)> {
+    let store = attach_empty_table(store)?;
+    let damage = recover_maps(&store, account, redo_lsn, false, &CancellationToken::new())?.damage;
+    if damage.is_none() {
+        (store.remove_reports()).with_path("remove the reports in", &store.map_directory)?;
+    }
+    Ok((store, damage))
+}
+
 /// Calls `visit_segment` concurrently for each segment of `store`.
 pub(crate) fn visit_segments<T: Send>(
     store: &Store,

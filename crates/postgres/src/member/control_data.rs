@@ -1,9 +1,13 @@
 //! The fields of `pg_controldata` as values. Their notation differs between versions.
 
+use std::path::Path;
+
 use super::context::{Context, DATA_DIRECTORY};
 use super::process_group::ProcessGroup;
 use super::timeline::parse_lsn;
+use crate::account::Account;
 use crate::error::{PostgresError, Result};
+use crate::installation::run_program;
 
 const PROGRAM_NAME: &str = "pg_controldata";
 
@@ -28,13 +32,23 @@ pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> 
     parse_control_data(&run_controldata(context).await?)
 }
 
+/// Like [`read_control_data`], for `data_directory` outside a member. It blocks.
+pub(crate) fn inspect_control_file(
+    account: &Account,
+    program_directory: &Path,
+    data_directory: &Path,
+) -> Result<ControlData> {
+    let mut command = account.create_command(program_directory.join(PROGRAM_NAME), "KILL");
+    parse_control_data(&run_program(PROGRAM_NAME, command.arg(data_directory))?)
+}
+
 pub(super) async fn run_controldata(context: &Context) -> Result<String> {
     let mut command = context.create_command(context.program_directory.join(PROGRAM_NAME));
     command.arg(context.get_path(DATA_DIRECTORY));
     ProcessGroup::run_command(PROGRAM_NAME, command).await
 }
 
-pub(crate) fn parse_control_data(output: &str) -> Result<ControlData> {
+fn parse_control_data(output: &str) -> Result<ControlData> {
     Ok(ControlData {
         is_crashed_primary: parse_field(output, "Database cluster state:", |text| {
             Some(["in production", "shutting down", "in crash recovery"].contains(&text))

@@ -28,8 +28,8 @@ impl SingleDatabase {
     ) -> Result<Self> {
         let name = cell.format_node_name("database-0");
         let address = ports.reserve_for_database(&name)?;
-        let server = PrivateServer::prepare(directory, address.port(), size)?;
-        server.renew_binding()?;
+        let mut server = PrivateServer::prepare(directory, address.port(), size)?;
+        server.protect_data()?;
         Ok(Self {
             server: Arc::new(server),
             name,
