@@ -6,6 +6,6 @@ BEGIN
     PERFORM clonesafe_api.refuse_session_locks();
 EXCEPTION WHEN feature_not_supported THEN
     RAISE SQLSTATE 'CS002' USING MESSAGE = 'SQL rule 3: a block has left a session lock, which cannot outlive its '
-        'invocation; release it, close the connection, or use pg_advisory_xact_lock';
+        'invocation; release it, close the connection, or use a transaction-level lock';
 END $$;
 GRANT EXECUTE ON FUNCTION clonesafe_api.check_last_block TO PUBLIC;
