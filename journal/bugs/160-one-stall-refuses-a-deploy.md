@@ -14,3 +14,6 @@ probe where its handler did not expect it. Such a clone is replaced too.
 **Test.** `clone_that_times_out_once_is_replaced`. **Cost.** The refusal of a function that hangs takes three timeouts instead of one.
 
 That run also failed `role_credentials_are_encrypted_and_follow_a_key_rotation`. Its `pg_terminate_backend` with a timeout polled a PID that a root process had reused. The test now waits for the backends' rows instead.
+
+`bytes_of_a_killed_worker_arrive_before_the_reset` failed in one of three full runs: its handler never got the greeting. The test greets only its first connection, so the likely cause is a call of
+another test's node to that reused port. That is not confirmed. The listener now has another loopback address, so a further failure would point to the relay.

@@ -106,7 +106,8 @@ pub async fn start_paced_function(settings: &str, rate: u32) -> (Cluster, TcpLis
 }
 
 pub async fn deploy_paced_function(cluster: &Cluster, settings: &str, rate: u32) -> TcpListener {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // Other tests' nodes keep calling the ports of ended nodes on 127.0.0.1.
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
     let settings = format!(
         "handler_timeout = '60s'\nclone_check.enabled = false\n{settings}\n[[outbound]]\n\
          destination = 'api.example.test:80'\nconnect_to = '{}'\nconnections_per_second = {rate}",
